@@ -1,4 +1,4 @@
-"""Reading a mapped file past its end kills the process, so an array over one is checked before it is read."""
+"""Reading a map that is closed, or whose file is cut short, kills the process. So arrays are checked."""
 
 import mmap
 import re
@@ -7,12 +7,14 @@ from typing import Any
 
 
 def check_readable(array: Any) -> None:
-    """Raises if the array lies over a part of a file that has been cut off since it was mapped."""
+    """Raises if the array lies over a map that has been closed, or past the end of its file."""
     numpy, memory = sys.modules["numpy"], array
     while isinstance(memory, numpy.ndarray | memoryview):
         memory = memory.obj if isinstance(memory, memoryview) else memory.base
     if not isinstance(memory, mmap.mmap) or not array.size:
         return
+    if memory.closed:
+        raise ValueError("its memory has been closed")
     try:
         size = memory.size()
     except (OSError, ValueError):  # It maps no file.

@@ -64,6 +64,7 @@ def compare(*sources, change="", task="", **declared):
 
 
 EQUAL = {
+    "a class that cannot be hashed": "class M(type): __eq__ = lambda *_: 1 / 0\nclass A(metaclass=M): pass\nX = [A(), A]",
     "bins": "import pandas; X = pandas.cut(pandas.Series([1, 5]), [0, 2, 9])",
     "SQL": """
         import sqlalchemy as s, sqlalchemy.orm as o
@@ -282,6 +283,22 @@ def test_caches_may_differ_in_their_keys_but_not_in_a_result(decorator):
     assert compare(source, change=f"{call}.rate = 2", task=call).keys() == {"first.curve"}
     assert compare(source, change=f"{call}.knots.clear()", task=f"{call}.knots").keys() == {"first.curve"}
     assert compare(source, change="first.USD.knots.clear()", task="first.USD.knots").keys() == {"first.USD"}
+
+
+def test_a_result_that_an_import_has_cached_is_dropped_if_the_caller_has_cleared_it():
+    source = CACHES.format("cache") + "KEPT = Curve(); curve('a'), USD.knots, KEPT.knots"
+    caller = Process([source], "/home/job")
+    caller.run("first.curve.cache_clear(); del first.USD.knots")
+    sent, worker = caller.read(), Process([source], "/cache")
+    worker.reader = digests.Reader(watches=False)
+    worker.read()
+    worker.reader.drop_results_absent_from(sent)
+    own = worker.modules["first"]
+    assert (own.curve.cache_info().currsize, vars(own.USD), vars(own.KEPT)) == (0, {}, {"knots": [1]})
+    worker.run("first.curve('a task')")
+    worker.read(), worker.read()  # Before and after a later import.
+    worker.reader.drop_results_absent_from(sent)
+    assert own.curve.cache_info().currsize == 1
 
 
 def test_a_change_to_a_result_that_is_cached_already_is_seen():

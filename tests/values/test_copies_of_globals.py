@@ -75,6 +75,18 @@ PROGRAMS = {
         handle = tenure.put(model := Model())
         assert model.kind() == call(lambda it: it.kind(), handle) == "text/risk"
         """,
+    "an argument is a key of a global": """
+        class Desk: pass
+        LIMITS = {(RATES := Desk()): 5}
+        assert call(lambda desk: LIMITS.get(desk, 0), RATES) == 5
+        """,
+    "an argument is in a global list, or is an enum": """
+        import enum
+        class Desk: pass
+        Side = enum.Enum("Side", "BUY")
+        DESKS, SIGNS = [Desk()], {Side.BUY: 1}
+        assert call(lambda desk, side: len(DESKS) * SIGNS[side], DESKS[0], Side.BUY) == 1
+        """,
     "a frame is given attributes": """
         import pandas
         FRAME = pandas.DataFrame({"a": [1]})
@@ -238,6 +250,9 @@ def test_a_task_agrees_with_the_script_if(script, program):
 
 AGREES = "test_a_task_agrees_with_the_script_if"
 REMEDIES = {
+    f"{AGREES}[an argument is a key of a global]": edit(
+        "desk: LIMITS.get(desk, 0), RATES", "desk, limits: limits.get(desk, 0), RATES, LIMITS", names="LIMITS"
+    ),
     f"{AGREES}[a rate changes beside a list of the values]": edit(
         "get(desks[0]).read(), desks", "desks[0].read(), DESKS", names="__main__.DESKS"
     ),

@@ -199,6 +199,8 @@ class Worker:
     def _prove(self) -> None:
         with self._lock:
             before, now = self._before or {}, self._read()
+            if self.snapshot is not None:
+                self._reader.drop_results_absent_from(self.snapshot.facts.digests)
             for name, after in now.items():
                 if name not in self._proven or name not in before:
                     self._proven[name] = after

@@ -40,6 +40,13 @@ class Cache(NamedTuple):
             entries = [(it, next(rest)) for it in rest if id(it) in keys]
         return [(_without_mark(key), result) for key, result in entries]
 
+    def remove(self, key: object) -> None:
+        """A function's cache can only be emptied."""
+        if self.properties:
+            object.__getattribute__(self.holder, "__dict__").pop(key, None)
+        else:
+            Cached.cache_clear(self.holder)
+
     def version(self) -> object:
         """It changes when an entry is added."""
         if self.properties:

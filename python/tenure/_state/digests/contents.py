@@ -22,12 +22,13 @@ from tenure._state.digests import caches, definitions, libraries
 from tenure._state.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
 from tenure._state.digests.definitions import Cached
 from tenure._state.digests.layouts import Layout, layout_of, name_of_class, package_of
-from tenure._state.digests.scope import Exemptions, Scope, module_of, namespace_of
+from tenure._state.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 
 Hold = Callable[[object], None]
 """Notes what an object refers to. It is called before that is read, so that no change falls in between."""
 
-ATOMS = frozenset({type(None), type(...), bool, bytes, complex, float, int, str})
+ATOMS = frozenset(map(id, (type(None), type(...), bool, bytes, complex, float, int, str)))
+"""By `id`, since a class whose metaclass has an `__eq__` cannot be hashed."""
 _DEEPEST_FOLD = 24
 """An immutable value with more levels is a node, which keeps the stack shallow."""
 _DEEPEST_REDUCTION = 100
@@ -95,7 +96,7 @@ class Contents:
         except Exception as error:
             content = Content()
             content.unreadable = f"{name_of_class(type(obj))} ({_first_line(error)})"
-            self._encode(["unreadable", type(obj).__name__], content, 0)
+            self._encode(["unreadable", peek(type(obj), "__name__")], content, 0)
         return content
 
     def of_parts(self, parts: list[object]) -> Content:
@@ -105,9 +106,9 @@ class Contents:
         return self._root_pattern.sub("<code>", text) if self._roots else text
 
     def _encode(self, parts: list[Any], content: Content, depth: int) -> Content:
-        if not ATOMS.issuperset(map(type, parts)):
+        if not ATOMS.issuperset(map(id, map(type, parts))):
             parts = [
-                it if type(it) in ATOMS else self._token(it, at, content, depth)
+                it if id(type(it)) in ATOMS else self._token(it, at, content, depth)
                 for at, it in enumerate(parts)
             ]
         content.label = hash_label(self._dump(parts))
@@ -123,7 +124,8 @@ class Contents:
     def _token(self, part: Any, position: int, content: Content, depth: int) -> tuple[object, ...]:
         if type(part) is Members:
             tokens = (
-                it if type(it) in ATOMS else self._token(it, position, content, depth) for it in part.items
+                it if id(type(it)) in ATOMS else self._token(it, position, content, depth)
+                for it in part.items
             )
             return tuple(sorted(self._dump([it]) for it in tokens))
         if (folded := self._fold(part, depth)) is None:
@@ -164,7 +166,7 @@ class Contents:
         return None if content.children else content
 
     def _parts_of_immutable(self, value: Any, kind: type, content: Content) -> list[object] | None:
-        if (read := IMMUTABLE.get(kind)) is not None:
+        if type(kind) is type and (read := IMMUTABLE.get(kind)) is not None:
             self.has_met_results |= kind is ObjectRef
             return read(value)
         if issubclass(kind, StandIn):
@@ -176,7 +178,10 @@ class Contents:
             return ["of the interpreter", module] if _is_of_the_interpreter(value) else None
         if (layout := self.layout(kind)).defining_attributes:
             values = (getattr(value, it, None) for it in layout.defining_attributes)
-            return [kind.__name__, *(str(it) if type(it).__name__ == "URL" else it for it in values)]
+            return [
+                peek(kind, "__name__"),
+                *(str(it) if peek(type(it), "__name__") == "URL" else it for it in values),
+            ]
         if layout.is_of_each_process:
             return ["of each process"]
         if issubclass(kind, logging.Logger):
@@ -187,7 +192,7 @@ class Contents:
             return [kind, *libraries.parts_of_scalar(value)]
         if layout.is_immutable:
             return [kind, *self._reduction(value)]
-        if kind.__name__ in ("Random", "RandomState") and libraries.is_global_generator(value):
+        if peek(kind, "__name__") in ("Random", "RandomState") and libraries.is_global_generator(value):
             return ["global generator", kind]
         return None
 
@@ -242,8 +247,8 @@ class Contents:
         hold(obj)
         is_whole = not layout.skipped and id(obj) not in self.exemptions.attributes and type(own) is dict
         if is_whole and not layout.slots:  # The dict is a node, since a variable may share it.
-            return [own] if type(obj).__dictoffset__ else []
-        if type(obj).__dictoffset__:
+            return [own] if peek(type(obj), "__dictoffset__") else []
+        if peek(type(obj), "__dictoffset__"):
             hold(own)
         return [*chain(*self.attributes_of(obj, layout, with_private=True))]
 
@@ -281,13 +286,19 @@ class Contents:
         layers = [cls]
         if module_of(cls) == "unittest.mock":  # Each mock has its own class, and its copy a subclass of that.
             layers = [
-                it for it in cls.__mro__ if definitions.name_of(it, self.scope.is_job) is None
+                it for it in peek(cls, "__mro__") if definitions.name_of(it, self.scope.is_job) is None
             ] or layers
         members: dict[str, object] = {}
         for layer in reversed(layers):
             hold(*gc.get_referents(namespace_of(layer)))
-            members |= definitions.members_of(layer, self.exemptions.names_in(cls.__mro__))
-        return ["class", cls.__qualname__, type(cls), layers[-1].__bases__, *_sorted_items(members)]
+            members |= definitions.members_of(layer, self.exemptions.names_in(peek(cls, "__mro__")))
+        return [
+            "class",
+            peek(cls, "__qualname__"),
+            type(cls),
+            peek(layers[-1], "__bases__"),
+            *_sorted_items(members),
+        ]
 
     def attributes_of_definition(self, definition: Any) -> dict[str, object]:
         skipped = self.exemptions.attributes.get(id(definition), _NO_NEEDS) | definitions.BOOKKEEPING
@@ -307,7 +318,7 @@ class Contents:
             for first, second in pairs:
                 parts.append(len(first))
                 for one, other in zip(first, second, strict=True):
-                    if one is other or type(one) in ATOMS or type(one) is Members:
+                    if one is other or id(type(one)) in ATOMS or type(one) is Members:
                         parts.append(one)
                     elif id(one) in seen:
                         parts.append(("again", seen[id(one)][0]))

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
-from tenure._state.digests.scope import module_of, namespace_of
+from tenure._state.digests.scope import module_of, namespace_of, peek
 
 Cached = functools._lru_cache_wrapper
 
@@ -30,7 +30,7 @@ def is_definition(kind: type) -> bool:
 
 
 def is_remote(kind: type) -> bool:
-    return module_of(kind) == "tenure._remote" and kind.__name__ == "RemoteFunction"
+    return module_of(kind) == "tenure._remote" and peek(kind, "__name__") == "RemoteFunction"
 
 
 def is_dispatcher(function: FunctionType) -> bool:
@@ -44,7 +44,7 @@ def home_of(definition: Any) -> tuple[str, str] | None:
     if issubclass(type(definition), ModuleType):
         module, name = namespace_of(definition).get("__name__"), ""
     elif issubclass(type(definition), type):
-        module, name = module_of(definition), type.__dict__["__qualname__"].__get__(definition)
+        module, name = module_of(definition), peek(definition, "__qualname__")
     else:
         module, name = getattr(definition, "__module__", None), getattr(definition, "__qualname__", None)
     return (module, name) if type(module) is str and type(name) is str else None
@@ -60,7 +60,7 @@ def name_of(definition: Any, is_job: Callable[[str], bool]) -> tuple[str, str] |
     if module == "__main__" or "<" in name:
         return None
     if not is_job(module):  # These keep their names even while the driver has patched the library.
-        if issubclass(type(definition), type) and not definition.__flags__ & _HEAP_TYPE:
+        if issubclass(type(definition), type) and not peek(definition, "__flags__") & _HEAP_TYPE:
             return home
         if type(definition) is FunctionType and definition.__code__.co_qualname == name:
             return home if definition.__globals__.get("__name__") == module else None

@@ -15,7 +15,7 @@ from typing import Any
 
 from tenure._state.digests import definitions
 from tenure._state.digests.contents import ATOMS, Contents
-from tenure._state.digests.scope import module_of, namespace_of
+from tenure._state.digests.scope import module_of, namespace_of, peek
 
 Outline = tuple[tuple[str, str], ...]
 """A text for the value itself and for its first few parts, each after its path, such as `['rate']`."""
@@ -33,7 +33,7 @@ def outline_of(name: str, value: object, contents: Contents) -> Outline:
     """It leaves out what is not compared, which could otherwise pass for the difference."""
     found = [("", value)]
     for path, parent in found:  # Breadth first, since the list grows.
-        if type(parent) not in ATOMS:
+        if id(type(parent)) not in ATOMS:
             parts = itertools.islice(_parts_of(parent, contents), _MOST_PARTS - len(found))
             found += ((path + step, it) for step, it in parts)
     return tuple((path, _text_of(name + path, _without_root(it, contents))) for path, it in found)
@@ -78,20 +78,20 @@ def _parts_of_function(function: Any, contents: Contents) -> Iterator[tuple[str,
 
 
 def _text_of(name: str, value: Any) -> str:
-    if (kind := type(value)) in (str, bytes):
+    if (kind := type(value)) is str or kind is bytes:
         text = repr(value[:_LONGEST_TEXT]) + "..." * (len(value) > _LONGEST_TEXT)
         is_secret = _SECRET.search(name) or (kind is str and "@" in value[:1000] and "://" in value[:1000])
         return f"a text of {_count(len(value), 'character')}" if is_secret else text
     if kind is int:
         return repr(value) if value.bit_length() < 200 else "a large int"
-    if kind in _SHOWN:
+    if type(kind) is type and kind in _SHOWN:
         return repr(value)
-    if kind in _PRINTED or (
-        module_of(kind) == "numpy" and kind.__name__.startswith(("float", "int", "bool"))
+    if (type(kind) is type and kind in _PRINTED) or (
+        module_of(kind) == "numpy" and peek(kind, "__name__").startswith(("float", "int", "bool"))
     ):
         return str(value)
     if issubclass(kind, enum.Enum):
-        return f"{kind.__name__}.{namespace_of(value).get('_name_')}"
+        return f"{peek(kind, '__name__')}.{namespace_of(value).get('_name_')}"
     if definitions.is_remote(kind):
         return "a remote function"
     if definitions.is_definition(kind):
@@ -99,14 +99,14 @@ def _text_of(name: str, value: Any) -> str:
         home = ".".join(filter(None, definitions.home_of(value) or ()))
         line = f" of line {value.__code__.co_firstlineno}" if "<" in home and kind is FunctionType else ""
         return f"the {word} {home}{line}" if home else f"a {word}"
-    text = f"{'an' if kind.__name__[:1] in 'AEIOaeio' else 'a'} {kind.__name__}"
+    text = f"{'an' if peek(kind, '__name__')[:1] in 'AEIOaeio' else 'a'} {peek(kind, '__name__')}"
     for base in _CONTAINERS:
         if issubclass(kind, base):
             return f"{text} of {_count(base.__len__(value), 'item')}"
-    if kind.__name__ in ("ndarray", "DataFrame", "Series") and module_of(kind).startswith(
+    if peek(kind, "__name__") in ("ndarray", "DataFrame", "Series") and module_of(kind).startswith(
         ("numpy", "pandas")
     ):
-        return f"{'an array' if kind.__name__ == 'ndarray' else text} of shape {value.shape}"
+        return f"{'an array' if peek(kind, '__name__') == 'ndarray' else text} of shape {value.shape}"
     return text
 
 

@@ -8,7 +8,7 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from tenure._state.digests.scope import Exemptions, module_of, namespace_of
+from tenure._state.digests.scope import Exemptions, module_of, namespace_of, peek
 
 _OF_EACH_PROCESS = {
     "_abc._abc_data",
@@ -121,7 +121,7 @@ class Layout(NamedTuple):
 
 
 def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions) -> Layout:
-    bases, name = kind.__mro__, name_of_class(kind)
+    bases, name = peek(kind, "__mro__"), name_of_class(kind)
     module = module_of(kind)
     is_local = not exemptions.classes.isdisjoint(map(id, bases))
     is_immutable = module in _IMMUTABLE or name in _IMMUTABLE
@@ -145,7 +145,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         defining_attributes=[] if is_local else " ".join(defining).split(),
         native_base=next(it for it in bases if not _is_written_in_python(it)),
         has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
-        or (kind in copyreg.dispatch_table and not is_job(module)),
+        or (not is_job(module) and any(it is kind for it in copyreg.dispatch_table)),
         slots=[(name, it) for name, it in members if type(it) is types.MemberDescriptorType],
         cached_properties=cached,
         skipped=skipped | _CACHES_OF_AN_ENUM if issubclass(kind, enum.Enum | enum.EnumMeta) else skipped,
@@ -155,14 +155,14 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
 def _is_of_each_process(kind: type) -> bool:
     if issubclass(kind, io.StringIO | io.BytesIO) or module_of(kind) in _STATEMENTS:
         return False
-    if kind.__name__.lower() == "swigvarlink":  # SWIG's `cvar` is the library's own state.
+    if peek(kind, "__name__").lower() == "swigvarlink":  # SWIG's `cvar` is the library's own state.
         return True
-    is_listed = not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, kind.__mro__))
+    is_listed = not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, peek(kind, "__mro__")))
     return is_listed or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
 
 
 def name_of_class(kind: type) -> str:
-    return f"{module_of(kind)}.{kind.__qualname__}"
+    return f"{module_of(kind)}.{peek(kind, '__qualname__')}"
 
 
 def package_of(kind: type) -> str:
@@ -171,16 +171,16 @@ def package_of(kind: type) -> str:
 
 def _is_written_in_python(cls: type) -> bool:
     """A `class` statement adds only slots, a `__dict__` and a weak list to its base's memory."""
-    if not cls.__flags__ & _HEAP_TYPE or (base := cls.__base__) is None:
+    if not peek(cls, "__flags__") & _HEAP_TYPE or (base := peek(cls, "__base__")) is None:
         return False
     members = namespace_of(cls).values()
-    if type(namespace_of(cls).get("__new__")) is types.BuiltinFunctionType and cls.__new__.__self__ is cls:  # type: ignore[attr-defined]
+    if type(new := namespace_of(cls).get("__new__")) is types.BuiltinFunctionType and new.__self__ is cls:
         return False
     native_methods = types.WrapperDescriptorType, types.MethodDescriptorType
     if any(type(it) in native_methods and it.__objclass__ is cls for it in members):
         return False
     slots = sum(type(it) is types.MemberDescriptorType for it in members)
-    hidden = (cls.__weakrefoffset__ > 0 >= base.__weakrefoffset__) + (
-        bool(cls.__dictoffset__) > bool(base.__dictoffset__)
+    hidden = (peek(cls, "__weakrefoffset__") > 0 >= peek(base, "__weakrefoffset__")) + (
+        bool(peek(cls, "__dictoffset__")) > bool(peek(base, "__dictoffset__"))
     )
-    return cls.__basicsize__ <= base.__basicsize__ + tuple.__itemsize__ * (slots + hidden)
+    return bool(peek(cls, "__basicsize__") <= peek(base, "__basicsize__") + tuple.__itemsize__ * (slots + hidden))

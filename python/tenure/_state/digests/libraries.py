@@ -11,7 +11,7 @@ from typing import Any
 from tenure._mapped_files import check_readable
 from tenure._native import hash_pieces
 from tenure._state.digests.layouts import name_of_class
-from tenure._state.digests.scope import module_of
+from tenure._state.digests.scope import module_of, peek
 
 _LARGEST_MAP_BYTES = 256 << 20
 
@@ -35,10 +35,11 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
     if issubclass(kind, threading.local):
         return _parts_of_thread_local
     if any(
-        it.__name__ in ("DataFrame", "Series") and module_of(it).startswith("pandas") for it in kind.__mro__
+        peek(it, "__name__") in ("DataFrame", "Series") and module_of(it).startswith("pandas")
+        for it in peek(kind, "__mro__")
     ):
         return _parts_of_frame
-    if module_of(kind).startswith("pandas") and kind.__name__.endswith("Index"):
+    if module_of(kind).startswith("pandas") and peek(kind, "__name__").endswith("Index"):
         return _parts_of_index
     return _READERS.get(name_of_class(kind))
 
@@ -63,7 +64,10 @@ def memory_under_frame(frame: Any) -> list[Memory]:
 
 def memory_under(obj: object) -> list[Memory]:
     """For an array of a subclass, whose reducer does not show what it shares."""
-    return [Memory(obj)] if issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())) else []
+    if not issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())):
+        return []
+    check_readable(obj)
+    return [Memory(obj)]
 
 
 def is_frame(kind: type) -> bool:
@@ -78,6 +82,7 @@ def is_global_generator(obj: object) -> bool:
 
 def _cells_of(array: Any) -> list[object]:
     """It leaves out strides and padding, which differ between equal arrays."""
+    check_readable(array)
     dtype = array.dtype
     if dtype.names:
         return [array.shape, *(part for name in dtype.names for part in (name, *_cells_of(array[name])))]
@@ -89,7 +94,6 @@ def _cells_of(array: Any) -> list[object]:
 
 
 def _parts_of_array(array: Any) -> list[object]:
-    check_readable(array)
     return [Memory(array), *_cells_of(array)]
 
 

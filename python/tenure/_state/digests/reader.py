@@ -8,12 +8,13 @@ from typing import Any, NamedTuple
 
 from tenure._native import Parts
 from tenure._state.digests import definitions, slow_checks
+from tenure._state.digests.caches import Cache
 from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
 from tenure._state.digests.contents import Contents
 from tenure._state.digests.descriptions import outline_of
 from tenure._state.digests.objects import Node, Objects
-from tenure._state.digests.results import CacheCheck, results_in
-from tenure._state.digests.scope import Scope, namespace_of, resolve
+from tenure._state.digests.results import CacheCheck, keys_in, results_in
+from tenure._state.digests.scope import Scope, namespace_of, peek, resolve
 
 
 class _Root(NamedTuple):
@@ -38,6 +39,9 @@ class Reader:
         self._namespaces = Parts(())
         self._nodes: dict[Place, Node] = {}
         self._cache_checks: dict[str, CacheCheck] = {}
+        self._cached: dict[tuple[str, CacheKey, int], tuple[Cache, object]] = {}
+        """Without `watches`, the keys in the caches, and which of those the reading before did not have."""
+        self._newly_cached = set[tuple[str, CacheKey, int]]()
 
     @property
     def holds_results(self) -> bool:
@@ -65,9 +69,16 @@ class Reader:
         checks = self._cache_checks.items()
         return [it for name, check in checks if name in callers for it in check.differences(callers[name])]
 
+    def drop_results_absent_from(self, callers: Mapping[str, ModuleDigest]) -> None:
+        """An import or a set-up has just cached these here, so the caller must have cleared them."""
+        for module, place, digest in self._newly_cached:
+            if module in callers and digest not in callers[module].results.get(place, ()):
+                cache, key = self._cached[module, place, digest]
+                cache.remove(key)
+
     def read(self, modules: Mapping[str, ModuleType], scope: Scope) -> dict[str, ModuleDigest]:
         """`modules` are in the order of their imports."""
-        objects, contents = self._objects, Contents(scope)
+        objects, contents, cached_before = self._objects, Contents(scope), set(self._cached)
         self.clear()  # An interrupted reading must not be built upon.
         if objects is None or not _can_build_on(objects.contents, contents):
             objects = Objects(contents, self._watches)
@@ -79,6 +90,7 @@ class Reader:
         }
         kept = [*self._nodes.values()]
         digests = self._digests(roots, objects, kept)
+        self._newly_cached = self._cached.keys() - cached_before
         if self._watches:
             if objects.has_left_a_constant(kept, constants := self._constants(objects, scope)):
                 return self.read(modules, scope)
@@ -107,6 +119,8 @@ class Reader:
             digests[module] = ModuleDigest(variables[module], needed, beside, results)
             if own := {key: objects.caches[node] for key, node in caches[module].items()}:
                 self._cache_checks[module] = CacheCheck(module, own, objects.contents.scope)
+                keys = {} if self._watches else keys_in(own, objects)
+                self._cached |= {(module, *at): (own[at[0]], key) for at, key in keys.items()}
         return digests
 
     def _survey(
@@ -179,7 +193,7 @@ class _Search:
         compared, needs = value, frozenset[str]()
         if is_home and issubclass(type(value), type) and (self._scope.sent or not is_local):
             yield from self._members(module, path, value)
-            compared = type(value), value.__bases__
+            compared = type(value), peek(value, "__bases__")
             homes = map(definitions.home_of, type.__subclasses__(value))
             needs = frozenset(it[0] for it in homes if it and "<" not in it[1] and self._scope.is_job(it[0]))
         if is_local:
@@ -192,7 +206,9 @@ class _Search:
     def _members(self, module: str, path: str, cls: type) -> Iterator[tuple[str, _Root]]:
         for part in cls, *gc.get_referents(namespace_of(cls)):
             self._namespaces.add(0, part)
-        members = definitions.members_of(cls, self._objects.contents.exemptions.names_in(cls.__mro__))
+        members = definitions.members_of(
+            cls, self._objects.contents.exemptions.names_in(peek(cls, "__mro__"))
+        )
         for name in sorted(members, key=str):
             yield from self._roots_at(module, f"{path}.{name}", members[name])
 

@@ -36,6 +36,13 @@ def results_in(caches: dict[CacheKey, Node], objects: Objects, roots: list[Node]
     return results
 
 
+def keys_in(caches: Mapping[CacheKey, Cache], objects: Objects) -> dict[tuple[CacheKey, int], object]:
+    """By their caches and their digests."""
+    keys = [(place, key) for place, cache in caches.items() for key, _ in cache.entries()]
+    found = objects.digests_of([key for _, key in keys], [])
+    return {(place, it.digest): key for (place, key), it in zip(keys, found, strict=True)}
+
+
 class CacheCheck:
     """Compares each result once, so that a later change to it by a task is that task's own."""
 

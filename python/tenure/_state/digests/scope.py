@@ -48,7 +48,7 @@ class Exemptions(NamedTuple):
         classes = set()
         for name in scope.local:
             owner, last, value = resolve(name)
-            if issubclass(type(value), type) and value.__name__ == last:
+            if issubclass(type(value), type) and peek(value, "__name__") == last:
                 classes.add(id(value))
             if owner is not ABSENT:
                 attributes[id(owner)] = attributes.get(id(owner), frozenset()) | {last}
@@ -69,10 +69,15 @@ def resolve(name: str) -> tuple[Any, str, Any]:
     return ABSENT, parts[-1], ABSENT
 
 
+def peek(cls: type, name: str) -> Any:
+    """An attribute that every class has, such as `__mro__`. It does not call a hook of the metaclass."""
+    return type.__dict__[name].__get__(cls)
+
+
 def module_of(cls: type) -> str:
     """A class that native code or `eval` has made may have none."""
     try:
-        return str(type.__dict__["__module__"].__get__(cls))
+        return str(peek(cls, "__module__"))
     except AttributeError:
         return ""
 
@@ -81,7 +86,7 @@ def namespace_of(owner: Any) -> Mapping[str, Any]:
     """Like `vars`, but it calls no hook, which could load a lazy module or resolve a proxy."""
     try:
         if issubclass(type(owner), type):
-            return type.__dict__["__dict__"].__get__(owner)  # type: ignore[no-any-return]
+            return peek(owner, "__dict__")  # type: ignore[no-any-return]
         return object.__getattribute__(owner, "__dict__")  # type: ignore[no-any-return]
     except (AttributeError, TypeError):
         return {}
