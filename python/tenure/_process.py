@@ -4,7 +4,6 @@ After `from os import environ`, a copy would lack the worker's variables, and wr
 An argument or a result that is one of them is a copy, as any other is.
 """
 
-import importlib
 import os
 import sys
 from typing import Any
@@ -23,10 +22,9 @@ class Own:
 
 
 def reduce(value: object) -> tuple[Any, ...] | None:
-    if type(value).__name__ == "Context" and type(value).__module__ == "decimal":
-        decimal = importlib.import_module("decimal")
+    if type(value) is getattr(decimal := sys.modules.get("decimal"), "Context", None) and decimal:
         return (decimal.getcontext, ()) if value is decimal.getcontext() else None
-    if type(value) in (dict, list, type(os.environ)):
+    if type(value) is dict or type(value) is list or type(value) is type(os.environ):
         return next(((getattr, it) for it in _VARIABLES if value is getattr(*it)), None)
     return None
 

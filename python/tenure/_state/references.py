@@ -11,6 +11,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _process, _wrappers
 from tenure._state import declarations, history, modules
+from tenure._state.digests import scope
 from tenure._state.modules import ABSENT, Place
 
 _MOST_SPARE_BYTES = 8 << 10
@@ -93,7 +94,7 @@ def _decorated(module: str, path: str, spare_copy: bytes | None) -> object:
 
 
 def _is_remote(value: object) -> bool:
-    return type(value).__module__ == "tenure._remote"
+    return scope.module_of(type(value)) == "tenure._remote"
 
 
 def is_definition(value: object) -> bool:
@@ -106,7 +107,9 @@ def has_identity(value: object) -> bool:
     hash_ = modules.special_method(type(value), "__hash__")
     if value is None or (hash_ is not None and hash_ is not vars(object)["__hash__"]) or is_definition(value):
         return False
-    return type(value).__module__ not in ("__future__", "logging", "typing") and not _process.reduce(value)
+    return scope.module_of(type(value)) not in ("__future__", "logging", "typing") and not _process.reduce(
+        value
+    )
 
 
 def forget_places() -> None:

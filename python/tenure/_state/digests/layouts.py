@@ -180,7 +180,8 @@ def _is_written_in_python(cls: type) -> bool:
     if any(type(it) in native_methods and it.__objclass__ is cls for it in members):
         return False
     slots = sum(type(it) is types.MemberDescriptorType for it in members)
-    hidden = (peek(cls, "__weakrefoffset__") > 0 >= peek(base, "__weakrefoffset__")) + (
-        bool(peek(cls, "__dictoffset__")) > bool(peek(base, "__dictoffset__"))
-    )
-    return bool(peek(cls, "__basicsize__") <= peek(base, "__basicsize__") + tuple.__itemsize__ * (slots + hidden))
+    added = {
+        it: peek(cls, it) - peek(base, it) for it in ("__basicsize__", "__dictoffset__", "__weakrefoffset__")
+    }
+    words = slots + bool(added["__dictoffset__"]) + (added["__weakrefoffset__"] > 0)
+    return bool(added["__basicsize__"] <= words * tuple.__itemsize__)
