@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local
 
 pytestmark = REPRODUCTION
 
@@ -26,8 +27,9 @@ def in_two_pools(function):
 def show(where, function):
     try:
         print(where(function))
-    except (RuntimeError, ValueError) as error:
-        print("error:", error)
+    except (ValueError, tenure.exceptions.StateError) as error:
+        print("error:", *getattr(error, "variables", [error]))
+        print(error, file=sys.stderr)
 """
 
 
@@ -57,14 +59,13 @@ def test_an_inner_pools_import_has_the_values_of_its_time(run):
     assert run(main, config="RATE = 1", early=reader, middle=reader) == "(1, 2, 3)\n(1, 2, 3)"
 
 
-def test_an_inner_pool_has_the_scripts_function_in_a_module_or_raises(run):
+def test_an_inner_pool_has_the_scripts_function_in_a_module(run):
     main = """
         import config, other
         config.HOOK, other.HOOK = lambda: 2, lambda: 3
         show(in_a_pool, lambda: other.HOOK() and in_a_pool(lambda: __import__("config").HOOK()))
         """
-    answer = run(main, config="HOOK = lambda: 1", other="HOOK = None")
-    assert answer == "2" or "has changed config.HOOK" in answer
+    assert run(main, config="HOOK = lambda: 1", other="HOOK = None") == "2"
 
 
 def test_a_tasks_write_to_a_small_mapped_file_arrives_or_raises(run, tmp_path):
@@ -102,8 +103,9 @@ def test_a_default_does_not_keep_an_array_that_has_another_size(run):
         show(in_a_task, case.other), show(in_a_task, case.first)
         """
     other, first = run(main, case=case).split("\n", 1)
-    assert other == "7"
-    assert first == "5.0" or "has changed case.TABLE" in first
+    assert other == first == "error: case.TABLE case.first"
+    main = main.replace("case.TABLE[0] = 5", "tenure.setup(case.TABLE.fill, 5), tenure.local('case')")
+    assert run(main, case=case).split() == ["7", "5.0"]
 
 
 @pytest.mark.parametrize("where", ["in_a_task", "in_a_pool"])
@@ -194,17 +196,16 @@ def test_a_series_over_an_array_that_has_another_size_is_not_stale(run):
         def first(): return float(SERIES[0])
         """
     main = "os.IS_DRIVER = in_a_task(int) == 0\nimport case\ncase.TABLE[0] = 5\nshow(in_a_task, case.first)"
-    assert run(main, case=case).startswith(("5.0", "error"))
+    assert run(main, case=case) == "error: case.SERIES case.TABLE"
 
 
-@pytest.mark.xfail(reason="W256", raises=AssertionError, strict=True)
 def test_a_task_does_not_ignore_a_wrapper_that_cannot_be_sent(run):
     main = """
         import functools, socket, rates
         rates.rate = functools.wraps(rates.rate)(lambda line=socket.socket(): 2)
         show(in_a_task, rates.price)
         """
-    assert run(main, rates="def rate(): return 1\ndef price(): return rate()").startswith(("2", "error"))
+    assert run(main, rates="def rate(): return 1\ndef price(): return rate()") == "error: rates.rate"
 
 
 def test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map(run):
@@ -218,7 +219,13 @@ def test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map(run):
     assert run(main, data="TABLE = None\ndef rate(): return 5").split() == ["5", "5"]
 
 
-OPEN_CASES = {
-    "test_the_task_of_a_pools_call_has_a_change_to_a_module_that_the_call_has_not_imported": "R41",
-    "test_a_series_over_an_array_that_has_another_size_is_not_stale": "R41",
+REMEDIES = {
+    "test_a_tasks_write_to_a_small_mapped_file_arrives_or_raises": local("results.FILE"),
+    "test_a_recursive_task_keeps_no_note_of_its_parents_set_up": local("formats.kinds"),
+    "test_a_task_sees_a_later_write_to_a_map_that_the_script_has_given_a_module[map]": edit(
+        "data.TABLE = mapped",
+        "tenure.setup(lambda it: setattr(data, 'TABLE', numpy.memmap(it)), mapped.filename)",
+        "data.TABLE",
+    ),
+    "test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map": local("data.TABLE"),
 }

@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.remedies import local, send, setup
+
 pytestmark = pytest.mark.by_version
 
 EFFECT = """
@@ -232,27 +234,24 @@ def start(site, program: str, **modules: str):
     return site.start(program)
 
 
-def test_a_task_finds_in_each_module_what_the_driver_does(site):
-    modules = {f"case{number}": source for number, source in enumerate(MODULES.values())}
-    program = f"""
-        for name, module in zip({list(MODULES)}, map(__import__, {list(modules)})):
-            vars(module).get("change", int)()
-            report([name, module.check(), run(module.check)])
-        """
+CHECK = """
+    import case
+    vars(case).get("change", int)()
+    report([case.check(), run(case.check)])
+    """
+
+
+@pytest.mark.parametrize("name", MODULES)
+def test_a_task_finds_in_a_module_what_the_driver_does(site, name):
     registry = "ITEMS = []\ndef enter(item): ITEMS.append(item)"
-    driver = start(site, program, effect=EFFECT, registry=registry, **modules)
-    assert [driver.read() for _ in MODULES] == [[name, True, True] for name in MODULES], driver.output()
+    driver = start(site, CHECK, effect=EFFECT, registry=registry, case=MODULES[name])
+    assert driver.read() == [True, True], driver.output()
 
 
-def test_a_task_does_not_repeat_a_set_up_whose_effect_it_has(site):
-    modules = {f"case{number}": source for number, source in enumerate(SET_UPS.values())}
-    program = f"""
-        for name, module in zip({list(SET_UPS)}, map(__import__, {list(modules)})):
-            vars(module).get("change", int)()
-            report([name, module.check(), run(module.check)])
-        """
-    driver = start(site, program, **modules)
-    assert [it for _ in SET_UPS if (it := driver.read())[1:] != [True, True]] == [], driver.output()
+@pytest.mark.parametrize("name", SET_UPS)
+def test_a_task_does_not_repeat_a_set_up_whose_effect_it_has(site, name):
+    driver = start(site, CHECK, case=SET_UPS[name])
+    assert driver.read() == [True, True], driver.output()
 
 
 def test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same(site):
@@ -367,7 +366,8 @@ def test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers(site
         """
     program = """
         import stats
-        report([len({stats.note() and run(stats.note) for _ in range(10)}) <= 3, run(stats.read)])
+        workers = {stats.note() and run(stats.note) for _ in range(10)}
+        report([len(workers) <= 3, run(stats.read)])
         """
     driver = start(site, program, stats=stats)
     assert driver.read() == [True, [10, 10, 5]], driver.output()
@@ -392,6 +392,7 @@ def test_a_task_does_not_pass_over_added_objects_that_cannot_be_sent(site):
         """
     driver = start(site, program, book=book)
     assert driver.read() == ["error"] * 3, driver.output()
+    assert "book.LISTED, book.NAMED and book.PAIRED" in driver.finish()
 
 
 def test_a_view_that_a_function_was_sent_with_is_let_go_when_the_script_drops_it(site):
@@ -464,7 +465,6 @@ def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own
     assert driver.read() is True, driver.output()
 
 
-@pytest.mark.xfail(reason="W86", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     "case",
     [
@@ -485,8 +485,59 @@ def test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own
             return is_registered()
         """,
     ],
-    ids=["W86, a flag in an instance", "W86, beside data"],
+    ids=["a flag in an instance", "beside data"],
 )
 def test_a_task_runs_a_set_up_that_the_driver_has_run(site, case):
     driver = start(site, "import case; case.check(); report(run(case.check))", case=REGISTER + case)
     assert driver.read() is True, driver.output()
+
+
+def changed(names):
+    return setup('vars(case).get("change", int)()', names)
+
+
+FOUND = {
+    "a table of another module is filled once": local("case.IS_LOADED", "registry.ITEMS"),
+    "a setting beside a counter travels": send("case.IS_ANTITHETIC") + local("case.CALLS"),
+    "a setting of a connection travels": send("case.URL") + local("case.CONNECTION"),
+    "a number that is added to is no counter": send("case.RATE"),
+    "settings that are loaded under a lock travel": send("case.SETTINGS"),
+    "a flag stays with its connection": local("case.DATABASE", "case.Shared.is_open", "case.Shared.socket"),
+    "a loader may be two functions": local("case.IS_SET_UP", "case.SOCKET"),
+    "a worker makes its own loggers and opens its own files": local("case.FILE", "case.LOG", "case.LOGS"),
+    "a worker makes its own name": local("case.NAME"),
+    "a worker makes its own generator": local("case.Dice.only"),
+    "a pool of threads is the worker's own": send("case.ENGINE.paths").naming("case.ENGINE"),
+    "a choice between sentinels travels": changed("case.MODE"),
+    "an object with slots is changed in place": changed("case.SETTINGS"),
+    "a switch that a task could also turn on travels": send("case.IS_ANTITHETIC"),
+    "a copy does not clean up the driver's file": changed("case.SCRATCH"),
+    "a set of what is loaded travels with its table": send("case.LOADED", "case.ROWS"),
+    "a sentinel in a changed value is itself": changed("case.RATES"),
+}
+NOT_REPEATED = {
+    "that begins a file": send("case.PATH", "case.STATE"),
+    "whose result the driver has reset": send("case.MODEL"),
+    "whose flag is a setting": send("case.OPTIONS"),
+}
+REMEDIES = {
+    **{f"test_a_task_finds_in_a_module_what_the_driver_does[{it}]": FOUND[it] for it in MODULES},
+    **{f"test_a_task_does_not_repeat_a_set_up_whose_effect_it_has[{it}]": NOT_REPEATED[it] for it in SET_UPS},
+    "test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same": send("case.QUOTES"),
+    "test_a_script_that_only_seems_to_set_a_variable_leaves_it_to_the_worker": local(
+        "case.USES", "case.table"
+    ),
+    "test_a_module_that_is_imported_after_a_change_keeps_the_values_of_its_own_process": local("model.PID"),
+    "test_a_thread_does_not_send_old_values_while_another_works_out_the_new": local("config.PICKLING"),
+    "test_logs_that_the_driver_and_its_tasks_only_add_to_need_no_new_workers": local(
+        "stats.COUNTS", "stats.LOG", "stats.SECONDS"
+    ),
+    "test_an_import_that_has_not_read_a_change_is_not_sent_whole": local("case.PID"),
+    "test_an_import_that_adds_to_what_the_driver_does_keeps_the_values_of_its_own_process": local(
+        "case.PID", "notes.DAYS"
+    ),
+    "test_a_task_runs_a_set_up_that_the_driver_has_run[a flag in an instance]": setup(
+        "case.check()", "case.FORMATS"
+    ),
+    "test_a_task_runs_a_set_up_that_the_driver_has_run[beside data]": setup("case.check()", "case.RATES"),
+}

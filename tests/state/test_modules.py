@@ -7,6 +7,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, send, setup
 
 pytestmark = REPRODUCTION
 
@@ -56,11 +57,6 @@ TRADES = """
     ],
 )
 def test_a_task_sees_a_change_to_every_row_of_a_modules_book(site, source, change):
-    """The task has the book as the import made it, with no error. The frame's pickle takes 1.5 MB.
-
-    Each date, `Decimal` or instance counts as 1 KiB of the 64 MiB that are compared, so the comparison ends
-    before it has come to any notional.
-    """
     write_package(site, book=source)
     here, there = in_the_driver_and_in_a_task(site, f"from risk import book\n{change}", "book.total")
     assert there == here
@@ -75,11 +71,6 @@ def test_a_task_sees_a_change_to_every_row_of_a_modules_book(site, source, chang
     ],
 )
 def test_a_property_of_a_modules_trades_sees_the_drivers_setting(site, desks, trades):
-    """The task uses the default rate, with no error, though its code mentions the class of the trades.
-
-    The search for code comes to that class with no room left, so it does not open the property. It marks the
-    property as visited, and so never looks at it again.
-    """
     book = f"""
         from . import config
         class Trade:
@@ -108,10 +99,6 @@ def test_a_property_of_a_modules_trades_sees_the_drivers_setting(site, desks, tr
     ],
 )
 def test_a_task_sees_a_change_to_a_modules_models_that_have_a_generator_each(site, slots, models, each):
-    """The task has the volatilities that the import gave, with no error. It never draws from the generators.
-
-    A value that cannot be sent whole is sent part by part only if it is a dict or has just a `__dict__`.
-    """
     source = f"""
         import dataclasses, types, numpy
         @dataclasses.dataclass(slots={slots})
@@ -129,7 +116,6 @@ def test_a_task_sees_a_change_to_a_modules_models_that_have_a_generator_each(sit
 
 @pytest.mark.parametrize("order", ["list", pytest.param("sorted", id="control")])
 def test_a_modules_list_that_was_made_from_a_set_has_the_drivers_order_in_a_task(site, order):
-    """Each exposure is put down to another currency, with no error, since workers have another hash seed."""
     factors = f"""
         TRADES = list(zip("AUD CAD CHF CNY DKK EUR GBP HKD JPY NOK SEK USD".split(), range(12)))
         CURRENCIES = {order}({{currency for currency, _ in TRADES}})
@@ -207,7 +193,6 @@ WAYS_TO_A_SETTING = {
 
 @pytest.mark.parametrize("way", WAYS_TO_A_SETTING)
 def test_a_task_sees_the_drivers_setting_whichever_way_its_module_keeps_it(site, way):
-    """The task has the default, with no error."""
     config, pricing, change = WAYS_TO_A_SETTING[way]
     write_package(site, config=config, pricing=pricing)
     script = f"from risk import config, pricing\n{change}"
@@ -230,7 +215,6 @@ spec.loader.exec_module(rates)
     ],
 )
 def test_a_task_sees_a_change_to_a_module_that_was_loaded_by_its_path(site, loading):
-    """The module is sent, and the change is not. The task has the default, with no error."""
     site.write("home/job/desks/rates.py", CONFIG + "def rate(): return RATE\n")
     assert in_the_driver_and_in_a_task(site, f"{loading}\nrates.RATE = 0.05", "rates.rate") == [0.05, 0.05]
 
@@ -244,10 +228,6 @@ def test_a_task_sees_a_change_to_a_module_that_was_loaded_by_its_path(site, load
     ],
 )
 def test_settings_that_are_a_default_argument_have_the_drivers_change(site, library, head):
-    """The worker's variable gets a new object, and the default keeps the old one. There is no error.
-
-    It takes an object with both slots and a `__dict__`, as all of pydantic's models have.
-    """
     pytest.importorskip(library)
     base = "class Base: __slots__ = ('source',)"
     config = f"import {library}\n{base}\n{head}\n    rate: float = 0.01\nsettings = Settings()\n"
@@ -373,7 +353,6 @@ def test_a_job_has_one_version_of_a_module_in_a_folder_that_its_code_puts_on_the
 
 @pytest.mark.parametrize("method", ["__getattr__", pytest.param("__getitem__", id="control")])
 def test_tasks_run_after_a_change_to_settings_whose_class_looks_up_its_attributes(site, method):
-    """Every later task of the job raises `RecursionError` as its worker loads the change, even `lambda: 1`."""
     config = f"""
         class Settings:
             def __init__(self, **values): self.values = values
@@ -489,6 +468,24 @@ def test_a_rebuild_does_not_import_a_module_that_its_first_run_found_absent(site
     assert read_again(site, lambda: (node.kill(), node.start()), meanwhile=meanwhile) == 300_000
 
 
-OPEN_CASES = {
-    "test_a_modules_list_that_was_made_from_a_set_has_the_drivers_order_in_a_task[list]": "R43",
+WAY = "test_a_task_sees_the_drivers_setting_whichever_way_its_module_keeps_it"
+REMEDIES = {
+    "test_a_task_sees_a_change_to_every_row_of_a_modules_book": send("risk.book.BOOK"),
+    "test_a_task_sees_a_change_to_a_modules_models_that_have_a_generator_each": send("risk.models.MODELS"),
+    "test_a_modules_list_that_was_made_from_a_set_has_the_drivers_order_in_a_task[list]": send(
+        "risk.factors.CURRENCIES"
+    ),
+    f"{WAY}[getattr_of_the_module]": setup("config.configure(RATE=0.05)", "risk.config._values"),
+    f"{WAY}[bound_method_of_a_dict]": send("risk.config.RATES"),
+    f"{WAY}[attribute_of_a_function]": send("risk.config.current.value").naming("risk.config.current"),
+    f"{WAY}[singledispatchmethod]": edit(
+        "config.Rates.of.register(str, lambda self, key: 0.05)",
+        "tenure.setup(lambda: config.Rates.of.register(str, lambda self, key: 0.05))",
+        "risk.config.Rates.of",
+    ),
+    "test_a_task_sees_a_change_to_a_module_that_was_loaded_by_its_path[by_path]": send("rates.RATE"),
+    "test_settings_that_are_a_default_argument_have_the_drivers_change": send("risk.config.settings"),
+    "test_tasks_run_after_a_change_to_settings_whose_class_looks_up_its_attributes": send(
+        "risk.config.settings"
+    ),
 }

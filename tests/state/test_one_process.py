@@ -11,6 +11,8 @@ import textwrap
 
 import pytest
 
+from support.remedies import edit, local, send, setup
+
 pytestmark = pytest.mark.by_version
 
 # Stands in for the package: a call runs at once, and a handle is its value.
@@ -294,6 +296,52 @@ MODULES = {
 }
 
 PROGRAMS = {
+    "the driver seeds a module's generator": """
+        import dice
+        dice.seed(5)
+        see(call(lambda: dice.RNG.random()))
+    """,
+    "a function extends a module's large table": """
+        import config
+        def stress(curve): curve.extend([0.5, bytes(17 << 20)])
+        stress(config.curve())
+        see(call(lambda: len(config.curve())))
+    """,
+    "a recursive task's child has its parent's variable": """
+        import os
+        @remote
+        def node(is_root):
+            if is_root: os.environ["MODE"] = "stress"
+            return get(node.remote(False)) if is_root else os.getenv("MODE")
+        see(get(node.remote(True)))
+    """,
+    "an import sets a variable": """
+        import os, pathlib
+        pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
+        __import__("importlib").invalidate_caches(), __import__("scenario")
+        see(call(lambda: os.environ.get("SCENARIO", "base")))
+    """,
+    "an option of pandas is a function that reads a global": """
+        import pandas as pd
+        pd.set_option("display.float_format", lambda it: f"{it:.{DIGITS}f}")
+        task = remote(lambda: pd.Series([1 / 3]).to_string())
+        for DIGITS in (2, 4): see(get(task.remote()))
+    """,
+    "the script changes the result of a module's cached function": """
+        import cached
+        child = remote(lambda: dict(cached.settings()))
+        parent = remote(lambda: get(child.remote()))
+        def main():
+            cached.PATHS = 7
+            settings = cached.settings()
+            for settings["days"] in (2, 3, 2):
+                see([get(child.remote()), get(parent.remote())])
+            cached.settings.cache_clear()
+            see(get(child.remote()))
+            cached.settings()["days"] = 2
+            see(get(child.remote()))
+        main()
+    """,
     "a large table that the script extends through its loader": """
         import config
         config.curve().extend([0.5, bytes(17 << 20)])
@@ -1609,11 +1657,6 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
 
 
 STILL_DIFFERENT = {
-    "W38": """
-        import dice
-        dice.seed(5)
-        see(call(lambda: dice.RNG.random()))
-    """,
     "W39": """
         RATE = 0.0
         class Bond:
@@ -1640,12 +1683,6 @@ STILL_DIFFERENT = {
             RATE = 1
             return np.ones(2).mean()
         see(call(average, remote(lambda: Book()).remote()))
-    """,
-    "W42": """
-        import config
-        def stress(curve): curve.extend([0.5, bytes(17 << 20)])
-        stress(config.curve())
-        see(call(lambda: len(config.curve())))
     """,
     "W106-attribute": """
         import mimetypes
@@ -1717,14 +1754,6 @@ STILL_DIFFERENT = {
         decimal.getcontext().prec = 28
         see(get(child.remote()))
     """,
-    "W112-recursion": """
-        import os
-        @remote
-        def node(is_root):
-            if is_root: os.environ["MODE"] = "stress"
-            return get(node.remote(False)) if is_root else os.getenv("MODE")
-        see(get(node.remote(True)))
-    """,
     "W112-reset": """
         COUNT = 0
         def count(is_reset):
@@ -1747,12 +1776,10 @@ ALWAYS_DIFFERENT = {
     "W106-attribute",
     "W106-global",
     "W106-script",
-    "W38",
     "W39",
     "W39-function",
     "W39-name",
     "W40",
-    "W42",
 }
 
 
@@ -1791,13 +1818,7 @@ def test_an_installed_package_is_imported_with_the_settings_that_its_caller_had_
     assert driver.read() == ["0." + "3" * digits for digits in (28, 30, 4, 4)], driver.output()
 
 
-@pytest.mark.parametrize(
-    "setter",
-    [
-        "driver",
-        pytest.param("parent", marks=pytest.mark.xfail(reason="W141", strict=True, raises=AssertionError)),
-    ],
-)
+@pytest.mark.parametrize("setter", ["driver", "parent"])
 def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site, setter):
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/wide/__init__.py", "")
@@ -2021,32 +2042,6 @@ NOT_SENT_WITH_A_CALL = {
         LIMIT = 2
         see(call(lambda name: globals().get(name, 0), "LIMIT"))
     """,
-    "W169-import": """
-        import os, pathlib
-        pathlib.Path("scenario.py").write_text("import os; os.environ['SCENARIO'] = 'up'")
-        __import__("importlib").invalidate_caches(), __import__("scenario")
-        see(call(lambda: os.environ.get("SCENARIO", "base")))
-    """,
-    "W169-format": """
-        import pandas as pd
-        pd.set_option("display.float_format", lambda it: f"{it:.{DIGITS}f}")
-        task = remote(lambda: pd.Series([1 / 3]).to_string())
-        for DIGITS in (2, 4): see(get(task.remote()))
-    """,
-    "W170-module": """
-        import cached
-        child = remote(lambda: dict(cached.settings()))
-        parent = remote(lambda: get(child.remote()))
-        def main():
-            cached.PATHS = 7
-            settings = cached.settings()
-            for settings["days"] in (2, 3, 2):
-                see([get(child.remote()), get(parent.remote())])
-            cached.settings.cache_clear()
-            see(get(child.remote()))
-            cached.settings()["days"] = 2
-            see(get(child.remote()))
-        main()
     """,
     "W170-parent": """
         import numbers
@@ -2076,7 +2071,7 @@ def test_a_task_does_not_use_a_modules_old_object_if_the_new_one_cannot_be_sent(
         engine.ENGINE.paths, engine.ENGINE.socket = 9, __import__("socket").socket()
         report([run(lambda: engine.ENGINE.paths), run(engine.square, 2)])
         """)
-    assert driver.read() == ["error", 4] and "has changed engine.ENGINE" in driver.finish()
+    assert driver.read() == ["error", "error"] and "It cannot be sent (TypeError" in driver.finish()
 
 
 COUNTING = """
@@ -2086,6 +2081,17 @@ COUNTING = """
         STATS["calls"] += 1
         return os.getpid()
     """
+
+
+def test_a_key_that_no_task_uses_needs_no_new_worker(site):
+    site.write("home/job/stats.py", COUNTING)
+    site.add_nodes()
+    driver = site.start("""
+        import stats
+        report([stats.STATS.update({step: 0.5}) or run(stats.count) for step in range(4)])
+        """)
+    [worker] = set(driver.read())
+    assert worker != "error", driver.output()
 
 
 @pytest.mark.parametrize("holder", ["numpy.array", "pandas.Series"])
@@ -2101,15 +2107,6 @@ def test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes(sit
     assert driver.read() is False, driver.output()
 
 
-@pytest.mark.xfail(reason="W178", raises=AssertionError, strict=True)
-def test_a_key_that_no_task_uses_needs_no_new_worker(site):
-    site.write("home/job/stats.py", COUNTING)
-    site.add_nodes()
-    driver = site.start("""
-        import stats
-        report(len({stats.STATS.update({step: 0.5}) or run(stats.count) for step in range(4)}))
-        """)
-    assert driver.read() == 1, driver.output()
 
 
 def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):
@@ -2161,9 +2158,10 @@ def test_a_counter_that_the_driver_and_its_tasks_add_to_needs_no_new_workers(sit
     site.add_nodes()
     driver = site.start("""
         import stats
-        report(len({stats.count() or run(lambda: stats.count() or os.getpid()) for _ in range(10)}))
+        report([stats.count() or run(lambda: stats.count() or os.getpid()) for _ in range(10)])
         """)
-    assert driver.read() <= 3, driver.output()
+    workers = set(driver.read())
+    assert "error" not in workers and len(workers) <= 3, driver.output()
 
 
 def compare(site, body: str) -> None:
@@ -2235,7 +2233,11 @@ def test_a_task_does_not_empty_a_file_that_the_command_line_names(site, tmp_path
         print(run(lambda: cli.RATE), file=cli.OUT, flush=True)
         report(open(sys.argv[2]).read())
         """)
-    assert driver.read() == "heading\n3\n", driver.output()
+    assert driver.read() == "heading\nerror\n", driver.output()
+    assert (
+        f"StateError: The caller has imported cli, and a worker that imports it again would empty {tmp_path}"
+        in driver.finish()
+    )
 
 
 def test_a_task_that_is_retried_starts_from_its_closure_as_it_was_sent(site):
@@ -2289,4 +2291,76 @@ EXPECTED_ERRORS = {
     "test_a_task_has_the_rest_of_the_scripts_state[W39-maker]": "came with another task's result",
     "test_a_task_has_the_rest_of_the_scripts_state[W39-read]": "came with another task's result",
     "test_a_task_has_the_rest_of_the_scripts_state[W39-refused]": "came with another task's result",
+}
+
+
+ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.ENGINE")
+FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
+HISTORY = send("pricing.HISTORY")
+NEEDED = {
+    "the driver seeds a module's generator": setup("dice.seed(5)", "dice.RNG"),
+    "a function extends a module's large table": send("config.CURVE"),
+    "the script changes the result of a module's cached function": edit(
+        'for settings["days"] in (2, 3, 2):',
+        "for days in (2, 3, 2):\n        tenure.setup(lambda: cached.settings().update(days=days))",
+        "cached.settings",
+    )
+    + edit('cached.settings()["days"] = 2', "tenure.setup(lambda: cached.settings().update(days=2))"),
+    "a large table that the script extends through its loader": send("config.CURVE"),
+    "a set-up that ran once is not undone by a parent's settings": local("os.environ.DESK"),
+    "a child does not take a set-up for done because its parent has its variable": FLAGGED,
+    "a child does not take the script's set-up for done": local("os.environ.IS_READY"),
+    "a child does not take the set-up of its argument for done": FLAGGED,
+    "a task has what the script has assigned in a library, and a module what it had at its import": send(
+        "middle.SEEN", "late.SEEN"
+    ),
+    "a child has the changes of a module that its default argument names": send("market.CURVE"),
+    "a module's functions share its globals": HISTORY
+    + send("market.CURVE", "pricing.LEVEL", "pricing.NOTES", "pricing.TABLE", "pricing.IS_LOADED").naming(),
+    "what the driver gave a module travels, and does not stay": HISTORY
+    + send("pricing.DESK", "pricing.LIMITS"),
+    "each call has the driver's modules as they are then": send(
+        "config.PARAMETERS", "config.RATE", "config.Swap.spread"
+    ),
+    "a module's nested class is changed, and an attribute is deleted": send(
+        "config.Swap.Leg.days", "config.Swap.cap"
+    ),
+    "a module's function has what the script has registered": setup(
+        "config.fee.register(Bond, lambda bond: 5)", "config.fee"
+    ),
+    "a module has what it copied from one that the driver had changed": ENGINE,
+    "what the driver loaded for itself does no harm": local(
+        "config.IS_LOADED", "config.IS_SET_UP", "config.LOCK", "config.RNG", "config.TABLE"
+    )
+    + local("config.SUBMITTED").naming(),
+    "a module's object is changed in place, and keeps its lock and its generator": ENGINE
+    + send("engine.ENGINE.paths", "engine.SETTINGS").naming("engine.SETTINGS"),
+    "a child has the modules that its parent has": ENGINE
+    + (local("engine.MEMO") + send("market.CURVE")).naming(),
+    "each call has a large value as it is then": send("config.TABLE"),
+    "the script has set what the task's code would load or count": send("ids.SURFACE"),
+    "a type is registered again with singledispatch": edit(
+        "register(function, kind, 0), register(function, kind, number)",
+        "(tenure.setup if function is not own else lambda f, *a: f(*a))(register, function, kind, number)",
+        "dispatch.value",
+    ),
+    "a module's table is loaded once": send("book.RUN"),
+    "a table that the driver has loaded is not loaded again": setup("book.load()", "book.TRADES")
+    + send("book.RUN"),
+    "what a script takes from a module is the module's": send("market.PARAMETERS"),
+    "a child gets the globals that its own parent has": send("book.RUN") + send("book.SHOCK").naming(),
+    "a stress run bumps a module and puts it back": send("market.CURVE") + send("market.Loan.price").naming(),
+    "a module's class with another name is itself": HISTORY,
+}
+REMEDIES = {
+    **{f"test_a_program_gives_what_it_gives_in_one_process[{name}]": it for name, it in NEEDED.items()},
+    "test_a_task_sees_what_the_driver_changed_in_a_module": send("market.CURVE"),
+    "test_a_key_that_no_task_uses_needs_no_new_worker": local("stats.STATS"),
+    "test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes": local("stats.STATS"),
+    "test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker": local(
+        "memo.CALLS", "memo.MEMO", "memo.Pricer.count", "memo.Pricer.memo"
+    ).naming("memo.CALLS", "memo.PRICER")
+    + send("memo.PRICER.rate").naming(),
+    "test_what_a_driver_drops_from_a_modules_registry_is_let_go": local("registry.KEPT"),
+    "test_a_counter_that_the_driver_and_its_tasks_add_to_needs_no_new_workers": local("stats.CALLS"),
 }

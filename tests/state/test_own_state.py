@@ -1,8 +1,9 @@
-"""R41: patches must not bring a worker what it had better make for itself, or modules that it never needs."""
+"""A worker makes for itself the caches, connections and set-ups that are declared local."""
 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local
 
 pytestmark = REPRODUCTION
 
@@ -111,13 +112,14 @@ def test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call(site
     program = """
         import case, os
         def work(x): return case.square(x) and os.getpid()
-        report(len({case.square(it) and run(work, it, timeout=80) for it in range(1, 17)}))
+        report([case.square(it) and run(work, it, timeout=80) for it in range(1, 17)])
         """
-    assert start(site, program, case=NOTING[what]).read(180) < 14
+    workers = set(start(site, program, case=NOTING[what]).read(180))
+    assert "error" not in workers and len(workers) < 14
 
 
 @pytest.mark.parametrize("when", ["after", "during", "control"])
-def test_a_worker_does_not_import_a_module_for_a_registry_that_no_task_reads(site, when):
+def test_a_worker_does_not_import_a_module_for_a_registry_that_is_local(site, when):
     registry = """
         import os
         ROUTES = {}
@@ -135,6 +137,7 @@ def test_a_worker_does_not_import_a_module_for_a_registry_that_no_task_reads(sit
         """
     program = """
         import os, registry
+        tenure.local("registry.ROUTES")
         os.IS_DRIVER = run(int) == 0
         import server
         report([server.SEEN, run(registry.has_started, timeout=80)])
@@ -160,9 +163,21 @@ def test_a_task_that_is_found_by_its_name_loads_its_table(site, what):
     assert tasks == own
 
 
-OPEN_CASES = {
-    "test_a_task_can_use_what_the_driver_has_used_first[set_up_beside_data]": "R41",
-    "test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call[default]": "R41",
-    "test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call[attribute]": "R41",
-    "test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call[ids]": "R41",
+FIRST_USE = "test_a_task_can_use_what_the_driver_has_used_first"
+CALLED_TOO = "test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call"
+REMEDIES = {
+    f"{FIRST_USE}[memo]": local("case.set_up"),
+    f"{FIRST_USE}[logger]": local("case.Log"),
+    f"{FIRST_USE}[set_up_beside_data]": local("case.Types"),
+    f"{FIRST_USE}[control_settings]": edit(
+        "case.Settings().rate = 5",
+        "tenure.setup(lambda: setattr(case.Settings(), 'rate', 5))",
+        "case.Settings",
+    ),
+    f"{FIRST_USE}[expiring_connection]": local("case.link"),
+    f"{FIRST_USE}[shards]": local("case.SHARDS"),
+    f"{FIRST_USE}[cursors]": local("case.SHARDS"),
+    **{f"{CALLED_TOO}[{it}]": local("case.square") for it in ("memo", "default", "attribute")},
+    f"{CALLED_TOO}[ids]": local("case.IDS"),
+    "test_a_task_that_is_found_by_its_name_loads_its_table": local("case.TABLE"),
 }

@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.remedies import edit, local, send, setup
+
 pytestmark = pytest.mark.by_version
 
 # Each has the source of `case`, and what the driver does. Then `case.read` gives the same in a task.
@@ -177,23 +179,15 @@ def test_a_task_that_uses_a_change_which_cannot_travel_raises_and_names_the_vari
         def read(): return SETTINGS[0]
         """
     driver = start(site, f"import case, socket\n{change}\nreport(run(case.read))", case=case)
-    assert driver.read() == "error" and "has changed case.SETTINGS" in driver.finish()
+    assert driver.read() == "error" and "the caller's case.SETTINGS" in driver.finish()
 
 
-def test_a_variable_that_no_code_mentions_costs_few_workers_and_is_never_stale(site):
-    program = """
-        import case, os
-        seen, workers = [], set()
-        for case.COUNT in range(1, 31):
-            seen.append(run(case.look_up, "COUNT"))
-            workers.add(run(os.getpid))
-        report([seen, len(workers)])
-        """
+def test_a_variable_that_no_code_mentions_is_never_stale(site):
+    program = 'import case\nreport([run(case.look_up, "COUNT") for case.COUNT in range(1, 13)])'
     case = "import operator\nCOUNT = 0\n"
-    case += "def look_up(name): return str(operator.attrgetter(name)(__import__('case')))"
+    case += "def look_up(name): return operator.attrgetter(name)(__import__('case'))"
     driver = start(site, program, case=case)
-    seen, workers = driver.read(180)
-    assert seen == [*"12345678", *["error"] * 22] and workers < 20, driver.output()
+    assert driver.read(180) == list(range(1, 13)), driver.output()
 
 
 @pytest.mark.parametrize("later", ["", "config.OPTIONS['rate'] = 2"])
@@ -243,3 +237,32 @@ def test_a_child_has_its_parents_changes_on_top_of_the_drivers(site):
     program = "import case\ncase.RATES.update(a=1, b=[2])\nreport([run(case.parent, it) for it in (3, 4)])"
     driver = start(site, program, case=case)
     assert driver.read() == [{"a": 1, "b": [2, it]} for it in (3, 4)], driver.output()
+
+
+NEEDED = {
+    "a new dict has the address of one that was left to the worker": local("case.LINK"),
+    "a later import makes a dict at the address of a freed one": send("later.ALL"),
+    "an object moves to another variable": send("case.TABLES"),
+    "generators stay with their models, in whichever order a list has them": send("case.MODELS"),
+    "libraries' objects have been used": send("case.FRAME"),
+    "a pool of idle connections has been used": local("case.IDLE"),
+    "two closures share a cell, and one is in a list that has changed": setup(
+        "case.READERS.append(int)", "case.READERS"
+    )
+    + edit("[case.read(),", "[tenure.setup(case.read),"),
+    "an import reads a variable that is later refused": local("config.DONE"),
+    "set-ups have been noted in functions": local(
+        "case.SET_UPS", "case.in_a_default", "case.in_an_attribute"
+    ),
+    "connections have been made under computed names": local("case.LINK"),
+    "a module with a connection has been reloaded": local("case.LINK", "link.LINK"),
+    "an import has taken a client that is made on first use": local("case.CLIENT", "taker.CLIENT").naming(
+        "case.CLIENT"
+    ),
+    "new objects have locks": send("case.BOOK"),
+    "a value cannot be loaded, and the task does not use it": local("case.STATE"),
+}
+REMEDIES = {
+    **{f"test_a_task_has_what_the_driver_has_if[{name}]": it for name, it in NEEDED.items()},
+    "test_a_child_has_its_parents_changes_on_top_of_the_drivers": send("case.RATES"),
+}

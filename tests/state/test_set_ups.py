@@ -1,6 +1,10 @@
-"""Programs that are right only while a worker does not repeat the set-up that its driver has run (W86)."""
+"""Programs that are right only while a worker does not repeat the set-up that its driver has run."""
 
 import textwrap
+
+import pytest
+
+from support.remedies import local, send
 
 START = """
 import csv, decimal, mimetypes, os
@@ -136,20 +140,32 @@ NOT_REPEATED = {
 }
 
 
-def differences(site, cases: dict[str, str]) -> list[object]:
-    for number, source in enumerate(cases.values()):
-        site.write(f"home/job/case{number}.py", START + textwrap.dedent(source))
+@pytest.mark.parametrize("name", NOT_REPEATED)
+def test_a_task_has_no_set_up_that_its_driver_lacks(site, name):
+    site.write("home/job/case.py", START + textwrap.dedent(NOT_REPEATED[name]))
     site.add_nodes()
-    driver = site.start(f"""
-        for number, name in enumerate({list(cases)}):
-            module = __import__(f"case{{number}}")
-            module.IS_SKIPPED = 1
-            vars(module).get("change", int)()
-            report([name, module.check(), run(module.check)])
+    driver = site.start("""
+        import case
+        case.IS_SKIPPED = 1
+        vars(case).get("change", int)()
+        report([case.check(), run(case.check)])
         """)
-    found = [it for _ in cases if (it := driver.read())[1:] != [True, True]]
-    return found and [*found, driver.output()]
+    assert driver.read() == [True, True], driver.output()
 
 
-def test_a_task_has_no_set_up_that_its_driver_lacks(site):
-    assert differences(site, NOT_REPEATED) == []
+NEEDED = {
+    "one that the import has run": send("case.FORMATS"),
+    "one that the driver has not run": send("case.FORMATS"),
+    "one that a setting turns off": send("case.IS_FAST"),
+    "one of a new instance that was never due": send("case.FORMATS"),
+    "a branch that was not taken": send("case.STATE"),
+    "a setting that the driver has undone": send("case.STATE"),
+    "a setting that the block takes back": local("case.SQUARES"),
+    "a seed and a clean-up": send("case.STATE", "case.missing"),
+    "one whose argument begins a file": send("case.STATE"),
+    "a cache of draws": send("case.SHOCKS", "case.FIRST"),
+    "one that needs an argument, and on which no result depends": local("case.CURVES"),
+    "one that has a flag of its own, inside a loader": local("case.IS_READY", "case.CURVES"),
+    "a limit that the driver has raised again": send("case.STATE"),
+}
+REMEDIES = {f"test_a_task_has_no_set_up_that_its_driver_lacks[{name}]": it for name, it in NEEDED.items()}

@@ -1,8 +1,9 @@
-"""R41: a worker imports a plugin only if a task uses it, and that task then has what the driver has."""
+"""A worker imports the plugins of a registry with it, and a task then has what the driver has."""
 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -61,27 +62,27 @@ def start(site, entry: str, registry: dict[str, str], program: str):
     ],
     ids=["function", "class", "instance", "lambda", "partial", "keys"],
 )
-def test_a_worker_imports_each_plugin_as_a_task_first_uses_it(site, entry, registry):
+def test_a_task_has_each_plugin_of_a_registry(site, entry, registry):
     program = "report([task('imported'), task('first')[1], task('own'), task('each')])\n"
-    program += "report([[], ['one'], registry.own(), registry.each()])"
+    program += "report([['one', 'two'], ['one', 'two'], registry.own(), registry.each()])"
     driver = start(site, entry, registry, program)
     assert driver.read(180) == driver.read(180), driver.output()
 
 
 @pytest.mark.parametrize("function", ["each", "in_a_thread"])
 @pytest.mark.parametrize("registry", [LIST, KEYS], ids=["list", "keys"])
-def test_a_loop_over_plugins_that_are_not_imported_yet_has_each_once(site, registry, function):
+def test_a_loop_over_plugins_has_each_once(site, registry, function):
     driver = start(site, "Model", registry, f"report([task('{function}'), registry.{function}()])")
     tasks, own = driver.read(180)
     assert tasks == own, driver.output()
 
 
-def test_a_loop_over_a_set_of_plugins_has_each_once_or_raises(site):
+def test_a_loop_over_a_set_of_plugins_has_each_once(site):
     registry = {"empty": "set()", "add": "PLUGINS.add(it)"}
     driver = start(site, "price", registry, "report([task('imported'), task('each')])")
     imported, each = driver.read(180)
-    assert imported == []
-    assert each == "error" or sorted(it[1] for it in each[:-1]) == ["one", "two"]
+    assert imported == ["one", "two"]
+    assert sorted(it[1] for it in each[:-1]) == ["one", "two"]
 
 
 @pytest.mark.parametrize("size", [1, 2], ids=["one_item", "two_items"])
@@ -107,9 +108,9 @@ def test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values(
     program = """
         import case, pkgutil
         def call(name): return pkgutil.resolve_name(name)()
-        report([run(call, "case:work") - case.work() for _ in range(11)])
+        report([[run(call, "case:work"), case.work()] for _ in range(11)])
         """
-    assert site.start(program).read(180) == [0] * 11
+    assert site.start(program).read(180) == [[it, it] for it in range(1, 12)]
 
 
 @pytest.mark.parametrize("name", ["['kind']", "['dnik']"], ids=["given", "computed"])
@@ -123,18 +124,16 @@ report(run(look_up, "registry", {name}, timeout=80))
     assert start(site, "Model(2)", registry, program).read(180) == "one"
 
 
-def test_a_worker_imports_no_plugin_for_a_variable_that_shares_an_entry_with_the_registry(site):
-    program = "registry.add(rates := [])\nregistry.RATES = rates\nreport(task('imported'))"
-    assert start(site, "price", LIST, program).read(180) == []
+def test_a_variable_may_share_an_entry_with_the_registry(site):
+    program = "registry.add(rates := [])\nregistry.RATES = rates\n"
+    program += "report(run(lambda: [registry.RATES is registry.PLUGINS[-1], registry.imported()]))"
+    assert start(site, "price", LIST, program).read(180) == [True, ["one", "two"]]
 
 
-OPEN_CASES = {
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[function]": "R41",
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[class]": "R41",
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[instance]": "R41",
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[lambda]": "R41",
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[partial]": "R41",
-    "test_a_worker_imports_each_plugin_as_a_task_first_uses_it[keys]": "R41",
-    "test_a_loop_over_a_set_of_plugins_has_each_once_or_raises": "R41",
-    "test_a_worker_imports_no_plugin_for_a_variable_that_shares_an_entry_with_the_registry": "R41",
+REMEDIES = {
+    "test_every_holder_has_the_drivers_array_if_its_own_has_another_size": send(
+        "case.TABLE", "case.ALL", "taker.TABLE", "taker.ALL"
+    ).naming("case.TABLE"),
+    "test_a_task_that_is_given_its_functions_name_has_each_of_the_drivers_values": send("case.CALLS"),
+    "test_a_variable_may_share_an_entry_with_the_registry": send("registry.PLUGINS"),
 }

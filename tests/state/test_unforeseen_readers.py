@@ -1,10 +1,11 @@
-"""R41: a task reads a registry of plugins by a route that the driver cannot follow, and must get no stand-in."""
+"""A task reads a registry of plugins by a route that no reading of its code would find."""
 
 import sys
 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit, local, send
 from support.scenes.other_pythons import environment_of
 from support.sites import running_site
 
@@ -160,7 +161,7 @@ def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_setting
 
 
 @pytest.mark.parametrize("entry", ["Model", "Model()"], ids=["class", "instance"])
-def test_a_pool_has_the_entries_of_a_module_that_is_the_program_or_raises(site, entry):
+def test_a_pool_has_the_entries_of_a_module_that_is_the_program(site, entry):
     program = f"""
 import registry, tenure
 with open("{site.root}/runs", "a") as runs: runs.write("x")
@@ -179,4 +180,19 @@ if open(runs.name).read() == "x":  # Or a worker that repeated this would start 
         report([program.COUNT.result(), outcome(program.KINDS.result), registry.kinds(), runs])
         """)
     count, pools, own, runs = driver.read(180)
-    assert (count, runs) == (1, "x") and pools in (own, "error"), driver.output()
+    assert (count, runs, pools) == (1, "x", own), driver.output()
+
+
+# Each plugin draws a number as it is imported, and the script makes one of their models the default.
+PLUGINS = local("usd.NOISE", "euro.NOISE") + edit(
+    "registry.DEFAULT, arguments = registry.MODELS[0], []",
+    "arguments = tenure.setup(lambda: setattr(registry, 'DEFAULT', registry.MODELS[0])) or []",
+)
+REMEDIES = {
+    "test_an_entry_point_that_is_found_by_name_has_the_real_plugins": PLUGINS,
+    "test_other_versions_of_python_have_the_real_plugins": PLUGINS,
+    "test_a_rebuild_has_the_real_plugins_of_its_own_time": PLUGINS
+    + edit("registry.MODELS[0].scale = 9", "tenure.setup(lambda: setattr(registry.MODELS[0], 'scale', 9))")
+    + edit("del registry.MODELS[1]", "tenure.setup(registry.MODELS.pop, 1)"),
+    "test_a_pool_has_the_entries_of_a_module_that_is_the_program": send("registry.MODELS"),
+}

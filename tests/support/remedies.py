@@ -121,7 +121,11 @@ def declarations(request):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_call(item):
     if not item.name.endswith(UNDECLARED):
-        result = yield
+        try:
+            result = yield
+        except BaseException:
+            item.add_report_section("call", "stdout", "\n".join(output()[-3000:] for output in outputs))
+            raise
         assert _made_edits == {old for old, _ in _current.edits}, "The script lacks the text of the remedy."
         return result
     try:
