@@ -1,6 +1,6 @@
-"""The globals of the script's functions. In a worker, each task's function has a copy of those that it mentions.
+"""The script's globals. In a worker, each task's function has a copy of those that it mentions.
 
-An object that the script has taken from one of the job's modules is not copied. The task gets the worker's own.
+An object that the script has taken from a job's module is not copied. The task gets the worker's own.
 """
 
 import contextlib
@@ -98,7 +98,7 @@ def set_state_of_copy(function: FunctionType, state: Any) -> None:
 
 
 class _Borrowing(dict[str, Any]):
-    """The globals of the script's functions that modules hold. They read the running task's where it has them.
+    """The globals of the script's functions that modules hold. They read the running task's, if it has any.
 
     Otherwise one would miss a rate that the task sets, or keep a cache that the task clears. Python does not
     tell this class of an assignment, so the task would not see one. `confirm` refuses such a task.
@@ -129,7 +129,7 @@ class _Borrowing(dict[str, Any]):
         for name in assigned:
             if name in of_the_running_task and name != "__builtins__":
                 refusal.refuse(
-                    f"A function of the script, which a module holds, has assigned the script's global {name}. "
+                    f"A function of the script, which a module holds, has assigned the global {name}. "
                     "The task has its own copy of that, and would not see the change. Move the variable and "
                     "the function to a module.",
                     [f"__main__.{name}"],

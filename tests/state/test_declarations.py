@@ -149,6 +149,26 @@ def test_a_plugin_that_a_worker_cannot_import_is_not_left_out(project, one_worke
     assert error.variables == ["cap"] and "no screen" in str(error)
 
 
+@pytest.mark.parametrize("start", ["import tenure, config", "import config"], ids=["after", "before"])
+def test_a_change_is_seen_though_it_came_before_tenure_was_imported(script, tmp_path, start):
+    (tmp_path / "config.py").write_text(textwrap.dedent(CONFIG))
+    source = f"""
+        {start}
+        config.SETTINGS["paths"], config.RATE = 500, 0.05
+        import tenure
+        try: tenure.get(tenure.remote(config.paths).remote())
+        except tenure.exceptions.StateError as error: print(*error.variables)
+        """
+    names = ["config.RATE"] * ("tenure" not in start) + ["config.SETTINGS"]
+    assert script(source).succeed().split() == names
+
+
+def test_a_module_may_hold_an_object_whose_class_has_no_module(project, one_worker):
+    """`from QuantLib import *` can give one: SWIG's `cvar`."""
+    source = "cvar = eval(\"type('swigvarlink', (), {})()\", {})\ndef year(): return 2020"
+    assert call(project.load("wrapper", {"wrapper.py": source}).year) == 2020
+
+
 def test_the_hook_on_imports_shows_in_no_traceback_or_warning(project):
     project.write({"broken.py": "1 / 0", "old.py": "import warnings; warnings.warn('old', stacklevel=2)"})
     with pytest.raises(ZeroDivisionError) as raised:

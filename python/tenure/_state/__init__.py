@@ -1,7 +1,7 @@
 """A task has its caller's state, or it raises `StateError`. See docs/state.md for the rule.
 
-A caller takes a `snapshot` of the job's `modules` at each call. It has their `digests`, the `set_ups`, and the
-values that are `sent`, as the `declarations` and the `history` of assignments say. A worker repeats the
+A caller takes a `snapshot` of the job's `modules` at each call. It has their `digests`, the `set_ups`, and
+the values that are `sent`, as the `declarations` and the `history` of assignments say. A worker repeats the
 `imports`, puts the `received` values in place, and makes the `proof`, which may end in a `refusal`.
 `surroundings` does the same for what lies outside the modules.
 

@@ -30,7 +30,7 @@ def current() -> Snapshot:
 def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
     """Calls the function now, and in each worker before any task that is submitted later.
 
-    Use it for whatever fills a module's variables or sets up a library. Workers repeat set-ups in their order,
+    Use it for whatever fills a module's variables or sets up a library. Workers repeat set-ups in order,
     and then compare their modules with the caller's. If the function raises here, nothing is recorded.
 
     Returns:
@@ -144,7 +144,7 @@ def _settled_modules() -> dict[str, ModuleType]:
 
 
 def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope) -> sent.Values:
-    """A task passes on a value that it was given in the same pickle, so that its children share its workers."""
+    """A task passes on an unchanged value in the same pickle, so that its children share its workers."""
     values = _sender.values(job, scope)
     for place, versions in given.values.items():
         last = versions[-1]

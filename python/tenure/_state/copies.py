@@ -98,7 +98,7 @@ class _Pickler(_pickling.FunctionPickler):
         if _globals.is_of_the_script(obj):
             return self._reduce_scripts(obj)
         # After `rates.rate = wraps(rates.rate)(other)`, the name leads to another function in a worker.
-        if (obj.__module__, obj.__qualname__) not in history.assigned:
+        if (cloudpickle._whichmodule(obj, obj.__qualname__), obj.__qualname__) not in history.assigned:
             return super().reducer_override(obj)
         if (home := references.module_of(obj)) is not None:
             return references.reduce_with_module(obj, home)

@@ -114,7 +114,7 @@ def note_unseen(job: dict[str, ModuleType]) -> None:
 def note_task(function: object) -> None:
     """An installed module that defines a task is checked, since the task runs with that module's globals."""
     for each in function, inspect.unwrap(function):  # type: ignore[arg-type]
-        spec = getattr(each, "__globals__", {}).get("__spec__")
+        spec: Any = getattr(each, "__globals__", {}).get("__spec__")
         if getattr(spec, "_initializing", False) and not modules.is_job(spec.name):
             modules.check_modules([spec.name])
             note_start(spec.name)
@@ -149,7 +149,7 @@ def setting_up() -> Iterator[None]:
 
 
 class Watched(ModuleType):
-    """The class of a job's module. Its own code writes to its namespace directly, so this sees only others."""
+    """The class of a job's module. Its own code writes to its namespace, so this sees only other code."""
 
     def __setattr__(self, name: str, value: object) -> None:
         before = vars(self).get(name, ABSENT)

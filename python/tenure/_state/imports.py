@@ -1,4 +1,4 @@
-"""The hook on imports. A caller notes their order, and a worker repeats them in that order and proves them."""
+"""The hook on imports. A caller notes their order, and a worker repeats and proves them in that order."""
 
 import sys
 import threading

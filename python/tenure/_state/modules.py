@@ -1,6 +1,6 @@
 """Which modules are the job's, and so are compared between a caller and its workers.
 
-They are the modules that are not installed, and the installed ones that the program has asked to have checked.
+They are the modules that are not installed, and the installed ones that the program wants checked.
 """
 
 import os
@@ -105,7 +105,7 @@ def is_ready(module: ModuleType) -> bool:
 
 
 def namespace_of(module: object) -> dict[str, Any]:
-    """Unlike `vars`, it does not load a lazy module. It is empty for an object that stands in for a module."""
+    """Unlike `vars`, it does not load a lazy module. It is empty for an object that is no module."""
     if not issubclass(type(module), ModuleType):
         return {}
     return ModuleType.__getattribute__(module, "__dict__")  # type: ignore[no-any-return]

@@ -69,7 +69,7 @@ class Worker:
         refusal.raise_if_refused()
 
     def outcome_of(self, error: BaseException, is_first_task: bool) -> BaseException | None:
-        """As `refusal.outcome_of`. The task may have raised because of a difference that nobody has seen yet."""
+        """As `refusal.outcome_of`. The task may have raised because of a difference that is yet unseen."""
         if self._latest == history.LAST:  # Otherwise a set-up has raised, which explains any difference.
             with contextlib.suppress(Exception):
                 self.check()
@@ -139,7 +139,7 @@ class Worker:
         return [it for it in self.snapshot.needs(*loaded) if it not in sys.modules]
 
     def _catch_up(self) -> None:
-        """For modules that came by another way than `import`, and for plugins that are new in this snapshot."""
+        """For modules that were loaded without `import`, and for plugins that are new in this snapshot."""
         assert self.snapshot is not None
         if self._missing(loaded := self._loaded()) or not self._proven.keys() >= set(loaded):
             with self:

@@ -98,7 +98,7 @@ def _is_remote(value: object) -> bool:
 
 
 def is_definition(value: object) -> bool:
-    kinds = ModuleType | FunctionType | BuiltinFunctionType | type | property | classmethod | staticmethod
+    kinds = ModuleType, FunctionType, BuiltinFunctionType, type, property, classmethod, staticmethod
     return issubclass(type(value), kinds) or type(value) is _wrappers.Cached or _is_remote(value)
 
 

@@ -1,7 +1,8 @@
 """A worker's verdict that it cannot give a task its caller's state, and the `StateError` that says so.
 
-**The verdict stands even if the task catches the error**, and the worker takes no other task after it. One that
-has run other tasks hands this one to a fresh worker, since the difference may be in a module that only they use.
+**The verdict stands even if the task catches the error**, and the worker takes no other task after it. One
+that has run other tasks hands this one to a fresh worker, since the difference may be in a module that only
+they use.
 """
 
 import textwrap

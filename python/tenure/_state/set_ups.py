@@ -77,7 +77,7 @@ def describe(
 
 
 def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:
-    """A set-up is there to change things. If it is given a module's object, to change a copy would do nothing.
+    """A set-up is there to change things. To change a copy of a module's object would do nothing.
 
     So here a local variable counts, and so does a library's, as in `setup(setattr, mpmath.mp, "dps", 50)`.
     """

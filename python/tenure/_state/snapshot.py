@@ -73,7 +73,7 @@ def _load(
     later_globals: dict[str, Copy | None],
     group: int,
 ) -> Snapshot:
-    """Functions that were sent with one snapshot share it, so that a worker has nothing to do between them."""
+    """Functions that were sent with one snapshot share it, so a worker has nothing to do between them."""
     key = checksum(packed), group
     if (snapshot := _loaded.get(key)) is None:
         snapshot = _loaded[key] = Snapshot(

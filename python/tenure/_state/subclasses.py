@@ -30,7 +30,8 @@ def under(classes: Iterable[type]) -> list[type]:
     found: dict[int, type] = {}
     pending = list(classes)
     for cls in pending:
-        new = [it for it in type.__subclasses__(cls) if it.__module__ == "__main__" and id(it) not in found]
+        direct: list[type] = type.__subclasses__(cls)
+        new = [it for it in direct if it.__module__ == "__main__" and id(it) not in found]
         found.update((id(it), it) for it in new)
         pending += new
     return list(found.values())
