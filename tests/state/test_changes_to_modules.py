@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import edit, local
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -222,10 +222,5 @@ def test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map(run):
 REMEDIES = {
     "test_a_tasks_write_to_a_small_mapped_file_arrives_or_raises": local("results.FILE"),
     "test_a_recursive_task_keeps_no_note_of_its_parents_set_up": local("formats.kinds"),
-    "test_a_task_sees_a_later_write_to_a_map_that_the_script_has_given_a_module[map]": edit(
-        "data.TABLE = mapped",
-        "tenure.setup(lambda it: setattr(data, 'TABLE', numpy.memmap(it)), mapped.filename)",
-        "data.TABLE",
-    ),
     "test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map": local("data.TABLE"),
 }

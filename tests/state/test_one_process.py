@@ -2312,7 +2312,7 @@ NEEDED = {
     "a child does not take the script's set-up for done": local("os.environ.IS_READY"),
     "a child does not take the set-up of its argument for done": FLAGGED,
     "a task has what the script has assigned in a library, and a module what it had at its import": send(
-        "middle.SEEN", "late.SEEN"
+        "calendar.mdays", "string.digits"
     ),
     "a child has the changes of a module that its default argument names": send("market.CURVE"),
     "a module's functions share its globals": HISTORY
@@ -2325,8 +2325,10 @@ NEEDED = {
     "a module's nested class is changed, and an attribute is deleted": send(
         "config.Swap.Leg.days", "config.Swap.cap"
     ),
-    "a module's function has what the script has registered": setup(
-        "config.fee.register(Bond, lambda bond: 5)", "config.fee"
+    "a module's function has what the script has registered": edit(
+        "config.fee.register(Bond, lambda bond: 5)",
+        "tenure.setup(lambda: config.fee.register(Bond, lambda bond: 5))",
+        "config.fee",
     ),
     "a module has what it copied from one that the driver had changed": ENGINE,
     "what the driver loaded for itself does no harm": local(

@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import edit, local, send
+from support.remedies import edit, local
 from support.scenes.other_pythons import environment_of
 from support.sites import running_site
 
@@ -161,7 +161,7 @@ def test_a_task_that_reads_no_registry_and_imports_nothing_has_a_plugins_setting
 
 
 @pytest.mark.parametrize("entry", ["Model", "Model()"], ids=["class", "instance"])
-def test_a_pool_has_the_entries_of_a_module_that_is_the_program(site, entry):
+def test_a_pool_raises_for_the_entries_of_a_module_that_is_the_program(site, entry):
     program = f"""
 import registry, tenure
 with open("{site.root}/runs", "a") as runs: runs.write("x")
@@ -177,10 +177,11 @@ if open(runs.name).read() == "x":  # Or a worker that repeated this would start 
     driver = site.start("""
         import program, registry
         runs = open(program.runs.name).read()
-        report([program.COUNT.result(), outcome(program.KINDS.result), registry.kinds(), runs])
+        report([outcome(program.COUNT.result), outcome(program.KINDS.result), registry.kinds(), runs])
         """)
     count, pools, own, runs = driver.read(180)
-    assert (count, runs, pools) == (1, "x", own), driver.output()
+    assert (count, runs, pools, len(own)) == ("error", "x", "error", 1), driver.output()
+    assert "StateError: A worker's own import does not give the caller's registry.MODELS" in driver.finish()
 
 
 # Each plugin draws a number as it is imported, and the script makes one of their models the default.
@@ -194,5 +195,4 @@ REMEDIES = {
     "test_a_rebuild_has_the_real_plugins_of_its_own_time": PLUGINS
     + edit("registry.MODELS[0].scale = 9", "tenure.setup(lambda: setattr(registry.MODELS[0], 'scale', 9))")
     + edit("del registry.MODELS[1]", "tenure.setup(registry.MODELS.pop, 1)"),
-    "test_a_pool_has_the_entries_of_a_module_that_is_the_program": send("registry.MODELS"),
 }

@@ -9,14 +9,16 @@ import importlib
 import inspect
 import sys
 import threading
+import traceback
 from collections.abc import Iterator
-from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
+from types import BuiltinFunctionType, FrameType, FunctionType, ModuleType, NoneType
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
 from tenure._state import modules
 from tenure._state.modules import ABSENT, Place
+from tenure._wrappers import Cached
 
 LAST = 1 << 62
 """A time after every import. Nobody knows when a value was changed in place, so no import sees the change."""
@@ -178,16 +180,24 @@ def _note(module: ModuleType, name: str, before: object, value: object) -> None:
     if _thread.is_repeated:
         forget(place)
         return
-    author = sys._getframe(2).f_globals.get("__name__")
     known = assigned.get(place)
     if known is None or known.steps[-1].value is not before:
         known = Assigned(_kept(before), [])
     seen = [it._replace(value=_kept(it.value)) for it in known.steps if it.time < time]
-    step = Assignment(time, value, author if isinstance(author, str) and modules.is_job(author) else None)
+    step = Assignment(time, value, _author(sys._getframe(2)))
     if value is known.original and not seen:  # As when `mock.patch` ends.
         forget(place)
     else:
         record(place, Assigned(known.original, [*seen, step]))
+
+
+def _author(frame: FrameType) -> str | None:
+    """The script counts only inside a cached function, which a task would run again with an empty cache."""
+    name = frame.f_globals.get("__name__")
+    if isinstance(name, str) and modules.is_job(name):
+        return name
+    frames = (it for it, _ in traceback.walk_stack(frame) if it.f_globals.get("__name__") == "__main__")
+    return "__main__" if any(type(it.f_globals.get(it.f_code.co_name)) is Cached for it in frames) else None
 
 
 def _kept(value: object) -> object:
