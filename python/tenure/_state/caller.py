@@ -124,7 +124,7 @@ def _take() -> Snapshot:
             clearings=digests.clearings.copy(),
         )
         references.forget_places()
-        values = _values(given, job, scope)
+        values = _values(given, job, scope, facts)
         later = given.later_globals | _later_globals.changed()
         snapshot = Snapshot(facts, values, (*given.set_ups, *_set_ups), later, _group(given, values, later))
         if last is not None and last.snapshot == snapshot:
@@ -143,13 +143,15 @@ def _settled_modules() -> dict[str, ModuleType]:
     return job
 
 
-def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope) -> sent.Values:
+def _values(given: Snapshot, job: dict[str, ModuleType], scope: digests.Scope, facts: Facts) -> sent.Values:
     """A task passes on an unchanged value in the same pickle, so that its children share its workers."""
-    values = _sender.values(job, scope)
+    values = _sender.values(job, scope, facts.digests)
     for place, versions in given.values.items():
         last = versions[-1]
         if place[0] not in job or last.author in job:
             values.setdefault(place, versions)
+        elif place in values and (own := values[place][-1]).copy and own.copy.common:
+            values[place] = (*versions[:-1], own)
         elif place not in history.assigned and proof.worker.receiver.is_untouched(place):
             now = _sender.version(place, last.time, modules.read(place), scope)
             is_same = now.digest == last.digest and not (last.copy and last.copy.has_script_code)

@@ -22,6 +22,9 @@ from tenure._state.modules import Place
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes, tuple})
 
+COMMON = ""
+"""In place of a module's name, it refers to an item of `Copy.common`."""
+
 Finder = Callable[[str, str], object]
 ScriptGlobals = dict[str, _globals.Namespace]
 """The names that a value's script functions mention, each with the namespace that has it."""
@@ -33,6 +36,12 @@ class Copy(NamedTuple):
     key: str
     """Equal for equal pickles with equal handles."""
     has_script_code: bool
+    common: "Copy | None" = None
+    """A tuple of the parts that this value shares with others."""
+
+    def beside(self, common: "Copy") -> "Copy":
+        has_script_code = self.has_script_code or common.has_script_code
+        return Copy(self.data, self.handles + common.handles, self.key + common.key, has_script_code, common)
 
     def load(self, find: Finder = references.value_at) -> Any:
         _loading.finders.append(find)
@@ -51,13 +60,42 @@ _loading = _Loading()
 
 
 def dump(value: object, places: Mapping[int, Place | None] = {}) -> Copy:
-    """`places` overrides, by their `id`, where some objects are to be found. With `None` one is copied."""
-    return dump_with_globals(value, places)[0]
+    """`places` overrides, by their `id`, where some objects are to be found. With `None` one is copied.
+
+    A place for the value itself is only where its own parts find it.
+    """
+    return dump_with_globals(value, places, is_copied=True)[0]
+
+
+def dump_alias(value: object, home: Place) -> Copy:
+    """It names the variable. A small value comes along too, in case only the caller can import that."""
+    try:
+        spare = dump_with_globals(value, {id(value): None}, open_file=references.SmallFile)[0]
+    except Exception:
+        spare = None
+    alias = dump(_globals.Loads(_load_alias, home, spare))
+    return alias._replace(has_script_code=spare is not None and spare.has_script_code)
+
+
+def _load_alias(home: Place, spare: Copy | None) -> object:
+    find = _loading.finders[-1]
+    try:
+        return find(*home)
+    except (Exception, SystemExit):
+        if spare is None or home[0] in sys.modules:
+            raise
+    return spare.load(find)
 
 
 @_pickling.despite_threads
-def dump_with_globals(value: object, places: Mapping[int, Place | None]) -> tuple[Copy, ScriptGlobals]:
-    pickler = _Pickler(file := io.BytesIO(), places)
+def dump_with_globals(
+    value: object,
+    places: Mapping[int, Place | None],
+    is_copied: bool = False,
+    open_file: Callable[[], io.BytesIO] = io.BytesIO,
+) -> tuple[Copy, ScriptGlobals]:
+    pickler = _Pickler(file := open_file(), places)
+    pickler.to_copy = id(value) if is_copied and id(value) in places else None
     handles = tuple(_pickling.dump(pickler, value))
     data = pickle.dumps(_globals.Loads(_load_nested, file.getvalue()), protocol=5)
     key = checksum(data) + "".join(it.hex() for it in handles)
@@ -70,11 +108,16 @@ class _Pickler(_pickling.FunctionPickler):
     def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
         super().__init__(file, protocol=5)
         self._places = places
+        self.to_copy: int | None = None
+        """The `id` of an object that is copied where it is first met, whatever its place."""
         self.has_script_code = False
         self.script_globals: ScriptGlobals = {}
 
     def persistent_id(self, obj: object) -> Place | None:
         if type(obj) in _PLAIN_TYPES:
+            return None
+        if id(obj) == self.to_copy:
+            self.to_copy = None
             return None
         return self._places[id(obj)] if id(obj) in self._places else references.place_of(obj)
 
@@ -131,6 +174,25 @@ def _reduce_mock(obj: Any) -> Any:
 
 def _fill_mock(mock: object, state: dict[str, object]) -> None:
     object.__getattribute__(mock, "__dict__").update(state)
+
+
+@_pickling.despite_threads
+def parts_of(value: object) -> dict[int, object]:
+    """By `id`, the objects with an identity that a copy of this variable's value would duplicate."""
+    _pickling.dump(pickler := _PartsPickler(io.BytesIO(), {id(value): None}), value)
+    return pickler.parts
+
+
+class _PartsPickler(_Pickler):
+    def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
+        super().__init__(file, places)
+        self.parts: dict[int, object] = {}
+
+    def persistent_id(self, obj: object) -> Place | None:
+        place = super().persistent_id(obj)
+        if place is None and type(obj) not in _PLAIN_TYPES and references.has_identity(obj):
+            self.parts[id(obj)] = obj
+        return place
 
 
 def _load_nested(data: bytes) -> object:

@@ -7,7 +7,7 @@ from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any, TypeVar
 
-from tenure._state import history, modules, surroundings
+from tenure._state import history, modules, refusal, surroundings
 from tenure._state.proof import worker
 
 _F = TypeVar("_F", bound=Callable[..., Any])
@@ -67,6 +67,10 @@ def _load(spec: ModuleSpec) -> Any:
     try:
         with surroundings.importing(spec, is_job):
             module = _load_unlocked(spec)
+    except Exception:
+        if time is not None and (unknown := worker.receiver.unknown_at(time)):
+            refusal.note_import_without(name, unknown)
+        raise
     finally:
         history.set_repeated(was_repeated)
         modules.note_import(name)

@@ -199,6 +199,8 @@ class Worker:
     def _prove(self) -> None:
         with self._lock:
             before, now = self._before or {}, self._read()
+            if self.receiver.copy_after_all(lambda: self._differing(now)):
+                now = self._read()
             if self.snapshot is not None:
                 self._reader.drop_results_absent_from(self.snapshot.facts.digests)
             for name, after in now.items():
@@ -208,6 +210,10 @@ class Worker:
                     self._proven[name] = self._proven[name].updated(before[name], after)
             # Another thread may still be importing.
             self._before, self._is_compared = now if self._changers > 1 else None, False
+
+    def _differing(self, own: dict[str, digests.ModuleDigest]) -> set[str]:
+        assert self.snapshot is not None
+        return {it.name for it in digests.differences(self.snapshot.facts.digests, own)}
 
     def _compare(self, snapshot: Snapshot) -> None:
         found = digests.differences(snapshot.facts.digests, self._proven)

@@ -4,20 +4,17 @@ A repeated import must see the assignments that came before the caller's import,
 each variable gets back what the task had, which the task may have changed.
 """
 
-import collections
-import copy
+import functools
 import importlib
 import sys
-from collections.abc import Callable
-from types import SimpleNamespace
-from typing import Any, NamedTuple
+from collections.abc import Callable, Collection
+from typing import NamedTuple
 
-from tenure._state import digests, history, modules, references
+from tenure._state import copies, digests, filling, history, modules, references
 from tenure._state.history import LAST
 from tenure._state.modules import ABSENT, Place
 from tenure._state.sent import Values, Version
 
-_TABLES = (dict, set, collections.OrderedDict, collections.defaultdict, collections.Counter)
 _STALE = "stale"
 
 
@@ -43,6 +40,10 @@ class Receiver:
         self._variables: dict[Place, _Variable] = {}
         self._busy: set[Place] = set()
         self._time = LAST
+        self._common: dict[str, tuple[object, ...]] = {}
+        self._unproven: dict[Place, bool] = {}
+        """The variables that were loaded since the last comparison, and whether each kept its own value."""
+        self._must_copy: set[Place] = set()
         self.failures: dict[Place, str] = {}
 
     def replace(self, values: Values) -> None:
@@ -55,7 +56,7 @@ class Receiver:
             else:
                 variable.shown = _STALE
                 variable.put_aside = {None: variable.put_aside[None]}
-        self._values = values
+        self._values, self._common, self._unproven = values, {}, {}
 
     def show(self, time: int = LAST + 1) -> None:
         outer, self._time = self._time, time
@@ -63,6 +64,26 @@ class Receiver:
             self._show(place)
         if self._busy:
             self._time = outer
+
+    def copy_after_all(self, differing: Callable[[], Collection[str]]) -> bool:
+        """An equal value may still share other objects than the caller's. Returns whether it copied any."""
+        loaded, self._unproven = self._unproven, {}
+        if not any(loaded.values()) or not (names := differing()):
+            return False
+        # A difference is named after only one of the variables that lead to the object.
+        replaced = {it for it, is_own in loaded.items() if is_own and not self._values[it][-1].is_in_place}
+        places = [it for it in loaded if (".".join(it) in names or it in replaced) and self.is_untouched(it)]
+        for place in places:
+            self._must_copy.add(place)
+            self._variables[place].shown = _STALE
+        for place in places:
+            self._show(place)
+        return bool(places)
+
+    def unknown_at(self, time: int) -> list[str]:
+        """The variables that cannot have the value which an import at that time saw in the caller."""
+        seen = {place: [it for it in each if it.time < time] for place, each in self._values.items()}
+        return [".".join(it) for it in seen if it[0] in sys.modules and seen[it] and seen[it][-1].is_unknown]
 
     def is_untouched(self, place: Place) -> bool:
         """Whether the variable still has the object that it was given."""
@@ -94,9 +115,9 @@ class Receiver:
             return
         own = modules.read(place)
         is_reused = held.contents is not ABSENT and held.value is own
-        variable.put_aside[variable.shown] = _Held(own, _shallow_copy(own) if is_reused else ABSENT)
+        variable.put_aside[variable.shown] = _Held(own, filling.shallow_copy(own) if is_reused else ABSENT)
         if held.contents is not ABSENT:
-            _fill(held.value, held.contents)
+            filling.fill(held.value, held.contents)
         modules.write(place, held.value)
         variable.put_aside.pop(version.key, None)
         variable.shown, variable.value = version.key, held.value
@@ -105,56 +126,21 @@ class Receiver:
         if version.copy is None:
             return _Held(ABSENT)
         own = modules.read(place)
-        if own is not ABSENT and version.digest == digests.digest_of(own, self._scope()).digest:
+        may_keep = own is not ABSENT and version.digest is not None and place not in self._must_copy
+        self._unproven[place] = may_keep and version.digest == digests.digest_of(own, self._scope()).digest
+        if self._unproven[place]:
             return _Held(own)
         with history.repeated():
-            value = version.copy.load(self._find)
+            value = version.copy.load(functools.partial(self._find, version.copy.common))
         own = modules.read(place)
-        return _Held(own, value) if version.is_in_place and _can_fill(own, value) else _Held(value)
+        return _Held(own, value) if version.is_in_place and filling.can_fill(own, value) else _Held(value)
 
-    def _find(self, module: str, path: str) -> object:
+    def _find(self, common: copies.Copy | None, module: str, path: str) -> object:
+        if common is not None and module == copies.COMMON:
+            if common.key not in self._common:
+                self._common.setdefault(common.key, common.load(functools.partial(self._find, None)))
+            return self._common[common.key][int(path)]
         importlib.import_module(module)
         if (module, path) in self._values:
             self._show((module, path))
         return references.value_at(module, path)
-
-
-def _can_fill(own: Any, new: Any) -> bool:
-    """Whether `own` can take the contents of `new`, so that whatever else refers to it follows."""
-    kind = type(own)
-    if kind is not type(new) or own is new or references.is_definition(own):
-        return False
-    if _is_array(own):
-        return bool(own.flags.writeable and own.shape == new.shape and own.dtype == new.dtype)
-    return kind in (*_TABLES, list, bytearray, collections.deque) or _has_only_attributes(kind)
-
-
-def _is_array(value: object) -> bool:
-    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
-
-
-def _has_only_attributes(kind: type) -> bool:
-    """Whether all the state of its instances is in their `__dict__`."""
-    plain = kind.__basicsize__ == _Variable.__basicsize__ and not kind.__itemsize__ and kind.__dictoffset__
-    has_slots = any(vars(it).get("__slots__") for it in kind.__mro__)
-    return kind is SimpleNamespace or (bool(plain) and not has_slots)
-
-
-def _shallow_copy(value: Any) -> object:
-    return SimpleNamespace(**vars(value)) if _has_only_attributes(type(value)) else copy.copy(value)
-
-
-def _fill(own: Any, new: Any) -> None:
-    if _is_array(own):
-        own[...] = new
-    elif type(own) in (list, bytearray):
-        own[:] = new
-    elif type(own) is collections.deque:
-        own.clear()
-        own.extend(new)
-    else:
-        target, source = (own, new) if type(own) in _TABLES else (vars(own), vars(new))
-        target.clear()
-        target.update(source)
-        if type(own) is collections.defaultdict:
-            own.default_factory = new.default_factory

@@ -64,7 +64,7 @@ def _function(code: CodeType, module: str, name: str, closure: Any) -> FunctionT
     return FunctionType(code, vars(importlib.import_module(module)), name, None, closure)
 
 
-class _SmallFile(io.BytesIO):
+class SmallFile(io.BytesIO):
     def write(self, data: Any) -> int:
         if self.tell() + memoryview(data).nbytes > _MOST_SPARE_BYTES:
             raise OverflowError
@@ -75,7 +75,7 @@ def _spare_copy(function: FunctionType) -> bytes | None:
     """For a worker that cannot import the module, as when that needs a package which only the driver has."""
     from tenure import _pickling  # That module needs this one.
 
-    pickler = _pickling._PicklerWithoutGenerators(file := _SmallFile(), protocol=5)
+    pickler = _pickling._PicklerWithoutGenerators(file := SmallFile(), protocol=5)
     pickler.refers_to_modules = False
     try:
         return None if _pickling.dump(pickler, function) else file.getvalue()

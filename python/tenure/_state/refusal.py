@@ -59,6 +59,15 @@ def note_failed_import(module: str, why: str) -> None:
     )
 
 
+def note_import_without(module: str, variables: list[str]) -> None:
+    _note_other(
+        f"A worker cannot import {module}. The script assigned {' and '.join(variables)}, imported "
+        f"{module}, and then changed or replaced that value, so the worker's import lacks it. Make the first "
+        "assignment in a function that you call with tenure.setup.",
+        variables,
+    )
+
+
 def refuse(text: str, variables: Iterable[str] = ()) -> NoReturn:
     _note_other(text, variables)
     raise _error()

@@ -1,11 +1,11 @@
-"""The caller's side of the variables that travel: those that were assigned from outside, and those in `send`."""
+"""The caller's side of the variables that travel: those assigned from outside, and those in `send`."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator, Mapping
 from types import ModuleType
 from typing import NamedTuple
 
 from tenure._contents import PickleWatch
-from tenure._state import copies, declarations, digests, history, modules, references
+from tenure._state import common_parts, copies, declarations, digests, filling, history, modules, references
 from tenure._state.history import LAST
 from tenure._state.modules import ABSENT, Place
 
@@ -19,9 +19,13 @@ class Version(NamedTuple):
     """A worker whose own value has this digest keeps that."""
     author: str | None = None
     is_in_place: bool = False
+    is_alias: bool = False
+    """Whether the pickle only names another variable."""
     is_deletion: bool = False
     failure: str = ""
     """Why it cannot be sent."""
+    is_unknown: bool = False
+    """Whether it stands for a value that an import saw, and that has been replaced or changed since."""
 
     @property
     def key(self) -> str | None:
@@ -45,23 +49,45 @@ class Sender:
         self._kept: dict[tuple[Place, int], _Kept] = {}
         self._before: dict[tuple[Place, int], _Kept] = {}
         self._with_script_code: list[PickleWatch] = []
+        self._together: dict[object, dict[Place, copies.Copy]] = {}
 
     def has_changed(self) -> bool:
         """The digests show all other changes."""
         return any(it.has_changed() for it in self._with_script_code) if self._with_script_code else False
 
-    def values(self, job: dict[str, ModuleType], scope: digests.Scope) -> Values:
+    def values(
+        self, job: dict[str, ModuleType], scope: digests.Scope, read: Mapping[str, digests.ModuleDigest]
+    ) -> Values:
         self._before, self._kept, self._with_script_code = self._kept, {}, []
         found: Values = {}
         for place, known in history.assigned.copy().items():
             if place[0] in job and not declarations.is_local(".".join(place)):
                 found[place] = tuple(self._assigned(place, known, it, scope) for it in known.steps)
-        for place in _declared_places(job):
-            value, earlier = modules.read(place), found.get(place, ())
-            is_in_place = "." in place[1] or history.is_as_imported(place, value)
-            last = self.version(place, LAST, value, scope)._replace(is_in_place=is_in_place and not earlier)
-            found[place] = (*earlier, last)
-        return found
+        declared = dict.fromkeys(_declared_places(job))
+        for place in declared:
+            found[place] = (*found.get(place, ()), self._declared(place, declared, scope))
+        return found | {place: (*found[place][:-1], it) for place, it in self._sharing(found, read)}
+
+    def _declared(self, place: Place, declared: Container[Place], scope: digests.Scope) -> Version:
+        value = modules.read(place)
+        if (home := references.place_of(value)) != place and home in declared:
+            return Version(LAST, copies.dump(value), is_alias=True)
+        is_in_place = "." in place[1] or history.is_as_imported(place, value)
+        return self.version(place, LAST, value, scope)._replace(is_in_place=is_in_place)
+
+    def _sharing(
+        self, values: Values, read: Mapping[str, digests.ModuleDigest]
+    ) -> Iterator[tuple[Place, Version]]:
+        """The last versions that need other pickles, since they have parts in common."""
+        last = {place: each[-1] for place, each in values.items() if each[-1].copy and not each[-1].is_alias}
+        before, self._together = self._together, {}
+        for group in common_parts.groups(last, read):
+            key = tuple((it, last[it].key, common_parts.shares_of(it, read)) for it in group)
+            if key not in before:
+                before[key] = common_parts.dump_together({it: modules.read(it) for it in group})
+            self._together[key] = before[key]
+            for place, copy in before[key].items():
+                yield place, last[place]._replace(copy=copy)
 
     def finish(self) -> None:
         """Lets go of the values that no longer travel."""
@@ -71,8 +97,10 @@ class Sender:
         self, place: Place, known: history.Assigned, step: history.Assignment, scope: digests.Scope
     ) -> Version:
         if step.value is known.original or step.value is history.UNKNOWN:
-            return Version(step.time, None)
-        return self.version(place, step.time, step.value, scope)._replace(author=step.author)
+            return Version(step.time, None, is_unknown=step.value is history.UNKNOWN)
+        version = self.version(place, step.time, step.value, scope)
+        # After `data.PRICES += 1`, the variable still has the object that other modules have imported.
+        return version._replace(author=step.author, is_in_place=history.is_as_imported(place, step.value))
 
     def version(self, place: Place, time: int, value: object, scope: digests.Scope) -> Version:
         if value is ABSENT:
@@ -88,15 +116,16 @@ class Sender:
 
 def _pickled(place: Place, time: int, value: object, scope: digests.Scope) -> _Kept:
     home = references.place_of(value)
-    is_alias = home not in (None, place) and not (time == LAST and history.is_as_imported(place, value))
+    if home == place or history.is_as_imported(place, value):
+        home = None
     watch = PickleWatch(follows_code=True)
     watch.begin(value)
     try:
-        copy = copies.dump(value, {id(value): home if is_alias else None})
+        copy = copies.dump_alias(value, home) if home else copies.dump(value, filling.own_place(place, value))
     except Exception as error:  # The comparison names the variable, if a task needs its module.
         return _Kept(value, watch, Version(time, None, failure=f"{type(error).__name__}: {error}"))
-    digest = None if is_alias or copy.has_script_code else digests.digest_of(value, scope).digest
-    return _Kept(value, watch, Version(time, copy, digest))
+    digest = None if home or copy.has_script_code else digests.digest_of(value, scope).digest
+    return _Kept(value, watch, Version(time, copy, digest, is_alias=home is not None))
 
 
 def _declared_places(job: dict[str, ModuleType]) -> Iterator[Place]:

@@ -74,6 +74,8 @@ def members_of(cls: type, skipped: frozenset[str]) -> dict[str, Any]:
     """The attributes of a class that are compared."""
     if issubclass(cls, enum.Enum):
         skipped |= {"_value2member_map_"}  # A `Flag` adds each combination that the program makes.
+        if all(namespace_of(cls).get(name) is it for name, it in cls.__members__.items()):
+            skipped |= {"_member_map_"}  # Each member is compared under its own name.
     return {
         name: member
         for name, member in dict(namespace_of(cls)).items()

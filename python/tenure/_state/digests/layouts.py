@@ -25,6 +25,7 @@ _OF_EACH_PROCESS = {
     "multiprocessing.pool.Pool",
     "multiprocessing.synchronize.SemLock",
     "os._Environ",
+    "pyarrow.lib.OSFile",
     "random.SystemRandom",
     "socket.socket",
     "subprocess.Popen",
