@@ -1,4 +1,4 @@
-"""What reviews have found left of bugs that were fixed."""
+"""Unusual programs give on a cluster what they give in one process, or raise, or meet a documented limit."""
 
 import json
 import subprocess
@@ -10,6 +10,7 @@ from cluster import wait_until
 
 from support.marks import REPRODUCTION
 from support.processes import is_running
+from support.remedies import as_set_up, cases, send, setup
 
 pytestmark = REPRODUCTION
 
@@ -192,41 +193,6 @@ PROGRAMS = {
             seen = pool.submit(lambda: model.ROWS).result()
         """,
     ),
-    "enum_whose_member_has_a_lock": (
-        "",
-        """
-        import enum, threading
-        class Desk(enum.Enum):
-            RATES = 1
-            def __init__(self, value): self.lock = threading.Lock()
-        call(int)
-        seen = call(lambda: Desk.RATES.value)
-        """,
-    ),
-    "enum_with_equal_members": (
-        "",
-        """
-        import enum
-        class Tenor(int, enum.Enum):
-            SPOT, CASH = (0, "spot"), (0, "cash")
-            def __new__(cls, days, code):
-                member = int.__new__(cls, days)
-                member._value_ = code
-                return member
-        call(int)
-        seen = call(lambda: [it.value for it in Tenor])
-        """,
-    ),
-    "subclass_that_cannot_be_pickled": (
-        "",
-        """
-        import threading
-        class Shock: pass
-        class Rates(Shock): lock = threading.Lock()
-        call(int)
-        seen = call(lambda: [it.__name__ for it in Shock.__subclasses__()])
-        """,
-    ),
     "defaultdict_with_a_constructor_of_its_own": (
         """
         import collections
@@ -257,8 +223,19 @@ LIBRARY = """
     """
 
 
-@pytest.mark.parametrize("name", PROGRAMS)
-def test_a_cluster_agrees_with_one_process_about(site, name):
+LIMITS = {
+    "part_of_an_imported_object": 1,  # A global of the script's is a copy, unless it is a module's variable.
+    "loop_of_graphs_that_draw": 1,  # Every worker starts a module's seeded generator alike.
+    "generator_of_a_fitted_model": 1,
+    "global_that_a_module_looks_up_in_main": 1,  # A worker does not run the script.
+    "count_after_a_new_attribute_of_its_function": [1, 2, 1],  # A function that has changed is a new copy.
+    "registration_after_a_pool_has_begun": 1,  # A pool takes the modules' state at its first call.
+}
+"""What the programs give that meet a limit of running in several processes."""
+
+
+def run_alone_and_on_a_cluster(site, name):
+    """What the program gives in one process, and its driver."""
     module, script = PROGRAMS[name]
     site.write("home/job/model.py", module)
     for machine in ("driver", "node"):
@@ -269,8 +246,69 @@ def test_a_cluster_agrees_with_one_process_about(site, name):
         subprocess.check_output([sys.executable, "-B", "-c", alone], cwd=site.root / "home/job")
     )
     site.add_nodes()
-    driver = site.start(f"{ON_A_CLUSTER}{script}report(seen)")
+    return expected, site.start(f"{ON_A_CLUSTER}{script}report(seen)")
+
+
+@pytest.mark.parametrize("name", [it for it in PROGRAMS if it not in LIMITS])
+def test_a_cluster_agrees_with_one_process_about(site, name):
+    expected, driver = run_alone_and_on_a_cluster(site, name)
     assert driver.read() == expected, driver.output()
+
+
+@pytest.mark.parametrize("name", LIMITS)
+def test_several_processes_differ_from_one_about(site, name):
+    alone, driver = run_alone_and_on_a_cluster(site, name)
+    assert driver.read() == LIMITS[name] != alone, driver.output()
+
+
+# Each has its classes, an expression, that expression's value, and the error if the script has the classes.
+CLASSES_THAT_CANNOT_BE_SENT = {
+    "enum_whose_member_has_a_lock": (
+        """
+        class Desk(enum.Enum):
+            RATES = 1
+            def __init__(self, value): self.lock = threading.Lock()
+        """,
+        "Desk.RATES.value",
+        1,
+        "cannot pickle '_thread.lock'",
+    ),
+    "enum_with_equal_members": (
+        """
+        class Tenor(int, enum.Enum):
+            SPOT, CASH = (0, "spot"), (0, "cash")
+            def __new__(cls, days, code):
+                member = int.__new__(cls, days)
+                member._value_ = code
+                return member
+        """,
+        "[it.value for it in Tenor]",
+        ["spot", "cash"],
+        "has members that are equal, so define it in a module",
+    ),
+    "subclass_that_cannot_be_pickled": (
+        """
+        class Shock: pass
+        class Rates(Shock): lock = threading.Lock()
+        """,
+        "[it.__name__ for it in Shock.__subclasses__()]",
+        ["Rates"],
+        "cannot pickle '_thread.lock'",
+    ),
+}
+
+
+@pytest.mark.parametrize("place", ["script", "module"])
+@pytest.mark.parametrize("name", CLASSES_THAT_CANNOT_BE_SENT)
+def test_a_class_that_cannot_be_sent_raises_unless_a_module_has_it(site, name, place):
+    classes, expression, value, error = CLASSES_THAT_CANNOT_BE_SENT[name]
+    classes = "import enum, threading" + textwrap.dedent(classes)
+    site.write("home/job/model.py", classes)
+    site.add_nodes()
+    start = classes if place == "script" else "from model import *\n"
+    driver = site.start(f"{start}report(run(lambda: {expression}))")
+    assert driver.read() == ("error" if place == "script" else value), driver.output()
+    assert (error in driver.output()) == (place == "script")
 
 
 def test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_too(site):
@@ -376,28 +414,29 @@ def test_a_rebuilds_child_has_no_time_limit_though_the_owner_had_no_room_for_a_c
     assert driver.read() == length, driver.output()
 
 
+REMEDIES = cases(
+    test_a_cluster_agrees_with_one_process_about,
+    {
+        "last_cell_of_a_large_array": send("model.TABLE"),
+        "late_value_of_a_very_large_module": send("model.T7"),
+        "attribute_that_getstate_leaves_out": as_set_up("model.MARKET.rate = 5", "model", "model.MARKET"),
+        "registered_function_that_cannot_be_pickled": as_set_up(
+            "model.price.register(object, lambda trade, lock=threading.Lock(): 5)",
+            "model, threading",
+            "model.price",
+        ),
+        "defaultdict_with_a_constructor_of_its_own": send("model.TOTALS"),
+        "deque_of_connections": send("model.IDLE"),
+        "late_import_beside_a_long_list": send("reader.ROWS"),
+    },
+) | cases(
+    test_several_processes_differ_from_one_about,
+    {"generator_of_a_fitted_model": setup("model.MODEL.fit([[0], [1]], [0, 1])", "model.MODEL")},
+)
+
 OPEN_CASES = {
-    "test_a_cluster_agrees_with_one_process_about[part_of_an_imported_object]": "W22",
-    "test_a_cluster_agrees_with_one_process_about[loop_of_graphs_that_draw]": "W330",
-    "test_a_cluster_agrees_with_one_process_about[private_attribute_of_a_frame_in_a_pool]": "W54",
-    "test_a_cluster_agrees_with_one_process_about[global_that_a_module_looks_up_in_main]": "W5g",
-    "test_a_cluster_agrees_with_one_process_about[generator_of_a_fitted_model]": "W100",
-    "test_a_cluster_agrees_with_one_process_about[count_after_a_new_attribute_of_its_function]": "W21b",
-    "test_a_cluster_agrees_with_one_process_about[registration_after_a_pool_has_begun]": "W153",
     "test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_too": "W84",
     "test_a_backup_that_loses_its_race_leaves_the_file_whole": "W9",
     "test_two_attempts_within_reach_do_not_append_to_one_file": "W70?",
     "test_a_rebuilds_child_has_no_time_limit_though_the_owner_had_no_room_for_a_copy": "R13",
-    "test_a_cluster_agrees_with_one_process_about[late_import_beside_a_long_list]": "W96",
-    "test_a_cluster_agrees_with_one_process_about[late_import_after_an_option_of_a_library]": "W96",
-    "test_a_cluster_agrees_with_one_process_about[enum_whose_member_has_a_lock]": "W26",
-    "test_a_cluster_agrees_with_one_process_about[enum_with_equal_members]": "W32",
-    "test_a_cluster_agrees_with_one_process_about[subclass_that_cannot_be_pickled]": "W34",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_cluster_agrees_with_one_process_about[enum_whose_member_has_a_lock]": "cannot pickle '_thread.lock'",
-    "test_a_cluster_agrees_with_one_process_about[enum_with_equal_members]": "has members that are equal",
-    "test_a_cluster_agrees_with_one_process_about[subclass_that_cannot_be_pickled]": "cannot pickle '_thread.lock'",
 }

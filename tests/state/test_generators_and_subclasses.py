@@ -1,8 +1,10 @@
-"""Cases that the first fixes of some bugs did not cover. The README lists those that are left."""
+"""Libraries' global generators, the script's subclasses, and tables that a module fills on first use."""
 
 import textwrap
 
 import pytest
+
+from support.remedies import cases, local, send
 
 # It has as much of PyTorch's interface as the runtime uses.
 TORCH = """
@@ -46,9 +48,9 @@ CASES = {
         """,
         """
         book.NAMED[object()] = book.Trade()
-        report(run(book.total) in (5, "error"))
+        report(run(book.total))
         """,
-        True,
+        5,
     ),
     "W88": (
         """
@@ -58,7 +60,10 @@ CASES = {
             if trade not in MEMO: MEMO[trade] = trade * trade
             return MEMO[trade], os.getpid()
         """,
-        "report(len({book.price(trade) and run(book.price, -trade)[1] for trade in range(1, 7)}) <= 3)",
+        """
+        price = tenure.remote(book.price)
+        report(len({book.price(it) and tenure.get(price.remote(-it), timeout=60)[1] for it in range(1, 7)}) <= 3)
+        """,
         True,
     ),
 }
@@ -146,8 +151,8 @@ def test_a_task_that_seeds_pytorch_only_for_a_while_may_draw_from_a_copy(site):
     assert driver.read() == 1, driver.output()
 
 
-@pytest.mark.xfail(reason="W2", raises=AssertionError, strict=True)
-def test_a_task_that_seeds_another_library_draws_from_its_global_generator(site):
+def test_a_librarys_global_generator_is_a_copy_as_an_argument(site):
+    """This is a limit of running in several processes. One process would draw 6, after the seed."""
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/dice.py", TORCH)
     site.add_nodes()
@@ -155,7 +160,7 @@ def test_a_task_that_seeds_another_library_draws_from_its_global_generator(site)
         import dice
         report(run(lambda it: dice.manual_seed(5) and it.draw(), dice.default_generator))
         """)
-    assert driver.read() in (6, "error"), driver.output()
+    assert driver.read() == 1001, driver.output()
 
 
 def test_a_pools_call_is_not_refused_for_what_an_earlier_one_drew_before_it_raised(site):
@@ -184,28 +189,20 @@ def test_a_task_finds_a_subclass_that_was_defined_after_its_functions_first_call
     assert [driver.read() for _ in range(3)] == [0, 1, 2], driver.output()
 
 
-class WrongAnswerError(Exception):
-    """The only way in which these tests are expected to fail."""
-
-
-@pytest.mark.parametrize(
-    "bug",
-    [
-        it
-        if it == "W83"
-        else pytest.param(
-            it, marks=pytest.mark.xfail(reason=it, raises=WrongAnswerError, strict=it in ("W24", "W88"))
-        )
-        for it in CASES
-    ],
-)
+@pytest.mark.parametrize("bug", CASES)
 def test_the_remainder_of_a_bug_is_gone(site, bug):
     module, program, expected = CASES[bug]
     site.write("home/job/book.py", module)
     install_torch(site)
     site.add_nodes()
-    if (found := site.start("import book\n" + textwrap.dedent(program)).read()) != expected:
-        raise WrongAnswerError(found)
+    driver = site.start("import book\n" + textwrap.dedent(program))
+    assert driver.read() == expected, driver.output()
+
+
+REMEDIES = cases(
+    test_the_remainder_of_a_bug_is_gone,
+    {"W24": local("book.RUN"), "W83": send("book.NAMED"), "W88": local("book.MEMO")},
+)
 
 
 EXPECTED_ERRORS = {

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.remedies import cases, send, setup
 from support.scenes.one_process import compare
 
 AGREEING = {
@@ -116,7 +117,6 @@ def test_a_graph_waits_for_the_threads_that_its_tasks_have_left(site):
     assert driver.read()
 
 
-@pytest.mark.xfail(reason="W331", raises=AssertionError, strict=True)
 def test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_has_rewritten(site):
     site.write("home/job/model/factor.txt", "2")
     site.write(
@@ -136,3 +136,16 @@ def test_a_task_does_not_read_the_old_contents_of_a_data_file_that_the_script_ha
         report(outcome(lambda: tenure.get(factor.remote())))
     """)
     assert driver.read() in (50, "error")
+
+
+REMEDIES = {
+    **cases(
+        test_a_neighbour_gives_what_it_gives_in_one_process,
+        {
+            "a subclass's attribute that is set and deleted": send(
+                "collateral.Junk.haircut", "collateral.Bond.haircut"
+            ).naming("collateral.Junk.haircut"),
+            "a cached curve whose rate is set": setup("curve.set_rate(rate)", "curve.RATE"),
+        },
+    )
+}

@@ -8,6 +8,7 @@ syntax or the method. The programs use only the standard library, since NumPy's 
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import as_set_up, cases, local, send
 from support.scenes.other_pythons import result_of
 from support.scenes.other_pythons import site as site
 
@@ -491,8 +492,8 @@ def test_a_task_that_walks_a_folder_that_was_not_sent_raises(site, walk):
 
 
 @on_3_13
-def test_a_worker_imports_a_module_that_removes_a_tree_of_the_drivers(site):
-    """Every task of the module raises a bare `AssertionError` from `shutil`, although errors are ignored."""
+def test_a_workers_import_may_not_remove_a_tree_of_the_drivers(site):
+    """From 3.13 on, `shutil.rmtree` keeps a stack of its own, which an error must not upset."""
     output = site.root / "output"
     report = f"""
         import os, shutil
@@ -507,13 +508,13 @@ def test_a_worker_imports_a_module_that_removes_a_tree_of_the_drivers(site):
             pathlib.Path({str(output)!r}, desk, "var.txt").write_text("1")
         report(run(reports.work))
         """
-    assert result_of(site, script, reports=report) == 1
+    assert result_of(site, script, reports=report) == "error"
+    assert "StateError: The caller has imported reports" in site.drivers[0].output()
     assert len(list(output.glob("*/var.txt"))) == 2
 
 
 @on_3_13
-def test_a_workers_import_does_not_find_the_files_that_it_has_removed(site):
-    """`Path.glob` lists the driver's later file, so the task takes that desk for done, with no error."""
+def test_a_workers_import_may_not_remove_the_drivers_later_files(site):
     output = site.root / "output"
     output.mkdir()
     progress = f"""
@@ -529,7 +530,9 @@ def test_a_workers_import_does_not_find_the_files_that_it_has_removed(site):
         (progress.OUTPUT / "rates.txt").write_text("1")
         report([progress.done(), run(progress.done)])
         """
-    assert result_of(site, script, progress=progress) == [[], []]
+    assert result_of(site, script, progress=progress) == [[], "error"]
+    assert "StateError: The caller has imported progress" in site.drivers[0].output()
+    assert (output / "rates.txt").exists()
 
 
 @on_3_13
@@ -562,3 +565,27 @@ def test_a_modules_functions_share_its_settings_if_those_have_a_path(site):
         report(tenure.get(tasks.stress.remote()))
         """
     assert result_of(site, script) == 5
+
+
+REMEDIES = {
+    **cases(
+        test_a_task_sees_the_change_behind_a_read_only_view,
+        {f"from_a_module-{it}": send("market.RATES", "market._RATES") for it in ("3.12", "3.13", "control")},
+    ),
+    "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice": send(
+        "curves.CURVE", "curves.IS_LOADED"
+    ),
+    "test_workers_draw_different_numbers_from_a_singleton_that_the_driver_has_used": local(
+        "engine.Engine._instance"
+    ),
+    "test_a_child_counts_each_trade_once_in_a_book_that_its_parent_has_loaded": local("book.BOOK"),
+    "test_a_worker_makes_its_own_connection_although_the_driver_has_connected": local("store.STORE"),
+    "test_a_worker_makes_its_own_scratch_path_although_the_driver_has_made_one": local(
+        "scratch.Scratch._path"
+    ),
+    "test_tasks_have_the_scenarios_that_the_driver_has_drawn_on_first_use": send("market.SCENARIOS")
+    + local("market.RANDOM"),
+    "test_an_import_that_calls_a_generic_function_sees_the_drivers_change": as_set_up(
+        "config.CURVE[0] = 5.0", "config", "config.CURVE model.BASE"
+    ),
+}

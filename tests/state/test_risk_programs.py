@@ -7,6 +7,7 @@ import textwrap
 
 import pytest
 
+from support.remedies import as_set_up, cases, local, send, setup
 from support.scenes.one_process import compare
 
 BOOK = {
@@ -407,27 +408,9 @@ def test_a_scripts_wrapper_of_a_modules_function_does_no_harm(site, use):
     compare(site, *WRAPPED[use])
 
 
-MENDED = {
-    *("W240-array", "W240-records", "W241", "W242", "W243-attribute", "W243-cache", "W243-module"),
-    *("W244-lock", "W246", "W248", "W249", "W256-ended", "W256-module", "W256-script", "W311-cache"),
-    *("W244-pool", "W245", "W256-class", "W311-lambda", "W256-tasks", "W256-executor"),
-}
 DIFFERING = {
     "W258-statement": ("tasks", *after_a_set_up("import late as model")),
     "W258-package": ("tasks", *after_a_set_up("model = importlib.import_module('models.' + name)")),
-    "W259": (
-        "tasks",
-        """
-        import config
-        def run(size):
-            from pricer import price
-            return price(size)
-        see(each(run, [5]))
-        config.RATE = 0.25
-        see(each(run, [5]))
-        """,
-        {"config": "RATE = 0", "pricer": "from config import RATE\ndef price(size): return size * RATE"},
-    ),
     **{
         f"W256-{way}": (
             way,
@@ -605,17 +588,26 @@ DIFFERING = {
 }
 
 
-@pytest.mark.parametrize(
-    "bug",
-    [
-        it
-        if it in MENDED
-        else pytest.param(it, marks=pytest.mark.xfail(reason=it, raises=AssertionError, strict=True))
-        for it in DIFFERING
-    ],
-)
+@pytest.mark.parametrize("bug", DIFFERING)
 def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
+
+
+def test_a_module_that_only_tasks_import_has_the_settings_of_each_call(site):
+    """This is a limit of running in several processes. One process imports it once, and keeps the first rate."""
+    site.write("home/job/config.py", "RATE = 0")
+    site.write("home/job/pricer.py", "from config import RATE\ndef price(size): return size * RATE")
+    site.add_nodes()
+    driver = site.start("""
+        import config
+        def price(size):
+            from pricer import price
+            return price(size)
+        first = run(price, 5)
+        config.RATE = 0.25
+        report([first, run(price, 5)])
+        """)
+    assert driver.read() == [0, 1.25], driver.output()
 
 
 LIBRARY = """
@@ -651,6 +643,57 @@ def test_a_task_uses_a_library_whose_module_has_a_class_of_its_own(site, call):
     driver = site.start(script)
     assert driver.read() == 50, driver.output()
 
+
+PROGRAM_REMEDIES = {
+    "settings from the command line": send("risk.config.settings", "risk.engine.settings"),
+    "shocks inside shocks": send("scenario.STACK"),
+    "a backtest that clears a cache each day": setup("market.roll_to(day)", "market.DAY"),
+    "trades that look their curve up as they are loaded": as_set_up(
+        'rates.CURVES["USD"].rate = 2', "rates", "rates.BOOK rates.CURVES"
+    ),
+    "members, factories and keys of each process": local(
+        "rates.IDS", "rates.STATE", "rates.take", "rates.taken"
+    )
+    + local("rates.Desk.RATES").naming(),
+    "wrappers that a module or a library installs": setup("rates.price(1)", "rates.rate")
+    + as_set_up('rates.price = numpy.errstate(all="ignore")(rates.price)', "numpy, rates", "rates.price"),
+    "positions that are shocked in place": send("data.POSITIONS"),
+}
+
+REMEDIES = {
+    **cases(
+        test_a_risk_program_gives_what_it_gives_in_one_process,
+        {f"{name}-{way}": it for name, it in PROGRAM_REMEDIES.items() for way in AGREEING[name][0]},
+    ),
+    **cases(
+        test_a_task_sees_a_change_to_a_variable_that_it_reads_through_a_holder,
+        {
+            "closure": send("rates.CURVE", "rates.look_up"),
+            "partial": send("rates.CURVE", "rates.look_up"),
+            "view": send("rates.CURVE", "rates.VIEW"),
+        },
+    ),
+    **cases(
+        test_a_known_difference_in_a_risk_program_is_gone,
+        {
+            "W241": send("rates.Singleton.instances"),
+            "W243-cache": send("rates.CURVE", "rates.look_up"),
+            "W244-generator": send("market.MARKET"),
+            "W244-lock": send("market.MARKET"),
+            "W244-pool": send("market.MARKET"),
+            "W245": send("rates.BOOK", "rates.CURVES"),
+            "W246": send("rates.Rating.A.loss").naming("rates.Rating.A"),
+            "W248": send("rates.LOSS"),
+            "W249": send("rates.STATE"),
+            "W258-package": local("formats.STATE"),
+            "W258-statement": setup("formats.set_up()", "formats.STATE"),
+        },
+    ),
+    "test_a_scripts_wrapper_of_a_modules_function_does_no_harm[a cached set-up]": local("rates.rate"),
+    "test_a_task_uses_a_library_whose_module_has_a_class_of_its_own[exact.digits()]": send(
+        "exact.context.digits"
+    ),
+}
 
 EXPECTED_ERRORS = {
     "test_a_task_uses_a_library_whose_module_has_a_class_of_its_own": "has no attribute 'digits'",

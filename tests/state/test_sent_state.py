@@ -1,6 +1,10 @@
 """More of what travels with a task or a pool's call, in programs that use real libraries."""
 
+import re
+
 import pytest
+
+from support.remedies import as_set_up, cases, local, send, setup
 
 pytestmark = pytest.mark.by_version
 
@@ -38,7 +42,7 @@ def test_a_task_has_the_models_that_the_driver_has_fitted_in_a_module(site):
     assert tasks == own, driver.output()
 
 
-def test_a_task_may_add_to_a_collection_that_lacks_the_drivers_objects_but_not_go_through_it(site):
+def test_a_task_has_the_drivers_objects_in_a_modules_collections(site):
     book = """
         import collections, random
         SET, QUEUE, PAIRS = set(), collections.deque(), []
@@ -53,7 +57,7 @@ def test_a_task_may_add_to_a_collection_that_lacks_the_drivers_objects_but_not_g
         report([run(lambda: book.READERS[index]()) for index in range(4)])
         """
     driver = start(site, program, book=book)
-    assert driver.read() == ["error", "error", "error", True], driver.output()
+    assert driver.read() == [1, 1, 1, True], driver.output()
 
 
 def test_a_worker_does_not_import_a_module_because_a_key_or_an_attribute_has_its_name(site, tmp_path):
@@ -248,7 +252,7 @@ def test_workers_do_not_share_a_seed_a_name_or_a_stream_that_an_import_draws(sit
         def read():
             first = [seed.draw(), name.draw(), dice.draw(), stack.draw(), cursor.draw()]
             return [*first, rest.draw(), walk.draw(), paths.draw(), lent.LENT.pop()]
-        report([tasks == own for tasks, own in zip(run(read), read())])
+        report([tasks == own for tasks, own in zip(run(read), read(), strict=True)])
         """
     driver = start(
         site, program, **{name: "import numpy as np, random\n" + it for name, it in sources.items()}
@@ -536,15 +540,7 @@ STILL_DIFFERENT = {
 }
 
 
-@pytest.mark.parametrize(
-    "bug",
-    [
-        it
-        if it in ("W82", "W82-error", "W104", "W136", "W181")
-        else pytest.param(it, marks=pytest.mark.xfail(reason=it.partition("-")[0], strict=True))
-        for it in STILL_DIFFERENT
-    ],
-)
+@pytest.mark.parametrize("bug", STILL_DIFFERENT)
 def test_a_known_difference_in_what_travels_is_gone(site, bug):
     case, program = STILL_DIFFERENT[bug]
     driver = start(site, program, case=case, effect=EFFECT, data="PRICES = None")
@@ -859,7 +855,7 @@ AS_IN_ONE_PROCESS = {
     "a word in prose": (
         "import os\nresults = []\ndef work(model):\n 'Make the results.'\n"
         " return model.eval() if model else os.getpid()",
-        "import case\nworkers = {case.results.append(0) or run(lambda: case.work(None)) for _ in range(20)}\n"
+        "import case\nworkers = {case.results.append(0) or tenure.get(tenure.remote(lambda: case.work(None)).remote()) for _ in range(20)}\n"
         "is_reused = len(workers) < 15\ndef read(): return int(is_reused)",
     ),
     "a splitter's generator": (
@@ -868,7 +864,7 @@ AS_IN_ONE_PROCESS = {
         SPLITS = sklearn.model_selection.ShuffleSplit(random_state=numpy.random.RandomState())
         def draw(): return SPLITS.random_state.rand()
         """,
-        "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) != case.draw()\n"
+        "import case; case.SPLITS.n_splits = 3; is_own = run(case.draw, timeout=80) not in (case.draw(), 'error')\n"
         "def read(): return int(is_own)",
     ),
     "a key that the task only adds to": (
@@ -1138,15 +1134,7 @@ AS_IN_ONE_PROCESS = {
 }
 
 
-@pytest.mark.parametrize(
-    "what",
-    [
-        pytest.param(
-            it, marks=[pytest.mark.xfail(reason=it.partition("-")[0], strict=True)] * (it == "W109-index")
-        )
-        for it in AS_IN_ONE_PROCESS
-    ],
-)
+@pytest.mark.parametrize("what", AS_IN_ONE_PROCESS)
 def test_a_task_agrees_with_one_process_about(site, what):
     case, program = AS_IN_ONE_PROCESS[what]
     modules = {"package/__init__": "", "package/config": "RATE = 0\nTABLE = []", "later": "import case"}
@@ -1159,6 +1147,63 @@ def test_a_task_agrees_with_one_process_about(site, what):
         modules["package/copier"] = "from . import config\nconfig.TABLE = []"
     driver = start(site, program + READ, case=case, **modules)
     assert driver.read(180) == 1, driver.output()
+
+
+@pytest.mark.parametrize("kind", ["numpy.ndarray", "Curve"])
+def test_a_sent_array_is_not_parted_from_its_column(site, kind):
+    case = CURVE_CLASS + f"GRID = numpy.zeros((3, 2)).view({kind})\nFIRST = GRID[:, 0]\n"
+    case += "def read():\n GRID[1] = 2\n return FIRST.tolist()"
+    program = "from case import FIRST, read; tenure.send('case.FIRST', 'case.GRID'); FIRST[0] = 1" + READ
+    driver = start(site, program, case=case)
+    assert driver.read() == [1, 2, 0] or "case.FIRST shares" in driver.output(), driver.output()
+
+
+BOOK = """
+    class Book:
+        def __init__(self): self.trades = []
+    class Trade:
+        def __init__(self, book): self.book = book
+    BOOK, OPEN = Book(), []
+    def read(): return [BOOK.trades[0].book is BOOK, all(it in BOOK.trades for it in OPEN), len(OPEN)]
+"""
+
+
+def test_the_parts_of_sent_variables_refer_to_their_holder_and_to_each_other(site):
+    program = """
+        import book
+        tenure.send("book.BOOK", "book.OPEN")
+        book.BOOK.trades.append(book.Trade(book.BOOK))
+        first = run(book.read)
+        book.OPEN.append(book.BOOK.trades[0])
+        report([first, run(book.read), run(lambda: tenure.get(tenure.remote(book.read).remote()))])
+        """
+    driver = start(site, program, book=BOOK)
+    assert driver.read() == [[True, True, 0], [True, True, 1], [True, True, 1]], driver.output()
+
+
+def test_a_sent_frame_is_one_object_in_the_modules_that_have_imported_it(site):
+    program = """
+        import data, model
+        tenure.send("data.TRADES", "model.TRADES")
+        data.TRADES["size"] = 5
+        report(run(lambda: [model.TRADES is data.TRADES, int(model.TRADES["size"].sum())]))
+        """
+    data = "import pandas\nTRADES = pandas.DataFrame({'size': [1, 2]})"
+    driver = start(site, program, data=data, model="from data import TRADES")
+    assert driver.read() == [True, 10], driver.output()
+
+
+def test_the_error_says_why_a_worker_cannot_load_an_assigned_value(site):
+    program = """
+        import hooks
+        class Model:
+            def __reduce__(self): return int, ("no licence",)
+        hooks.MODEL = Model()
+        report(run(lambda: bool(hooks.MODEL)))
+        """
+    driver = start(site, program, hooks="MODEL = None")
+    assert driver.read() == "error"
+    assert re.search(r"hooks.MODEL .* cannot be sent .*no licence", driver.output()), driver.output()
 
 
 def test_a_changed_array_keeps_the_attributes_that_it_shares_in_a_pool(site):
@@ -1191,7 +1236,6 @@ def test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to(script, t
     driver.succeed()
 
 
-@pytest.mark.xfail(reason="W42", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("size", "view"),
     [
@@ -1231,9 +1275,10 @@ def test_a_task_sees_a_change_to_a_large_copy_of_a_mapped_file(script, tmp_path)
     driver.succeed()
 
 
-@pytest.mark.xfail(reason="W220", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
-    "change", ["mine = data.table()\nif False: mine[0] = 1", "data.BOOK['base'] = data.BASE.copy()"]
+    "change",
+    ["mine = data.table()\nif False: mine[0] = 1", "data.BOOK['base'] = data.BASE.copy()"],
+    ids=["loaded", "copied"],
 )
 def test_a_large_table_that_only_seems_changed_need_not_fit_the_store(script, tmp_path, change):
     (tmp_path / "data.py").write_text(
@@ -1288,13 +1333,155 @@ def test_a_task_that_has_locked_a_folder_may_write_a_file_there_that_git_ignores
     assert driver.read() == 1, driver.output()
 
 
+PRICES_FOR_AN_IMPORT = as_set_up("data.PRICES = numpy.ones(100_000)", "data, numpy", "data.PRICES")
+WRITES_IN_EACH_PROCESS = local("case.__import__").naming("The caller has imported case")
+
+REMEDIES = {
+    "test_a_task_has_the_models_that_the_driver_has_fitted_in_a_module": send(
+        "models.MODEL", "models.OTHERS"
+    ),
+    "test_a_task_has_the_drivers_objects_in_a_modules_collections": send(
+        "book.PAIRS", "book.QUEUE", "book.SET", "book.Trade.made"
+    ),
+    "test_a_task_has_its_own_descriptors_folders_and_prefixes": local(
+        "later.LABEL", "later.PID", "lazy.COUNT", "lazy.DESCRIPTOR", "lazy.FOLDER", "lazy.PREFIX"
+    ),
+    "test_a_task_has_the_variables_that_a_query_names_and_the_tables_that_it_appends_to": send(
+        "tables.COLUMNS"
+    ),
+    "test_an_import_that_read_a_large_value_between_two_changes_keeps_what_it_made_of_it": (
+        send("listed.FIRST", "summed.TOTAL") + local("listed.PID")
+    ),
+    "test_a_tasks_import_draws_what_the_drivers_did_and_leaves_the_tasks_seed": send(
+        "inner.SHOCK", "shocks.SHOCKS"
+    ),
+    "test_workers_do_not_share_a_seed_a_name_or_a_stream_that_an_import_draws": local(
+        *("cursor.ALL", "dice.DICE", "dice.draw", "lent.LENT", "name.NAME", "paths.PATHS", "rest.REST"),
+        *("seed.SEED", "stack.LEFT", "walk.AT"),
+    ),
+    "test_a_changed_array_keeps_the_attributes_that_it_shares_in_a_pool": send("case.CURVE"),
+    "test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class": send("case.BOOK", "case.CURVE"),
+    "test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to": local("results.FILE"),
+    "test_a_task_writes_to_a_map_that_is_small_or_has_no_mode": local("results.FILE"),
+    "test_a_task_sees_a_change_to_a_large_copy_of_a_mapped_file": send("data.TABLE"),
+    **cases(
+        test_a_large_table_that_only_seems_changed_need_not_fit_the_store,
+        {
+            "loaded": setup("data.table()", "data.TABLE"),
+            "copied": as_set_up("data.BOOK['base'] = data.BASE.copy()", "data", "data.BASE data.BOOK"),
+        },
+    ),
+    **cases(
+        test_a_known_difference_in_what_travels_is_gone,
+        {
+            "W82": local("case.LABEL"),
+            "W82-run": send("case.RUN"),
+            "W86-pool": local("case.STATE"),
+            "W104": PRICES_FOR_AN_IMPORT,
+            "W105": send("case.SHOCK") + local("case.DICE"),
+            "W106-number": local("case.IS_READY"),
+            "W106-helpers": setup("case.check()", "case.DONE"),
+            "W106-settings": local("case.IS_READY") + send("case.SETTINGS"),
+            "W131": local("case.NUMBERS"),
+            "W134-append": WRITES_IN_EACH_PROCESS + local("case.libc").naming(),
+            "W134-own": WRITES_IN_EACH_PROCESS + local("case.OWNER").naming(),
+            "W181": send("case.BOOK", "case.CURVE"),
+        },
+    ),
+    **cases(
+        test_a_workers_import_makes_what_the_callers_did_of,
+        {
+            "a set-up of the decimal context": setup("case.check()", "case.STATE"),
+            "draws that a class counts through": local("case.Stream.numbers"),
+            "an array that is also inside a dict": send("case.BOOK", "case.CURVE"),
+            "an object that a partial has too": PRICES_FOR_AN_IMPORT
+            + local("case.BOOK", "case.check").naming(),
+            "an object that closures and methods have too": PRICES_FOR_AN_IMPORT + send("case.BOOK").naming(),
+            "an entry that it picks from a table by a large value": PRICES_FOR_AN_IMPORT,
+            "dicts and arrays that other variables hold": send(
+                "case.ALL", "case.BOOK", "case.CURVE", "case.FEES", "data.PRICES"
+            ),
+            "a curve that thousands of trades have": send("case.CURVE", "case.TRADES"),
+            "a curve and a piece of it in one dict": send("case.BOOK", "case.CURVE"),
+            "a variable that the script has parted from its holder": send("case.BOOK"),
+            "a column of the job's class of array": as_set_up(
+                "case.FIRST[0] = 1", "case", "case.FIRST case.GRID"
+            ),
+            "a window on such an array": as_set_up("case.GRID[0] = 1", "case", "case.ALL case.GRID"),
+            "an object that is also a default": PRICES_FOR_AN_IMPORT + send("case.BOOK").naming(),
+            "a large value, where it also draws": PRICES_FOR_AN_IMPORT + local("case.SHOCKS").naming(),
+            "a file that it removes and writes again": WRITES_IN_EACH_PROCESS,
+            "a file that Arrow adds to": WRITES_IN_EACH_PROCESS,
+            "a file that it maps": WRITES_IN_EACH_PROCESS,
+            "a file that it renames": WRITES_IN_EACH_PROCESS,
+            "a file that it goes on reading": WRITES_IN_EACH_PROCESS,
+            "a large value that is replaced": PRICES_FOR_AN_IMPORT,
+            "a seeded generator": send("case.SHOCK"),
+        },
+    ),
+    **cases(
+        test_a_task_agrees_with_one_process_about,
+        {
+            "a large table that is changed through its loader": send("case.CURVE"),
+            "or under the script's own name": send("case.CURVE"),
+            "but not one that it only reads, or changes a copy of": local("case.CURVE"),
+            "a word in prose": local("case.results"),
+            "a splitter's generator": local("case.SPLITS"),
+            "a run's id": send("case.COUNT", "case.ID"),
+            "a number from a descriptor": setup("read('/dev/zero')", "case.SIZE"),
+            "a key that the task only adds to": send("case.COUNTS"),
+            "a log that is unchanged, inside a dict that is not": send("case.BOOK"),
+            "a list under a key that the task only adds to": send("case.ROWS"),
+            "a log that the task reads through a dict": send("case.BOOK", "case.LOG"),
+            "a part that is a copy again, after it was the list itself": send("case.BOOK"),
+            "a part that is a variable's copy of the defaults": send("case.BOOK"),
+            "the driver's own objects in a dict that the task only adds to": local("case.COUNTS"),
+            "a key whose copy is another key, beside a lock": send("case.BOOK"),
+            "a new type, where the module's own default cannot be pickled": as_set_up(
+                "value.register(str, lambda of: 1)", "case; from case import value", "case.value"
+            ),
+            "an array of the job's own class that is resized": send("case.GRID"),
+            "the numbers of such an array": send("case.CURVE"),
+            "its attribute": send("case.CURVE"),
+            "such an array inside a dict": send("case.BOOK", "case.CURVE"),
+            "its attribute there": send("case.BOOK", "case.CURVE"),
+            "such an array with a lock, a cycle and a view": as_set_up(
+                "CURVE[:] = 1", "case; from case import CURVE", "case.CURVE case.FRONT"
+            ),
+            "a column of a plain array, seen as the job's class": as_set_up(
+                "FIRST[0] = 1", "case; from case import FIRST", "case.FIRST case.GRID"
+            ),
+            "such a column that is changed only through its array": as_set_up(
+                "case.GRID[:] = 1", "case", "case.FIRST case.GRID"
+            ),
+            "such a slice that cannot be written to": as_set_up(
+                "CURVE[:] = 1", "case; from case import CURVE", "case.ALL case.CURVE"
+            ),
+            "such an array that has gaps": send("case.EVERY"),
+            "an array with permuted axes": send("case.CUBE"),
+            "a slice of one with permuted axes": send("case.ROW"),
+            "one of the job's class with permuted axes": send("case.CUBE"),
+            "W109-index": send("case.TOTALS"),
+            "a copy that was kept before a change": send("case.CURVE", "case.BOOK").naming("case.CURVE"),
+            "such a copy in an instance, beside a part that is still shared": send("case.BOOK", "case.ONE"),
+            "a shared part beside a lock, replaced by a copy": send("case.BOOK", "case.LOG"),
+            "a shallow copy that shares a part with its neighbour": send("case.BOOK", "case.ROWS"),
+            "W120-sibling": local("case.BOOK"),
+            "a part that is replaced by an equal copy": send("case.BOOK", "case.LOG"),
+            "the class of such an object": send("case.Model.SCALE"),
+            "or from a table that is changed in place": send("package.config.TABLE")
+            + send("case.SEEN").naming(),
+            "or from a large table, through a property": as_set_up(
+                "config.LARGE[0] = 1", "package.config as config", "package.config.LARGE"
+            ),
+            "a library's import beside a thread, which reads no change": send(
+                "case.TABLE", "package.config.TABLE"
+            ),
+        },
+    ),
+}
+
 EXPECTED_ERRORS = {
-    "test_a_known_difference_in_what_travels_is_gone[W133-harmless]": "Both this worker and the pool's caller",
-    "test_a_known_difference_in_what_travels_is_gone[W133]": "Both this worker and the pool's caller",
-    "test_a_known_difference_in_what_travels_is_gone[W135]": "cannot give that import the earlier value",
-    "test_a_large_table_that_only_seems_changed_need_not_fit_the_store": "ObjectStoreFullError",
-    "test_a_task_agrees_with_one_process_about[W109-index]": "IndexError",
     "test_a_task_may_pack_its_package_beside_a_file_that_git_ignores": "The file was not sent",
     "test_native_code_may_write_a_file_that_git_ignores": "unable to open database file",
-    "test_a_task_writes_to_a_map_that_is_small_or_has_no_mode": "assignment destination is read-only",
 }

@@ -60,6 +60,18 @@ def setup(call, names=""):
     return edit(call, f"__import__('tenure').setup({function}, {call[len(function) + 1 :]}", names)
 
 
+def as_set_up(statement, imports, names=""):
+    """Runs a statement of the script's as a set-up, which first imports these modules."""
+    return edit(
+        statement, f"__import__('tenure').setup(exec, {f'import {imports}; {statement}'!r}, {{}})", names
+    )
+
+
+def cases(test, remedies):
+    """Entries of `REMEDIES` for one test, from a table by the ids of its cases."""
+    return {f"{test.__name__}[{case}]": it for case, it in remedies.items()}
+
+
 REMEDY = pytest.StashKey[Remedy]()
 UNDECLARED = "[undeclared]"
 
