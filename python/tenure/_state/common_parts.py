@@ -8,7 +8,7 @@ import collections
 from collections.abc import Iterable, Mapping
 
 from tenure._state import copies, filling
-from tenure._state.digests import ModuleDigest
+from tenure._state.digests import ModuleDigest, Variable
 from tenure._state.modules import Place
 
 
@@ -23,9 +23,12 @@ def groups(places: Iterable[Place], digests: Mapping[str, ModuleDigest]) -> list
     return [sorted(group) for place, group in group_of.items() if len(group) > 1 and place == min(group)]
 
 
+def variable_at(place: Place, digests: Mapping[str, ModuleDigest]) -> Variable | None:
+    return digests[place[0]].variables.get(place[1]) if place[0] in digests else None
+
+
 def shares_of(place: Place, digests: Mapping[str, ModuleDigest]) -> tuple[tuple[Place, int], ...]:
-    variable = digests[place[0]].variables.get(place[1]) if place[0] in digests else None
-    return variable.shares if variable else ()
+    return variable.shares if (variable := variable_at(place, digests)) else ()
 
 
 def dump_together(values: Mapping[Place, object]) -> dict[Place, copies.Copy]:

@@ -40,6 +40,8 @@ class _Kept(NamedTuple):
     value: object
     watch: PickleWatch
     version: Version
+    compared: int | None = None
+    """The variable's digest at the time. It shows changes that the watch passes over, such as a mock's."""
 
 
 class Sender:
@@ -49,6 +51,7 @@ class Sender:
         self._kept: dict[tuple[Place, int], _Kept] = {}
         self._before: dict[tuple[Place, int], _Kept] = {}
         self._with_script_code: list[PickleWatch] = []
+        self._read: Mapping[str, digests.ModuleDigest] = {}
         self._together: dict[object, dict[Place, copies.Copy]] = {}
 
     def has_changed(self) -> bool:
@@ -59,6 +62,7 @@ class Sender:
         self, job: dict[str, ModuleType], scope: digests.Scope, read: Mapping[str, digests.ModuleDigest]
     ) -> Values:
         self._before, self._kept, self._with_script_code = self._kept, {}, []
+        self._read = read
         found: Values = {}
         for place, known in history.assigned.copy().items():
             if place[0] in job and not declarations.is_local(".".join(place)):
@@ -66,7 +70,7 @@ class Sender:
         declared = dict.fromkeys(_declared_places(job))
         for place in declared:
             found[place] = (*found.get(place, ()), self._declared(place, declared, scope))
-        return found | {place: (*found[place][:-1], it) for place, it in self._sharing(found, read)}
+        return found | {place: (*found[place][:-1], it) for place, it in self._sharing(found)}
 
     def _declared(self, place: Place, declared: Container[Place], scope: digests.Scope) -> Version:
         value = modules.read(place)
@@ -75,14 +79,12 @@ class Sender:
         is_in_place = "." in place[1] or history.is_as_imported(place, value)
         return self.version(place, LAST, value, scope)._replace(is_in_place=is_in_place)
 
-    def _sharing(
-        self, values: Values, read: Mapping[str, digests.ModuleDigest]
-    ) -> Iterator[tuple[Place, Version]]:
+    def _sharing(self, values: Values) -> Iterator[tuple[Place, Version]]:
         """The last versions that need other pickles, since they have parts in common."""
         last = {place: each[-1] for place, each in values.items() if each[-1].copy and not each[-1].is_alias}
         before, self._together = self._together, {}
-        for group in common_parts.groups(last, read):
-            key = tuple((it, last[it].key, common_parts.shares_of(it, read)) for it in group)
+        for group in common_parts.groups(last, self._read):
+            key = tuple((it, last[it].key, common_parts.shares_of(it, self._read)) for it in group)
             if key not in before:
                 before[key] = common_parts.dump_together({it: modules.read(it) for it in group})
             self._together[key] = before[key]
@@ -106,8 +108,10 @@ class Sender:
         if value is ABSENT:
             return Version(time, None, is_deletion=True)
         kept = self._kept.get((place, time)) or self._before.get((place, time))
-        if kept is None or kept.value is not value or kept.watch.has_changed():
-            kept = _pickled(place, time, value, scope)
+        variable = common_parts.variable_at(place, self._read) if modules.read(place) is value else None
+        compared = variable and variable.digest
+        if kept is None or kept.value is not value or kept.compared != compared or kept.watch.has_changed():
+            kept = _pickled(place, time, value, scope)._replace(compared=compared)
         self._kept[place, time] = kept
         if kept.version.copy and kept.version.copy.has_script_code:
             self._with_script_code.append(kept.watch)
