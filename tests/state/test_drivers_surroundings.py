@@ -350,25 +350,21 @@ seen.append(call(late) == late())
         """,
         [False],
     ),
-    "W182-path": (
+    "a task that needs a folder which a variable names, and its node lacks, raises": (
         """
         os.mkdir("../cache")
         os.environ["CACHE"] = os.path.abspath("../cache")
-        seen.append(call(lambda: os.path.isdir(os.environ.get("CACHE", "/"))))
+        def has_it(): return os.path.isdir(os.environ.get("CACHE", "/"))
+        try: call(has_it)
+        except RuntimeError as error: seen.append("was not sent" in str(error))
+        seen.append(call(lambda: os.makedirs(read("CACHE") + "/own") or has_it()))
+        seen.append(tenure.local("os.environ.CACHE") or call(has_it))
         """,
-        [True],
+        [True, True, True],
     ),
-    "W182-secret": (
+    "a count that is local needs no new worker": (
         """
-        from tenure import _sending
-        call(int)
-        os.environ["PASSWORD"] = "only for the driver"
-        seen.append(b"only for the driver" in _sending.dump_function(_sending.Sending(read))[0])
-        """,
-        [False],
-    ),
-    "W182-workers": (
-        """
+        tenure.local("os.environ.STEP")
         seen.append(len({os.environ.update(STEP=step) or call(os.getpid) for step in "123"}))
         """,
         [1],

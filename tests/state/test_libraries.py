@@ -242,3 +242,34 @@ def test_a_function_that_the_script_replaces_in_a_library_raises_until_it_is_sen
         [refused, run(root)]
         """
     assert seen(program, DIGITS) == [["mpmath.sqrt"], -1]
+
+
+@pytest.mark.cores(3)
+def test_rebuilds_on_another_node_have_the_surroundings_of_their_calls(site):
+    """Results of 100 KB stay on their nodes, so half of them are lost with the first."""
+    doomed, _ = site.add_nodes(2)
+    driver = site.start(
+        START
+        + textwrap.dedent("""
+        import decimal, itertools, mpmath
+        tenure.send("mpmath.mp.dps")
+        def look(number):
+            time.sleep(0.002)
+            found = [number, date(), os.environ["SCENARIO"], str(decimal.Decimal(1) / 3), mpmath.mp.dps]
+            return json.dumps(found).ljust(100_000)
+        task, handles, expected = tenure.remote(look), [], []
+        for day, os.environ["SCENARIO"], digits in itertools.product((29, 30), ("up", "down"), (5, 9)):
+            set_date(day)
+            decimal.getcontext().prec = mpmath.mp.dps = digits
+            handles += [task.remote(it) for it in range(50)]
+            expected += map(look, range(50))
+        tenure.wait(handles, num_returns=len(handles) // 2, fetch_local=False)
+        report("half")
+        pause()
+        report(tenure.get(handles, timeout=80) == expected)
+        """)
+    )
+    assert driver.read() == "half"
+    doomed.kill()
+    driver.go_on()
+    assert driver.read() is True, driver.output()

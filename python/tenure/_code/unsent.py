@@ -20,7 +20,7 @@ import posix
 import stat
 import sys
 import time
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import FrameType
 from typing import Any, cast
 
@@ -68,8 +68,10 @@ _current: tuple[str, str] | None = None
 """The folder in which this worker started and the driver's, unless they are one."""
 _others: list[str] = []
 """The driver's folders of code that this machine does not have."""
+_named: list[str] = []
+"""The paths in the caller's environment variables that this machine does not have."""
 _checkouts: list[str] = []
-"""Those of them at whose paths this machine has other folders of code."""
+"""Those of the driver's folders at whose paths this machine has other folders of code."""
 _modules: dict[str, str] = {}
 """The driver's location of a module, by the folder that has this worker's copy."""
 _withheld: set[str] = set()
@@ -126,6 +128,13 @@ def watch(
         _opens = Opens(itertools.islice(_folders_of_checkouts(), _MOST_WATCHED_FOLDERS))
         _watch_writes()
     if _others:
+        _hook()
+
+
+def note_variables(values: Iterable[bytes | None]) -> None:
+    paths = (os.path.normpath(os.fsdecode(it)) for it in values if it and it.startswith(b"/"))
+    if lacking := [it for it in paths if it not in _named and not os.path.lexists(it)]:
+        _named.extend(lacking)
         _hook()
 
 
@@ -657,10 +666,10 @@ def _drivers_file(path: str) -> str | None:
     if (drivers := _drivers_folder(path, "")) is None:
         return None
     if os.path.isabs(path):  # That it is within the root says nothing: it may well mean this machine's file.
-        heres = (*_others, *map(os.path.dirname, _modules), *(_current or ()))
+        heres = (*_others, *_named, *map(os.path.dirname, _modules), *(_current or ()))
         if not any(_is_within(os.path.normpath(path), it) for it in heres if it != "/"):
             return None
-    theres = (*_others, *map(os.path.dirname, _modules.values()))
+    theres = (*_others, *_named, *_named, *map(os.path.dirname, _modules.values()))
     common = max((os.path.commonpath([drivers, it]) for it in theres), key=len, default="")
     folder, name = os.path.split(drivers)  # A hidden file counts, but nothing inside a hidden folder does.
     return drivers if _is_data(os.path.join(folder, name.lstrip(".")), common) else None
@@ -722,7 +731,7 @@ def _drivers_folder(folder: str, pattern: str) -> str | None:
         return path
     if os.path.exists(path):  # Any other absolute path means this machine's folder, if it has one.
         return None
-    if any(_is_within(path, each) for each in _others):
+    if any(_is_within(path, each) for each in (*_others, *_named)):
         return path
     return _moved(path, *_current) if _current is not None and _is_within(path, _current[0]) else None
 

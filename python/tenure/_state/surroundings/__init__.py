@@ -65,6 +65,7 @@ class Surroundings(NamedTuple):
         imports.adopt(self.history, self.now)
         imports.keeps_inherited_settings = self.kind.startswith("fork")
         variables.adopt(self.now.variables, self.origins, is_first=not _has_started)
+        unsent.note_variables(self.now.variables.values())
         registrations.repeat(self.registered)
         if not _has_started:
             directory.follow(self.now.place, is_needed=self.kind != "task")
@@ -272,6 +273,8 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
         of_arguments = _classes.running.functions.values() if _classes.running else ()
         names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}
         _refuse_if_any(list(variables.findings(names)))
+    if directory.is_moved:
+        refusal.refuse("An earlier task has moved this worker to another directory.")
     if _quantlib.is_unfit_for(function):
         refusal.refuse("A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"])
 

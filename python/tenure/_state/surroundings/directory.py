@@ -17,6 +17,8 @@ _is_worker = False
 _followed: tuple[Place, str | None] | None = None
 """The caller's place, and the path at which that has left this worker."""
 _is_at_the_callers = True
+is_moved = False
+"""Whether an earlier task has left this worker elsewhere. One that has threads outlives that task."""
 _left: list[str | None] = []
 """Where this worker was before the running task's own code first moved it."""
 
@@ -138,5 +140,7 @@ def begin_task() -> None:
 
 def end_task() -> None:
     """A worker that a task has moved takes no more. Going back would undo a set-up that runs only once."""
+    global is_moved
     if _left and _left.pop() != path():
+        is_moved = True
         _native.note_disrupted_task()
