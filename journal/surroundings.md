@@ -2,7 +2,7 @@
 
 ## The problem
 
-Thirteen files, about 3,400 lines, decided what a worker got of the environment, the directory and libraries, and what a repeated import
+Fourteen files, 3,260 lines, decided what a worker got of the environment, the directory and libraries, and what a repeated import
 could do to files. Tasks and pools each had their own version. Much of it guessed from source text: whether tasks could reach the function
 that set a variable, whether an import "may write natively", whether a draw looked like a seed. QuantLib was not covered at all, so an option was
 priced on the node's date.
@@ -56,12 +56,12 @@ and with no reading of source. They now cover any existing database, and the fil
 
 | Cases | Now |
 |---|---|
-| W232 (9), W300 (inner module, pool, before `init`), W301, W141 (directory), W304 (3), W169 (formatter), R169 | Right |
-| W155 (but for threads), W91 (4), W134 (4), W302, W229 (4), R34 (computed) | Raise or are right, and no row is lost. The remedy is a function, or `local("m.__import__")`. |
-| W300 (threads), W224 (2), W169 (helper), W112 (parent), W182 (argument), W101, R142 (4) | `StateError`, and right with the remedy |
-| W169 (directory), W182 (path), W331, W40 (5), W23 (subprocess) | Raise, and say what to do |
+| W232, W300 (inner module, pool, before `init`), W301, W141 (directory), W304, W169 (formatter), R169 | Right |
+| W155 (but for threads), W91, W134, W302, W229, R34 (computed) | Raise or are right, and no row is lost. The remedy is a function, or `local("m.__import__")`. |
+| W300 (threads), W224, W169 (helper), W112 (parent), W182 (argument), W101, R142 | `StateError`, and right with the remedy |
+| W169 (directory), W182 (path), W331, W40, W23 (subprocess) | Raise, and say what to do |
 | W182 (secret, workers) | Variables travel by the rule. `local` keeps one behind, and is tested. |
-| W154 (3) | As before: they raise with a remedy, and keep their marks as errors in a sound program. |
+| W154 | As before: they raise with a remedy, and keep their marks as errors in a sound program. |
 | W155 (threads) | Open. An authorizer on a connection that threads share deadlocks. |
 | W182 (mark) | Open. The script sets the flag itself, which nothing tells from a setting. |
 | W223 (cache, removed) | Open. The first is a cache of the script's that is not sent. In the second the caller removes a running task's directory. |

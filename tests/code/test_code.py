@@ -21,7 +21,7 @@ from support.trace import eventually
 from tenure._code import cache
 from tenure._code.parcels import Archive
 from tenure._code.unpacked import Unpacked
-from tenure._code.unsent import is_placeholder
+from tenure._code.unsent.placeholders import is_placeholder
 
 PRICING = {
     "pricing/__init__.py": "from pricing.curves import discount",

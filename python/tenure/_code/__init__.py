@@ -9,8 +9,9 @@
 | `local` | the driver | Which modules are the user's own, and which files they have |
 | `sender` | the driver | Freezes those modules, and offers them to the job's workers |
 | `imports` | the driver | What each local file contained when it was imported |
-| `reloads` | the driver | Warns when the driver runs another version of a module than it sent |
-| `rewrites` | the driver | Hears of writes to package data that it has sent |
+| `reloads` | the driver | Finds the modules of which it runs another version than it sent |
+| `package_data` | the driver | Finds the data that it has changed in a package since sending it |
+| `rewrites` | the driver | Hears of those changes from the kernel |
 | `pins` | both | What imports learn from the driver, as it was at each call |
 | `first_texts` | both | Freezes a module that a worker finds in a folder that a task has added |
 | `cache` | a worker | Space for parcels on the node's disk |
@@ -21,6 +22,8 @@
 | `unsent` | a worker | Refuses to let a task pass over data files that only the driver has |
 | `outputs` | both | Which files in a node's own folders the job's tasks have written |
 | `opens` | a worker | Which files its native code has opened in an old checkout |
+| `commands` | both | The words of a command that Python is about to run |
+| `stand_ins` | a worker | Replaces built-in functions that raise no audit event |
 | `importer` | a worker | Imports a module from its parcel |
 
 **A job has one version of each module.** The driver packs it once, and never sends another.

@@ -20,6 +20,7 @@ from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
+from tenure._code.unsent import missing, old_checkouts
 from tenure._native import Client, file_checksum
 
 
@@ -111,7 +112,7 @@ class Importer:
         return self._freeze(spec) if spec and is_local else None
 
     def _freeze(self, spec: ModuleSpec) -> ModuleSpec | None:
-        unsent.check_code(spec.origin or "")
+        old_checkouts.check_code(spec.origin or "")
         return first_texts.freeze(self._client, spec)
 
     def _find_unsent(self, name: str, path: list[str], target: ModuleType | None) -> ModuleSpec | None:
@@ -153,7 +154,7 @@ class Importer:
 
     def iter_modules(self, prefix: str = "") -> list[tuple[str, bool]]:
         """For `pkgutil`, which cannot see the modules that have yet to be fetched."""
-        found = unsent.drivers_modules()
+        found = missing.drivers_modules()
         return [(prefix + name, is_package) for name, is_package in found if self._may_be_local(name)]
 
     def note_start(self) -> None:

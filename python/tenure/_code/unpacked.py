@@ -11,9 +11,10 @@ import os
 import re
 import threading
 
-from tenure._code import cache, local, parcels, unsent
+from tenure._code import cache, local, parcels
 from tenure._code.cache import Slot
 from tenure._code.parcels import Manifest, Parcel
+from tenure._code.unsent.placeholders import PLACEHOLDER
 from tenure._native import Client, checksum, file_checksum
 
 _LIBRARY = re.compile(r"\.so(\.\d+)*$")
@@ -122,7 +123,7 @@ class Unpacked:
             if os.path.isdir(self._path(name)):
                 cache.remove(self._path(name))
             if content is None:
-                self._make_link(name, unsent.PLACEHOLDER)
+                self._make_link(name, PLACEHOLDER)
             else:
                 self.slot.write(f"files/{name}", content, 0o755 if is_executable else 0o644, times.get(name))
         for name in names:

@@ -15,7 +15,7 @@ import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._code import unsent
+from tenure._code.unsent import places
 from tenure._native import add_audit_hook
 from tenure._state import refusal
 from tenure._state.surroundings import (
@@ -170,7 +170,7 @@ def show_later_changes() -> None:
 
 def adopt(sent: History, now: Moment) -> None:
     global _received, _callers_now
-    _received, _callers_now, unsent.repeated = sent, now, _callers
+    _received, _callers_now, places.repeated = sent, now, _callers
     for start, names in sent.batches:
         if _learned.get(names) != start:
             _learned[names] = start

@@ -1,0 +1,144 @@
+"""The files that a task lists, looks for or reads, and that the driver has added, changed or kept back."""
+
+import os
+import pkgutil
+import sys
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+from tenure._code import pins, questions
+from tenure._code.unsent import callers, old_checkouts, places
+from tenure._code.unsent.places import UnsentDataError
+
+_PATHS_PER_QUESTION = 100
+_rewritten: set[str] = set()
+"""The files of packages that this worker's tasks have written anew."""
+missed: dict[str, str] = {}
+"""The files that the running task has looked for in vain, each with the path that it has for the driver."""
+
+
+def check_modules_in(folder: str) -> None:
+    if places.driver is not None and (drivers := places.drivers_folder(folder, "*")) is not None:
+        own = {it.name for it in pkgutil.iter_modules([folder])}
+        for name, _ in questions.ask(places.driver, "modules", drivers) or ():
+            if name not in own:
+                raise UnsentDataError(
+                    f"This task lists the modules in {folder}, where the driver would find {name}. "
+                    + places.not_sent()
+                )
+
+
+def drivers_modules() -> Iterator[tuple[str, bool]]:
+    """Those on its import paths that this machine lacks, each with whether it is a package."""
+    for folder in dict.fromkeys(places.others):
+        assert places.driver is not None
+        yield from questions.ask(places.driver, "modules", folder) or ()
+
+
+def check_version(path: str, flags: int, frame: FrameType) -> None:
+    if not (path := os.path.abspath(path)).startswith(tuple(places.copies)) or path.endswith((".py", ".pyc")):
+        return
+    if flags & os.O_TRUNC:
+        _rewritten.add(path)
+    if flags & os.O_ACCMODE == os.O_WRONLY or path in _rewritten or not (changed := pins.now().changed_data):
+        return
+    drivers = places.in_the_drivers_package(path)
+    if any(places.is_within(drivers, it) for it in changed if it[-1] != "/") and _is_for_a_task(frame):
+        raise UnsentDataError(f"This task reads {path}, but {_has_changed(drivers)}")
+
+
+def _is_for_a_task(frame: FrameType) -> bool:
+    """The comparison of modules judges what a repeated import has read."""
+    caller = frame.f_back.f_globals.get("__name__") if frame.f_back else None
+    return callers.importing_module(frame) not in places.repeated and not str(caller).startswith(
+        "tenure._code."
+    )
+
+
+def _has_changed(drivers: str) -> str:
+    return (
+        f"the driver has changed {drivers} since its package was sent to {os.uname().nodename}. Give the "
+        "data to the task as an argument, or call tenure.shutdown() and tenure.init() to send it again."
+    )
+
+
+def pattern_of(event: str, args: tuple[Any, ...]) -> tuple[str | None, str]:
+    """A folder, and a pattern within it."""
+    if event == "glob.glob/2":
+        pattern = os.fsdecode(args[0]) if args[1] else os.fsdecode(args[0]).replace("**", "*")
+        parts = pattern.split("/")
+        first = next((index for index, it in enumerate(parts) if set(it) & set("*?[")), len(parts) - 1)
+        folder = os.path.join(places.text_of(args[2]) or ".", "".join(f"{it}/" for it in parts[:first]))
+        return None if args[3] is not None else folder, "/".join(parts[first:])
+    if event.startswith("pathlib"):
+        return places.text_of(args[0]), f"**/{args[1]}" if event.endswith("rglob") else str(args[1])
+    return "." if args[0] is None else places.text_of(args[0]), "*"
+
+
+def check_listing(folder: str | None, pattern: str) -> None:
+    if folder is None or places.driver is None:
+        return
+    if (drivers := places.drivers_folder(folder, pattern)) is None:
+        return
+    is_in_a_package = any(places.is_within(os.path.abspath(folder), it) for it in places.copies)
+    changed = [it for it in places.changes_around(drivers) if it[-1] != "/"] if is_in_a_package else []
+    if (
+        is_in_a_package
+        and places.changes_around(drivers)
+        and callers.importing_module(sys._getframe()) in places.repeated
+    ):
+        return  # The driver's import may have come before the change.
+    kept = changed and questions.ask(places.driver, "files", changed)
+    for path in (it for it in changed if it not in (kept or ())):
+        raise UnsentDataError(f"This task lists {folder}, but {_has_changed(path)}")
+    for name in questions.ask(places.driver, "listing", drivers, pattern) or ():
+        if not os.path.lexists(os.path.join(folder, name)):
+            if os.path.abspath(folder) == drivers and old_checkouts.is_output_folder(drivers):
+                return
+            raise UnsentDataError(
+                f"This task lists {os.path.join(folder, pattern)}, where the driver would find "
+                f"{os.path.join(drivers, name)}. {places.not_sent()}"
+            )
+
+
+def note_if_missed(file: object, frame: FrameType | None) -> None:
+    """It does not raise, since a task also looks for an output or a cache that it is about to make."""
+    if (
+        (frame := callers.asking_frame(frame)) is None
+        or not (path := places.text_of(file))
+        or os.path.exists(path)
+    ):
+        return
+    if (drivers := places.drivers_file(path)) is None:
+        return
+    # What the lack of a file does to a repeated import shows when its module is compared with the caller's.
+    if (module := callers.importing_module(frame)) is None or (
+        module not in places.repeated and callers.is_of_the_job(frame)
+    ):
+        missed[os.path.abspath(path)] = drivers
+
+
+def _keep_only_the_drivers(files: dict[str, str]) -> None:
+    """Those that the driver has, unless the task has since made the same here."""
+    assert places.driver is not None
+    paths = [drivers for path, drivers in files.items() if not os.path.isdir(path)]
+    batches = (paths[at : at + _PATHS_PER_QUESTION] for at in range(0, len(paths), _PATHS_PER_QUESTION))
+    existing = {path for batch in batches for path in questions.ask(places.driver, "existing", batch) or ()}
+    for path, drivers in list(files.items()):
+        own = questions.content_of(path) if drivers in existing else None
+        if drivers not in existing or (
+            own is not None and own == questions.ask(places.driver, "content", drivers)
+        ):
+            del files[path]
+
+
+def check_missed(files: dict[str, str]) -> None:
+    """Raises if the driver has any of these, and this node has not. Removes the others."""
+    _keep_only_the_drivers(files)
+    for path, drivers in files.items():
+        raise UnsentDataError(
+            f"This task, or an earlier call of its function in this worker, went on without {path}, where "
+            f"the driver would find {drivers}. {places.not_sent()} If tasks can do without it, as with a "
+            "saved result, look for it in the driver, or keep it in a hidden folder such as .cache."
+        )
