@@ -66,8 +66,3 @@ def test_later_tasks_start_where_they_should(script, claim):
     program = script(PROGRAM.format(claim))
     program.succeed()
     assert program.stdout.splitlines()[-1] == "True"
-
-
-OPEN_CASES = {
-    "test_later_tasks_start_where_they_should[beside_a_thread]": "R169",
-}
