@@ -390,11 +390,14 @@ def test_a_modules_list_with_a_pipe_in_it_has_its_changes_or_the_task_raises(pro
     import desk
 
     desk.settings[:] = [5, multiprocessing.Pipe()[0] if has_pipe else None]
+    with pytest.raises(tenure.exceptions.StateError, match=r"desk\.settings"):
+        get(tenure.remote(desk.rate).remote())
+    tenure.send("desk.settings")
     try:
         rate = get(tenure.remote(desk.rate).remote())
-    except (TypeError, RuntimeError):
+    except tenure.exceptions.StateError:
         rate = "refused"
-    assert rate in (5, "refused")
+    assert rate == 5 or (has_pipe and rate == "refused")
 
 
 # A head with the wrong secret

@@ -10,6 +10,7 @@ import tenure
 from support import MIB
 from support.marks import REPRODUCTION
 from support.processes import is_running
+from support.remedies import send
 from support.tasks import gated, get
 from support.trace import eventually
 from tenure.exceptions import GetTimeoutError
@@ -96,3 +97,8 @@ def test_numbas_results_are_copied_only_if_it_is_parallel(site, is_parallel):
     node.kill()
     driver.go_on()
     assert driver.read() == (3 if is_parallel else "timeout")
+
+
+REMEDIES = {
+    "test_a_late_import_finds_a_long_list_in_step_with_its_frame[dropped_row]": send("limits.BY_DESK"),
+}

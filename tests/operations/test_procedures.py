@@ -17,6 +17,7 @@ import tenure
 from support import GLANCE_S, KIB, MIB, PATIENCE_S
 from support.marks import REPRODUCTION
 from support.processes import Program
+from support.remedies import local
 from support.tasks import finish, gated, get, is_readable, lend, make, noise
 from support.trace import eventually
 
@@ -417,3 +418,10 @@ def test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers(site, 
     add_node_with_checkout(site, flags)
     driver = site.start("import book; tenure.init(); report(run(book.delta))")
     assert driver.read() == 1
+
+
+REMEDIES = {
+    "test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers": local(
+        "book.SEED", "book.BASE", "book.BUMPED"
+    ),
+}

@@ -3,7 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
-from support.scenes.notebooks import PRECISION, cases, install_library, run_notebook, run_with
+from support.scenes.notebooks import cases, install_library, run_notebook, run_with
 from support.scenes.passing_faults import needs_gcc, start
 
 pytestmark = REPRODUCTION
@@ -54,17 +54,28 @@ def test_many_short_rebuilds_do_not_use_up_a_time_limit(site, case, kills):
     assert driver.read() == 24_000_000, driver.output()[-400:]
 
 
+BEFORE_AND_AFTER_SEND = """
+def digits():
+    try: return tenure.get(tenure.remote(lambda: precise.context.digits).remote(), timeout=60)
+    except tenure.exceptions.StateError as error: return error.variables
+print(__import__("json").dumps([digits(), tenure.send("precise.context.digits") or digits()]))
+"""
+REFUSED_THEN_RIGHT = [["precise.context.digits"], 50]
+
+
 @cases(ipython="ipython", run_i="%run -i job.py", control_run="%run job.py", control="python")
 def test_task_has_what_a_file_that_ipython_runs_has_assigned_in_a_library(site, case):
     install_library(site)
-    site.write("home/job/job.py", f"import precise, tenure\nprecise.context.digits = 50\n{PRECISION.strip()}")
+    site.write(
+        "home/job/job.py", f"import precise, tenure\nprecise.context.digits = 50\n{BEFORE_AND_AFTER_SEND}"
+    )
     if case.startswith("%"):
         digits = run_notebook(site, case)
     else:
         digits = run_with(
             site, *(["-m", "IPython", "--colors=nocolor"] if case == "ipython" else []), "job.py"
         )
-    assert digits == [50, 50]
+    assert digits == REFUSED_THEN_RIGHT
 
 
 @cases(
@@ -78,9 +89,9 @@ def test_task_has_what_the_script_has_assigned_through_an_alias(site, case):
     first = "" if "*" in case else "import precise\n"
     site.write(
         "home/job/job.py",
-        f"import tenure\n{first}{case}\nimport precise\ncontext.digits = 50\n{PRECISION.strip()}",
+        f"import tenure\n{first}{case}\nimport precise\ncontext.digits = 50\n{BEFORE_AND_AFTER_SEND}",
     )
-    assert run_with(site, "job.py") == [50, 50]
+    assert run_with(site, "job.py") == REFUSED_THEN_RIGHT
 
 
 @needs_gcc
@@ -111,8 +122,3 @@ def test_a_drain_hands_over_what_is_in_memory_though_its_disk_reads_nothing(site
     node.process.wait(60)
     driver.go_on()
     assert driver.read() == 500
-
-
-EXPECTED_ERRORS = {
-    "test_task_has_what_the_script_has_assigned_through_an_alias": "[15, 50] ==",
-}

@@ -18,7 +18,7 @@ PREFIX = "question/"
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"has_imported", "import_variables", "is_on_path"}
+_SAFE_SUBJECTS = {"has_data", "has_imported", "import_variables", "is_on_path"}
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 
@@ -44,6 +44,7 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
         "existing": lambda paths: list(filter(_is_data, paths)),
         "files": lambda paths: list(filter(os.path.isfile, paths)),
         "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
+        "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
         "import_variables": _import_variables,
         "size": os.path.getsize,

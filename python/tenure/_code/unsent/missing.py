@@ -1,5 +1,6 @@
 """The files that a task lists, looks for or reads, and that the driver has added, changed or kept back."""
 
+import functools
 import os
 import pkgutil
 import sys
@@ -112,11 +113,20 @@ def note_if_missed(file: object, frame: FrameType | None) -> None:
         return
     if (drivers := places.drivers_file(path)) is None:
         return
-    # What the lack of a file does to a repeated import shows when its module is compared with the caller's.
-    if (module := callers.importing_module(frame)) is None or (
-        module not in places.repeated and callers.is_of_the_job(frame)
-    ):
+    module = callers.importing_module(frame)
+    if callers.is_of_the_job(frame):
+        # What the lack of a file does to a repeated import shows when its module is compared.
+        is_missed = module is None or module not in places.repeated
+    else:
+        is_missed = module is None and _has_the_driver(drivers)
+    if is_missed:
         missed[os.path.abspath(path)] = drivers
+
+
+@functools.lru_cache(maxsize=4096)
+def _has_the_driver(path: str) -> bool:
+    """Libraries often look for a file of settings that nobody has. That must not slow or doubt each task."""
+    return places.driver is not None and bool(questions.ask(places.driver, "has_data", path))
 
 
 def _keep_only_the_drivers(files: dict[str, str]) -> None:
