@@ -551,7 +551,7 @@ EXPECTED_ERRORS = {
 
 
 REMEDIES = {
-    "test_an_import_may_use_a_file_for_its_own_work": IN_EACH_PROCESS,
+    "test_an_import_may_use_a_file_for_its_own_work": IN_EACH_PROCESS + local("cli.it").naming(),
     "test_an_import_may_use[a log that begins afresh]": IN_EACH_PROCESS,
     "test_an_import_may_use[a file of a subprocess]": IN_EACH_PROCESS,
     "test_an_import_may_use[a lock]": IN_EACH_PROCESS,

@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+pytestmark = pytest.mark.by_version
+
 START = """
 import QuantLib as ql
 def refusal(function, *args):
