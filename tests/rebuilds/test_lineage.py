@@ -6,6 +6,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -557,4 +558,10 @@ OPEN_CASES = {
 
 EXPECTED_ERRORS = {
     "test_a_sum_that_is_divided_by_the_cores_outlives_the_last_machine_of_its_kind": "NondeterministicTaskError",
+}
+
+
+REMEDIES = {
+    f"test_rebuild_sees_the_program_as_it_was_at_the_call[control-{it}]": send("shocks.Rates.size")
+    for it in ("read", "unread")
 }

@@ -20,6 +20,7 @@ from tenure.exceptions import NondeterministicTaskError
 
 HIDDEN = [name for name in umath.__cpu_dispatch__ if umath.__cpu_features__[name]]
 OLDER = f"NPY_DISABLE_CPU_FEATURES={' '.join(HIDDEN)}"
+__tenure_local__ = ["HIDDEN", "OLDER"]  # They describe the processor of whichever process imports this.
 pytestmark = pytest.mark.skipif(not HIDDEN, reason="NumPy uses no optional feature of this processor")
 
 

@@ -101,6 +101,7 @@ def test_spare_copies_leave_room_for_the_programs_own_files(site, tmp_path, is_s
         CLONE_NEWNS = 0x20000
         assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0
         assert os.system("mount --make-rprivate / && mount -t tmpfs -o size=60m none {disk}") == 0
+        tenure.local("tempfile.tempdir")
         os.environ["TMPDIR"], tempfile.tempdir = "{disk}", None
         {PROGRAM}
         def save_checkpoint():

@@ -99,6 +99,10 @@ def test_two_fresh_imports_agree(source):
 
 
 READS = {
+    "another layout": (
+        "import numpy; X = numpy.arange(600_000.0).reshape(2, 3, -1)",
+        "first.X = first.numpy.asfortranarray(first.X)",
+    ),
     "a combination of flags": (
         "import enum\nX = enum.Flag('X', 'A B')",
         "~(first.X.A | first.X.B), ~first.X.A",
@@ -119,6 +123,11 @@ def test_what_leaves_a_value_as_it_was_is_no_difference(source, change):
 
 
 CHANGES = {
+    "a parted window": (
+        "import numpy as n; X = n.zeros(4); Y = n.lib.stride_tricks.sliding_window_view(X, 2)",
+        "first.Y = first.Y.copy()",
+        "Y",
+    ),
     "a statement": (
         "import sqlalchemy as s; X = s.text('select 1')",
         "first.X = first.s.text('select 2')",

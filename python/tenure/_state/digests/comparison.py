@@ -43,7 +43,7 @@ class ModuleDigest(NamedTuple):
                 or _shares(old, self.beside) != _shares(new, self.beside)
             ):
                 variables[path] = new
-        return self._replace(variables=variables, needs=self.needs | after.needs)
+        return self._replace(variables=variables, needs=self.needs | (after.needs - before.needs))
 
 
 class Difference(NamedTuple):
@@ -78,7 +78,19 @@ def differences(callers: Mapping[str, ModuleDigest], own: Mapping[str, ModuleDig
                 for first, second in ((module, path), other), (other, (module, path)):
                     how = _how_shared(".".join(second), other in there, other in here)
                     found.setdefault(first, Difference(".".join(first), how, "sharing"))
-    return sorted(found.values())
+    return sorted(found.values()) or _plugins_of_the_worker(callers, own)
+
+
+def _plugins_of_the_worker(
+    callers: Mapping[str, ModuleDigest], own: Mapping[str, ModuleDigest]
+) -> list[Difference]:
+    """No variable shows a subclass, and a rebuild must not find one that a later call has brought."""
+    later = own.keys() - callers.keys()
+    return [
+        Difference(name, f"has a subclass in {min(extra)} in the worker, but not in the caller", "missing")
+        for name, it in own.items()
+        if name in callers and (extra := later & (it.needs - callers[name].needs))
+    ]
 
 
 def _shares(variable: Variable, modules: frozenset[str]) -> dict[Place, int]:

@@ -5,7 +5,7 @@ import copyreg
 import itertools
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from tenure._mapped_files import check_readable
@@ -14,15 +14,19 @@ from tenure._state.digests.layouts import name_of_class
 from tenure._state.digests.scope import module_of, peek
 
 _LARGEST_MAP_BYTES = 256 << 20
+_PIECE_BYTES = 1 << 20
 
 
 class Memory:
     """Stands for the memory under an array, which views of it share."""
 
     def __init__(self, array: Any) -> None:
-        while isinstance(array.base, sys.modules["numpy"].ndarray):
-            array = array.base
+        numpy, base = sys.modules["numpy"], array
         self.owner = array
+        # `as_strided` puts an object with an array's interface between a view and its array.
+        while isinstance(base, numpy.ndarray | memoryview) or type(base).__name__ == "DummyArray":
+            self.owner = base if isinstance(base, numpy.ndarray) else self.owner
+            base = base.obj if isinstance(base, memoryview) else base.base
 
     @property
     def key(self) -> int:
@@ -90,7 +94,19 @@ def _cells_of(array: Any) -> list[object]:
         return [dtype.str, array.shape, *array.ravel().tolist()]
     if dtype.char in "gG":
         return [dtype.str, array.shape, *map(repr, array.ravel())]
-    return [dtype.str, array.shape, hash_pieces([array.ravel().view("u1")]) if array.nbytes else 0]
+    return [dtype.str, array.shape, hash_pieces(_pieces_of(array)) if array.nbytes else 0]
+
+
+def _pieces_of(array: Any) -> Iterator[Any]:
+    """Its bytes in the order of C. A copy of all of a sliding window could take far more than its memory."""
+    if array.flags.c_contiguous or array.nbytes <= _PIECE_BYTES or array.size == 1:
+        yield array.ravel().view("u1")
+    elif len(array) == 1:
+        yield from _pieces_of(array[0])
+    else:
+        rows = max(1, _PIECE_BYTES * len(array) // array.nbytes)
+        for start in range(0, len(array), rows):
+            yield from _pieces_of(array[start : start + rows])
 
 
 def _parts_of_array(array: Any) -> list[object]:
