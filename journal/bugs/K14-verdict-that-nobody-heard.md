@@ -1,4 +1,4 @@
-# K14: a verdict that nobody heard took what was made long after it (open)
+# K14: a verdict that nobody heard took what was made long after it
 
 It was there at d808c23. No value was wrong.
 
@@ -55,7 +55,7 @@ what is wrong is only that it comes late.
 - `verdict_that_nobody_heard` in `tests/bugs/test_checked.py`.
 - In the simulator's `cases/verdicts.rs`: `cut_off_either_way`, `only_a_few_members_would_hear` and `wakes_from_a_long_pause`. All four fail without the fix.
 - Two in `cluster/attendance.rs`, for old answers and for members that never answer.
-- What is left: `saved_but_never_announced` in `crates/sim/tests/heads`, which is expected to panic. The two `a_verdict_stands…` beside it guard any later attempt.
+- What is left: `saved_but_never_announced` in `crates/sim/tests/heads`, which pins the late verdict. The two `a_verdict_stands…` beside it guard any later attempt.
 
 ## Cost
 

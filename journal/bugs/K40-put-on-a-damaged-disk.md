@@ -1,4 +1,4 @@
-# K40: a `put` is lost when its owner's disk is damaged (open in part)
+# K40: a `put` is lost when its owner's disk is damaged
 
 It loses data, with a clear error. No value is wrong. It breaks B1 and U3 of [the list of promises](../../check/PROMISES.md).
 

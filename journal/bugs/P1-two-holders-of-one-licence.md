@@ -1,4 +1,4 @@
-# P1: two running tasks hold one licence, and twenty compute on two CPUs (open)
+# P1: two running tasks hold one licence, and twenty compute on two CPUs
 
 It is fixed, but for two cases that [cannot be](#why-what-is-left-cannot-be-fixed).
 

@@ -124,22 +124,30 @@ report(run(lambda: tenure.get(licensed(use).remote(0)), memory=1000))
 
 
 @pytest.mark.parametrize(
-    ("seconds", "wait"),
-    [(20, "tenure.wait([child], timeout=1)"), (4, "child.future().add_done_callback(id), time.sleep(2)")],
+    "wait",
+    ["tenure.wait([child], timeout=1)", "child.future().add_done_callback(id), time.sleep(1)"],
     ids=["long borrower", "callback"],
 )
-@pytest.mark.xfail(reason="P1, if the child starts in time", strict=False)
-def test_task_that_goes_on_without_its_child_does_not_share_its_licence(site, seconds, wait):
+def test_task_that_goes_on_without_its_child_runs_beside_it_on_one_licence(site, wait):
+    """That is a stated limit. This child ends only once its parent has gone on, as one that is cancelled does."""
     site.add_nodes(cpus=2, resources={"licence": 1})
     driver = site.start(f"""{LICENCE}
-def parent():
-    child = licensed(use).remote({seconds})
-    {wait}
-    return use(0) + tenure.get(child)
+def hold(mark=sys.argv[1] + "/in use"):
+    os.mkdir(mark)
+    while os.path.exists(mark):
+        time.sleep(0.05)
+    return "shared"
+
+def parent(mark=sys.argv[1] + "/in use"):
+    child = licensed(hold).remote()
+    while not os.path.exists(mark):
+        {wait}
+    os.rmdir(mark)
+    return tenure.get(child)
 
 report(run(parent, resources=dict(licence=1), max_retries=0, timeout=60))
 """)
-    assert driver.read() == 2
+    assert driver.read() == "shared", driver.output()
 
 
 def test_tasks_that_look_at_a_flag_while_they_compute_keep_their_cpus(site):
@@ -386,8 +394,3 @@ def test_largest_amounts_that_are_accepted_stop_no_node(site):
     assert driver.read() == [[300, 0], [300, 0]], driver.output()
     for node in nodes:
         node.check_running()
-
-
-EXPECTED_ERRORS = {
-    "test_task_that_goes_on_without_its_child_does_not_share_its_licence": "FileExistsError",
-}
