@@ -65,6 +65,21 @@ The first two differences are lost in the noise. Each task makes one more system
 then that worker's imports and caches. The rest is paid only in a shutdown: one that signals every process repeats the running tasks, and one that signals
 only the node repeats those that have had a subprocess.
 
+## Under load
+
+Chaos seeds 11303, 11304 and 11305 passed, and in none did a worker exit with no fault while a driver held its result.
+
+A throwaway script kept three nodes busy with tasks that have `max_retries=0`, and that write a file in two parts through a shell which hides its status. About every 1.5 s a node was
+killed, paused for 2 s, or shut down: SIGTERM to the node, and then to its descendants, newest first.
+
+| Build | Tasks | Shutdowns, kills, pauses | Wrong values | Wrong files at the end |
+|---|---|---|---|---|
+| c2763174, writing in place | 6,528 | 12, 9, 4 | 6 | 15 |
+| This one, with `tenure.output` | 10,560 | 18, 9, 9 | 0 | 0 |
+| The same, with another seed | 11,712 | 27, 11, 5 | 0 | 0 |
+
+Killed workers left 59 and 126 drafts in those two runs.
+
 ## Tests that were replaced
 
 | Test | It pinned | Now |
