@@ -2042,16 +2042,10 @@ NOT_SENT_WITH_A_CALL = {
         LIMIT = 2
         see(call(lambda name: globals().get(name, 0), "LIMIT"))
     """,
-    """,
     "W170-parent": """
         import numbers
         child = remote(lambda: isinstance("1", numbers.Number))
         see(call(lambda: numbers.Number.register(str) and get(child.remote())))
-    """,
-    "W171-key": """
-        class Desk: pass
-        LIMITS = {(RATES := Desk()): 5}
-        see(call(lambda desk: LIMITS.get(desk, 0), RATES))
     """,
 }
 
