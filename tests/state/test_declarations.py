@@ -279,6 +279,27 @@ def test_send_takes_a_module_a_class_an_object_or_an_attribute(project, one_work
     assert call(lambda: (book.Trade.fee, book.DESK.limit)) == (book.Trade.fee, book.DESK.limit)
 
 
+@pytest.mark.parametrize(
+    "head",
+    [
+        "@dataclasses.dataclass(slots=True)\nclass Settings:",
+        "class Settings(pydantic.BaseModel):",
+        "class Settings(dict):",
+        "class Settings(collections.OrderedDict):",
+        "class Settings(list):",
+    ],
+    ids=["slots", "pydantic", "dict", "OrderedDict", "list"],
+)
+def test_an_importer_of_a_sent_object_follows_it(project, one_worker, head):
+    project.write(
+        {"conf.py": f"import collections, dataclasses, pydantic\n{head} rate: int = 1\nNOW = Settings()"}
+    )
+    pricer = project.load("pricer", {"pricer.py": "from conf import NOW\ndef rate(it=NOW): return it.rate"})
+    tenure.send("conf.NOW")
+    pricer.NOW.rate = 5
+    assert call(pricer.rate) == 5
+
+
 def test_a_sent_value_that_cannot_be_pickled_is_refused_and_says_why(config):
     tenure.send("config.SETTINGS")
     config.SETTINGS["paths"] = (it for it in ())

@@ -335,9 +335,9 @@ def test_a_thread_does_not_send_old_values_while_another_works_out_the_new(site)
         import threading, time
         PICKLING = threading.Event()
         class Slow:
-            def __reduce__(self): return PICKLING.set() or time.sleep(0.2) or int, (1,)
+            def __reduce__(self): return PICKLING.set() or time.sleep(0.2) or Slow, ()
         RATE = 0
-        def rate(): return Slow and RATE
+        def rate(): return RATE and 1
         """
     program = """
         import config, threading
@@ -523,7 +523,9 @@ NOT_REPEATED = {
 REMEDIES = {
     **{f"test_a_task_finds_in_a_module_what_the_driver_does[{it}]": FOUND[it] for it in MODULES},
     **{f"test_a_task_does_not_repeat_a_set_up_whose_effect_it_has[{it}]": NOT_REPEATED[it] for it in SET_UPS},
-    "test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same": send("case.QUOTES"),
+    "test_a_dict_that_grows_while_it_is_pickled_is_sent_all_the_same": setup(
+        "case.fill(case.QUOTES)", "case.QUOTES"
+    ),
     "test_a_script_that_only_seems_to_set_a_variable_leaves_it_to_the_worker": local(
         "case.USES", "case.table"
     ),

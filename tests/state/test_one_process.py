@@ -1656,8 +1656,56 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
     compare(site, program)
 
 
-STILL_DIFFERENT = {
-    "W39": """
+# Ray and loky give these same answers, which are not those of one process.
+LIMITS = {
+    "the script keeps the result of its own set-up": (
+        """
+        import mimetypes
+        TYPES = None
+        def types():
+            global TYPES
+            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
+            return TYPES
+        types()
+        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
+    """,
+        [None],
+    ),
+    "a task leaves a setting in its worker": (
+        """
+        import decimal
+        child = remote(lambda: decimal.getcontext().prec)
+        call(lambda: setattr(decimal.getcontext(), "prec", 4))
+        decimal.getcontext().prec = 28
+        see(get(child.remote()))
+    """,
+        [4],
+    ),
+    "a parent sets up a library": (
+        """
+        import calendar
+        child = remote(lambda: calendar.firstweekday())
+        see(call(lambda: calendar.setfirstweekday(6) or get(child.remote())))
+    """,
+        [0],
+    ),
+    "a global is named only by an argument": (
+        """
+        LIMIT = 2
+        see(call(lambda name: globals().get(name, 0), "LIMIT"))
+    """,
+        [0],
+    ),
+    "a parent registers a class": (
+        """
+        import numbers
+        child = remote(lambda: isinstance("1", numbers.Number))
+        see(call(lambda: numbers.Number.register(str) and get(child.remote())))
+    """,
+        [False],
+    ),
+    "a result's method has the globals of the task that made it": (
+        """
         RATE = 0.0
         class Bond:
             def price(self): return 100 / (1 + RATE)
@@ -1668,6 +1716,20 @@ STILL_DIFFERENT = {
             return price
         see(call(stressed, remote(lambda: Bond()).remote()))
     """,
+        [100],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", LIMITS)
+def test_a_limit_of_running_in_several_processes(site, name):
+    body, expected = LIMITS[name]
+    site.add_nodes()
+    driver = site.start(f"{START}{textwrap.dedent(body)}\nreport(seen)")
+    assert driver.read() == expected != in_one_process(site, START + textwrap.dedent(body)), driver.output()
+
+
+STILL_DIFFERENT = {
     "W39-function": """
         MARKET = {"rate": 0}
         rate = remote(lambda: lambda: MARKET["rate"]).remote()
@@ -1708,16 +1770,6 @@ STILL_DIFFERENT = {
         set_up()
         see(get(kind.remote(True)))
     """,
-    "W106-script": """
-        import mimetypes
-        TYPES = None
-        def types():
-            global TYPES
-            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
-            return TYPES
-        types()
-        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
-    """,
     "W112-again": """
         import decimal
         def widen():
@@ -1742,18 +1794,6 @@ STILL_DIFFERENT = {
         child = remote(lambda function: function())
         see(call(lambda: [kind(), get(child.remote(kind))]))
     """,
-    "W112-library": """
-        import calendar
-        child = remote(lambda: calendar.firstweekday())
-        see(call(lambda: calendar.setfirstweekday(6) or get(child.remote())))
-    """,
-    "W112-default": """
-        import decimal
-        child = remote(lambda: decimal.getcontext().prec)
-        call(lambda: setattr(decimal.getcontext(), "prec", 4))
-        decimal.getcontext().prec = 28
-        see(get(child.remote()))
-    """,
     "W112-reset": """
         COUNT = 0
         def count(is_reset):
@@ -1775,8 +1815,6 @@ STILL_DIFFERENT = {
 ALWAYS_DIFFERENT = {
     "W106-attribute",
     "W106-global",
-    "W106-script",
-    "W39",
     "W39-function",
     "W39-name",
     "W40",
@@ -2038,15 +2076,6 @@ NOT_SENT_WITH_A_CALL = {
         LIQUID = frozenset([Currency("a")])
         see(call(lambda it: it.is_liquid(), Currency("a")))
     """,
-    "W168": """
-        LIMIT = 2
-        see(call(lambda name: globals().get(name, 0), "LIMIT"))
-    """,
-    "W170-parent": """
-        import numbers
-        child = remote(lambda: isinstance("1", numbers.Number))
-        see(call(lambda: numbers.Number.register(str) and get(child.remote())))
-    """,
 }
 
 
@@ -2099,8 +2128,6 @@ def test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes(sit
         report(run(lambda: stats.count() and "rep" + sys.intern("ort") in sys.modules))
         """)
     assert driver.read() is False, driver.output()
-
-
 
 
 def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):
@@ -2292,6 +2319,12 @@ ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.E
 FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
 HISTORY = send("pricing.HISTORY")
 NEEDED = {
+    "the script changes the object that its cached function returns": edit(
+        '@functools.cache\ndef settings(): return {"paths": 1}',
+        'SETTINGS = {"paths": 1}\ndef settings(): return SETTINGS',
+        "settings",
+    ),
+    "a task that clears that cache is rid of the change": local("__main__.settings").naming("settings"),
     "the driver seeds a module's generator": setup("dice.seed(5)", "dice.RNG"),
     "a function extends a module's large table": send("config.CURVE"),
     "the script changes the result of a module's cached function": edit(

@@ -1,19 +1,28 @@
 """Gives a worker's own object the contents of a sent one, so that whatever else refers to it follows."""
 
 import collections
-import copy
+import contextlib
 import sys
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
-from tenure._state import history, references
+from tenure._state import history, modules, references
+from tenure._state.digests.layouts import Layout, layout_of
+from tenure._state.digests.scope import Exemptions, namespace_of
 from tenure._state.modules import Place
 
-_TABLES = (dict, set, collections.OrderedDict, collections.defaultdict, collections.Counter)
+_MAPPINGS = (dict, collections.OrderedDict, collections.defaultdict)
+_SEQUENCES = (list, bytearray, collections.deque)
+_BASES = (*_MAPPINGS, *_SEQUENCES, set, object, SimpleNamespace)
 
 
-class _Plain:
-    """Its instances have the size of one that has nothing but a `__dict__`."""
+class Contents(NamedTuple):
+    """A shallow copy of all that an object has."""
+
+    items: Any
+    attributes: dict[str, object]
+    slots: dict[Any, object]
+    """By their descriptors. One that is not set is left out."""
 
 
 def can_fill(own: Any, new: Any) -> bool:
@@ -32,36 +41,54 @@ def own_place(place: Place, value: object) -> dict[int, Place | None]:
     return {id(value): place if is_filled and not references.is_definition(value) else None}
 
 
+def _layout(kind: type) -> Layout:
+    return layout_of(kind, modules.is_job, Exemptions({}, frozenset()))
+
+
 def _is_container(kind: type) -> bool:
-    return kind in (*_TABLES, list, bytearray, collections.deque) or _has_only_attributes(kind)
+    """Whether all the state of its instances is in their items, attributes and slots."""
+    layout = _layout(kind)
+    return kind is not object and layout.native_base in _BASES and not layout.is_immutable
 
 
 def _is_array(value: object) -> bool:
     return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
-def _has_only_attributes(kind: type) -> bool:
-    """Whether all the state of its instances is in their `__dict__`."""
-    plain = kind.__basicsize__ == _Plain.__basicsize__ and not kind.__itemsize__ and kind.__dictoffset__
-    has_slots = any(vars(it).get("__slots__") for it in kind.__mro__)
-    return kind is SimpleNamespace or (bool(plain) and not has_slots)
+def _slots(kind: type) -> list[Any]:
+    factory = [vars(collections.defaultdict)["default_factory"]] * issubclass(kind, collections.defaultdict)
+    return [*(it for _, it in _layout(kind).slots), *factory]
 
 
-def shallow_copy(value: Any) -> object:
-    return SimpleNamespace(**vars(value)) if _has_only_attributes(type(value)) else copy.copy(value)
+def shallow_copy(value: Any) -> Contents:
+    """It runs none of the methods of a subclass, and nor does `fill`."""
+    if _is_array(value):
+        return Contents(value.copy(), {}, {})
+    base: Any = _layout(type(value)).native_base
+    read = base.items if base in _MAPPINGS else getattr(base, "__iter__", lambda _: ())
+    slots = {}
+    for slot in _slots(type(value)):
+        with contextlib.suppress(AttributeError):
+            slots[slot] = slot.__get__(value)
+    return Contents(list(read(value)), dict(namespace_of(value)), slots)
 
 
-def fill(own: Any, new: Any) -> None:
+def fill(own: Any, new: object) -> None:
     if _is_array(own):
-        own[...] = new
-    elif type(own) in (list, bytearray):
-        own[:] = new
-    elif type(own) is collections.deque:
-        own.clear()
-        own.extend(new)
-    else:
-        target, source = (own, new) if type(own) in _TABLES else (vars(own), vars(new))
-        target.clear()
-        target.update(source)
-        if type(own) is collections.defaultdict:
-            own.default_factory = new.default_factory
+        own[...] = new.items if isinstance(new, Contents) else new
+        return
+    contents = new if isinstance(new, Contents) else shallow_copy(new)
+    base: Any = _layout(type(own)).native_base
+    if base not in (object, SimpleNamespace):
+        base.clear(own)
+    if base in _MAPPINGS:
+        for key, value in contents.items:
+            base.__setitem__(own, key, value)
+    elif contents.items:
+        (base.update if base is set else base.extend)(own, contents.items)
+    if type(attributes := namespace_of(own)) is dict:
+        attributes.clear()
+        attributes.update(contents.attributes)
+    for slot in _slots(type(own)):
+        with contextlib.suppress(AttributeError):  # It was not set either.
+            slot.__set__(own, contents.slots[slot]) if slot in contents.slots else slot.__delete__(own)
