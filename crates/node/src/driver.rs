@@ -17,7 +17,7 @@ use crate::Stopped;
 const BITE: usize = 512;
 /// A sender is asked to wait from this many queued requests, until half of them have been taken.
 const LONG_BACKLOG: usize = 16 * BITE;
-/// Releases in a row are merged up to this many, since their sender cannot be asked to wait.
+/// Releases in a row are merged up to this many, since their sender seldom stops to wait.
 const MERGED_RELEASES: usize = 8;
 
 /// The driver's side of the channel. It is called on the node's thread, and so must never block.
@@ -55,7 +55,7 @@ struct Queue {
 }
 
 impl Requests {
-    /// Never waits for the node, since handles are released by destructors, which must not.
+    /// Never waits for the node, since handles are released by destructors, which may have the GIL.
     pub fn send(&self, request: Request) -> Result<Backlog, Stopped> {
         let mut queue = self.0.queue.lock();
         if let Some(why) = &queue.closed {

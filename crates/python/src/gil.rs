@@ -9,9 +9,9 @@ use pyo3::prelude::*;
 
 /// A thread that has waited for 5 ms asks for the GIL, and only then is it sure to get it at the next release. Each release
 /// starts that wait again, so releasing more often than this would keep the others out.
-const TURN: Duration = Duration::from_millis(10);
+const TURN: Duration = Duration::from_millis(6);
 
-const ITEMS_PER_LOOK_AT_CLOCK: u32 = 4096;
+const ITEMS_PER_LOOK_AT_CLOCK: u32 = 1024;
 
 thread_local! {
     static ITEMS: Cell<u32> = const { Cell::new(0) };
@@ -21,14 +21,14 @@ thread_local! {
 /// Call it for each item, at a point where Python code could run.
 pub fn share(py: Python<'_>) {
     if is_turn_over() {
-        end_turn(py);
+        end_turn(py, || ());
     }
 }
 
-/// The same for a destructor, which may run on a thread that does not have the GIL.
-pub fn share_in_destructor() {
+/// The same for a destructor, which may run on a thread that does not have the GIL. It calls `meanwhile` without it.
+pub fn share_in_destructor(meanwhile: impl FnOnce() + Send) {
     if is_turn_over() {
-        Python::try_attach(end_turn);
+        Python::try_attach(|py| end_turn(py, meanwhile));
     }
 }
 
@@ -37,7 +37,7 @@ fn is_turn_over() -> bool {
     ITEMS.get() == 0 && TURN_BEGAN.get().elapsed() >= TURN
 }
 
-fn end_turn(py: Python<'_>) {
-    py.detach(|| ());
+fn end_turn(py: Python<'_>, meanwhile: impl FnOnce() + Send) {
+    py.detach(meanwhile);
     TURN_BEGAN.set(Instant::now());
 }

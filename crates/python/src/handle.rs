@@ -66,8 +66,9 @@ impl Drop for ObjectRef {
             if let Some(cache) = lease.channel().read_cache() {
                 cache.remove(self.id);
             }
-            lease.channel().post(Request::Release(vec![self.id]));
-            gil::share_in_destructor();
+            let backlog = lease.channel().post(Request::Release(vec![self.id]));
+            // Other threads' calls would otherwise queue behind the releases of a long list.
+            gil::share_in_destructor(|| lease.channel().wait_if_behind(backlog));
         }
     }
 }

@@ -101,10 +101,16 @@ impl Channel {
     /// Posts a request that a program can make without limit, and holds the program back if the node lags.
     pub fn post_paced(&self, py: Python<'_>, request: Request) {
         if self.post(request) == Backlog::Long {
-            py.detach(|| match &self.transport {
-                Transport::Embedded(requests) => drop(requests.wait_for_room(SIGNAL_CHECK)),
-                Transport::Socket(socket) => socket.flush(),
-            });
+            py.detach(|| self.wait_if_behind(Backlog::Long));
+        }
+    }
+
+    /// Gives the node a moment to catch up, if a post has found it behind. Call it without the GIL.
+    pub fn wait_if_behind(&self, backlog: Backlog) {
+        match &self.transport {
+            _ if backlog == Backlog::Short => {}
+            Transport::Embedded(requests) => drop(requests.wait_for_room(SIGNAL_CHECK)),
+            Transport::Socket(socket) => socket.flush(),
         }
     }
 
