@@ -55,6 +55,8 @@ pub(super) struct OwnerState {
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
     pub resting: Timers<TaskSeq>,
+    /// The tasks whose present runs have stalled at some time.
+    pub have_stalled: BTreeSet<TaskSeq>,
     /// Stalled tasks that no result of this owner's will wake, and when each looks again.
     pub stalled: Timers<TaskSeq>,
     /// Tasks that have failed, and when to look at them again.
@@ -109,6 +111,7 @@ impl OwnerState {
             presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),
+            have_stalled: BTreeSet::new(),
             stalled: Timers::default(),
             retries: Timers::default(),
             apart: Timers::default(),

@@ -34,22 +34,45 @@ impl Scene {
         let mut world = World::new();
         let runner = world.start(2, runner_store_bytes);
         let driver = OwnerId { node: world.start(0, LARGE_STORE), process: ProcessId::DRIVER };
-        let job = Arc::new(Job { id: JobId::of_driver(driver.node), weight: UNIT, setup: Blob::default() });
+        let mut scene = Self { world, runner, driver, next: 0 };
+        scene.define(driver);
+        scene
+    }
+
+    fn define(&mut self, caller: OwnerId) {
+        let job =
+            Arc::new(Job { id: JobId::of_driver(self.driver.node), weight: UNIT, setup: Blob::default() });
         let template = Template::new(TemplateId(0), FunctionId(0), job, "task");
-        world.request(driver, Request::Define(Arc::new(Template { returns: RETURNS as u32, ..template })));
-        Self { world, runner, driver, next: 0 }
+        self.world
+            .request(caller, Request::Define(Arc::new(Template { returns: RETURNS as u32, ..template })));
     }
 
     fn submit(&mut self, work: Work, results: u64) -> Vec<ResultId> {
+        self.submit_as(self.driver, work, results, &[])
+    }
+
+    fn submit_as(&mut self, caller: OwnerId, work: Work, results: u64, inputs: &[ResultId]) -> Vec<ResultId> {
         let seqs = self.next..self.next + results;
         self.next = seqs.end;
         for first in seqs.clone().step_by(RETURNS as usize) {
             let (seq, template) = (TaskSeq::of_first_output(Seq(first)), TemplateId(0));
             let (site, args) = (SiteId::default(), Blob::from([work as u8]));
-            let call = Call { seq, template, site, args, inputs: Vec::new(), carried: Vec::new() };
-            self.world.request(self.driver, Request::Submit(call, Caller::Other));
+            let call = Call { seq, template, site, args, inputs: inputs.to_vec(), carried: Vec::new() };
+            self.world.request(caller, Request::Submit(call, Caller::Other));
         }
-        seqs.map(|seq| self.driver.result(Seq(seq))).collect()
+        seqs.map(|seq| caller.result(Seq(seq))).collect()
+    }
+
+    /// Takes up both CPUs, and has one of those workers submit tasks that cannot start.
+    fn queue_in_worker(&mut self) -> OwnerId {
+        self.submit(Work::Stay, 2 * RETURNS);
+        self.world.wait_until(|world| world.staying.len() == 2);
+        let worker = self.world.staying[0];
+        self.define(worker);
+        self.submit_as(worker, Work::ReturnSmall, COUNT, &[]);
+        self.world.settle();
+        assert_eq!(self.size_of(self.runner, "results"), COUNT);
+        worker
     }
 
     /// Makes [`COUNT`] results, which the driver holds.
@@ -281,4 +304,50 @@ fn the_driver_that_has_lent_them_leaves() {
     scene.world.leave(scene.driver.node);
     scene.wait_for_size(scene.runner, "loans", 0);
     scene.wait_for_size(scene.runner, "extents", 0);
+}
+
+#[test]
+fn a_node_drains() {
+    let mut scene = Scene::new(LARGE_STORE);
+    scene.make(Work::ReturnStored);
+    let heir = scene.world.start(2, LARGE_STORE);
+    scene.world.drain(scene.runner);
+    scene.world.wait_until(|world| world.core(scene.runner).is_drained());
+    assert_eq!(scene.stored_on(heir), COUNT);
+}
+
+#[test]
+fn many_tasks_wait_for_one_result() {
+    let mut scene = Scene::new(LARGE_STORE);
+    let (worker, inputs) = scene.start_worker();
+    let results = scene.submit_as(scene.driver, Work::ReturnSmall, COUNT, &inputs[..1]);
+    scene.world.settle();
+    scene.world.finish(worker, 8);
+    assert_eq!(count_values(scene.get(&results)), COUNT);
+}
+
+#[test]
+fn a_driver_cancels_its_queued_tasks() {
+    let mut scene = Scene::new(LARGE_STORE);
+    scene.submit(Work::Stay, 2 * RETURNS);
+    let results = scene.submit(Work::ReturnSmall, COUNT);
+    // The queue's front goes last, so that every ticket is stale at once.
+    for &result in results.iter().step_by(RETURNS as usize).rev() {
+        scene
+            .world
+            .request(scene.driver, Request::Cancel(result, Cancellation { force: false, recursive: true }));
+    }
+    scene.release(&results);
+    scene.world.staying.clone().into_iter().for_each(|worker| scene.world.finish(worker, 8));
+    let later = scene.submit(Work::ReturnSmall, RETURNS);
+    assert_eq!(count_values(scene.get(&later)), RETURNS);
+}
+
+#[test]
+fn a_worker_with_queued_tasks_dies() {
+    let mut scene = Scene::new(LARGE_STORE);
+    let worker = scene.queue_in_worker();
+    scene.world.end_worker(worker, Exit::Code(1));
+    scene.wait_for_size(scene.runner, "results", 0);
+    scene.wait_for_size(scene.runner, "estates", 0);
 }

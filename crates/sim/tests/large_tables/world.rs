@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Checksum, ConnectionId, Digest, DiskOp, Effect, Ending, Event, Exit, Head, HeadConfig, HeadEffect,
-    HeadEvent, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Payload, Peer, ProcessId, Profile, Reply,
-    Request, Resources, Sealed, TermId, Time, timing, work,
+    Assignment, Blob, Checksum, ConnectionId, Digest, DiskOp, Effect, Ending, Event, Exit, Head, HeadConfig,
+    HeadEffect, HeadEvent, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Payload, Peer, ProcessId,
+    Profile, Reply, Request, Resources, Sealed, TermId, Time, timing, work,
 };
 
 const STEPS_PER_POLL: usize = 32;
@@ -40,6 +40,8 @@ struct Machine {
 struct Worker {
     returns: u32,
     claimed: u64,
+    /// What it has been given behind a task that stays.
+    line: Vec<Assignment>,
 }
 
 pub struct World {
@@ -126,6 +128,22 @@ impl World {
         self.set_paused(node, true);
     }
 
+    pub fn drain(&mut self, node: NodeId) {
+        work::with_visit_limit(MOST_VISITS, || self.machines[node.0 as usize].core.drain(self.now));
+    }
+
+    /// The worker's task returns outputs of this size.
+    pub fn finish(&mut self, id: OwnerId, size: usize) {
+        let worker = &self.workers[&id];
+        let outputs = vec![sealed(size); worker.returns as usize];
+        self.request(id, Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100 }));
+        if self.staying.contains(&id) {
+            self.staying.retain(|&it| it != id);
+            let line = std::mem::take(&mut self.workers.get_mut(&id).expect("it lives").line);
+            line.into_iter().for_each(|assignment| self.tell_worker(id, Reply::Run(assignment)));
+        }
+    }
+
     pub fn end_worker(&mut self, id: OwnerId, exit: Exit) {
         if let Some(Worker { claimed, .. }) = self.workers.remove(&id) {
             self.tell(id.node, Event::Exited { process: id.process, exit, claimed });
@@ -204,6 +222,7 @@ impl World {
             }
             Effect::Revoke { process, turn } => {
                 if let Some(worker) = self.workers.get_mut(&OwnerId { node, process }) {
+                    worker.line.clear();
                     let claimed = std::mem::replace(&mut worker.claimed, turn);
                     self.tell(node, Event::Revoked { process, claimed });
                 }
@@ -227,18 +246,14 @@ impl World {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         match reply {
             Reply::Define(template) => worker.returns = template.returns,
-            Reply::Run(assignment) if assignment.turn == worker.claimed && !self.staying.contains(&id) => {
+            Reply::Run(assignment) if self.staying.contains(&id) => worker.line.push(assignment),
+            Reply::Run(assignment) if assignment.turn == worker.claimed => {
                 worker.claimed += 1;
                 let work = assignment.args[0];
                 if work == Work::Stay as u8 {
                     return self.staying.push(id);
                 }
-                let size = if work == Work::ReturnStored as u8 { 1024 } else { 8 };
-                let outputs = vec![sealed(size); worker.returns as usize];
-                self.request(
-                    id,
-                    Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100 }),
-                );
+                self.finish(id, if work == Work::ReturnStored as u8 { 1024 } else { 8 });
             }
             Reply::Retire | Reply::Finish => self.end_worker(id, Exit::Code(0)),
             _ => {}

@@ -12,6 +12,9 @@ use crate::owner::seq_map::SeqMap;
 use crate::services::Services;
 use crate::{Answer, Message, Need, NodeId, Refusal, ResultId, Seq, Set, TaskSeq};
 
+/// One step tells at most this many tasks that a result has changed.
+const TOLD_AT_ONCE: usize = 8;
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Waiters {
     by_result: SeqMap<Waiting>,
@@ -21,6 +24,8 @@ pub(in crate::owner) struct Waiters {
     stalled: Set<NodeId>,
     /// Results that have changed since their waiters last looked.
     changed: VecDeque<Seq>,
+    /// A result that has changed, with more tasks waiting than one step tells. The last is told first.
+    untold: Option<(Seq, Vec<TaskSeq>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -86,8 +91,17 @@ impl Waiters {
 
     /// Answers the nodes that wait for the next changed result, if it can.
     pub fn next_changed(&mut self, results: &mut Results, services: &mut Services) -> Option<Changed> {
+        if let Some((seq, untold)) = &mut self.untold {
+            let tasks = untold.drain(untold.len().saturating_sub(TOLD_AT_ONCE)..).rev().collect();
+            let changed = Changed { seq: *seq, tasks, is_wanted: false };
+            self.untold.take_if(|(_, untold)| untold.is_empty());
+            return Some(changed);
+        }
         let seq = self.changed.pop_front()?;
-        let Waiting { tasks, mut nodes } = self.by_result.remove(seq).unwrap_or_default();
+        let Waiting { mut tasks, mut nodes } = self.by_result.remove(seq).unwrap_or_default();
+        if tasks.len() > TOLD_AT_ONCE {
+            self.untold = Some((seq, tasks.drain(TOLD_AT_ONCE..).rev().collect()));
+        }
         nodes.retain(|&mut (node, need)| {
             let Some(answer) = results.answer(seq, need, &mut services.cx) else { return true };
             let answer = services.route(answer, node);
@@ -142,7 +156,7 @@ impl Waiters {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.changed.is_empty()
+        self.changed.is_empty() && self.untold.is_none()
     }
 
     pub fn explain(&self, seq: Seq) -> Option<String> {

@@ -330,6 +330,7 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
 pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = state.tasks.task(seq);
     let (run, site) = (task.run.take().expect("it has a run"), task.site);
+    state.have_stalled.remove(&seq);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),

@@ -75,6 +75,7 @@ pub(in crate::owner) fn stall(
     if let Some(due) = next_look {
         state.stalled.push(due, seq);
     }
+    state.have_stalled.insert(seq);
     let run = state.tasks.run(seq);
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
@@ -181,7 +182,8 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
 
 /// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
 pub(in crate::owner) fn on_ending(state: &mut OwnerState, services: &mut Services) {
-    let stalled = state.tasks.with_runs().filter_map(|seq| Some((seq, current(state, seq)?.failure.clone())));
+    let stalled =
+        state.have_stalled.iter().filter_map(|&seq| Some((seq, current(state, seq)?.failure.clone())));
     for (seq, failure) in stalled.collect::<Vec<_>>() {
         unread::on_failed(state, seq, &failure, services);
         state.tasks.run(seq).is_acknowledged = true;

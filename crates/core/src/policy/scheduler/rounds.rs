@@ -23,9 +23,6 @@ use crate::{ClaimId, NodeId, Template, Time, UNIT};
 pub(super) const WINDOW_US: u64 = 4_000;
 const BACKLOG_16THS: std::ops::RangeInclusive<u64> = 8..=16 * 256;
 
-/// A round looks at no more tasks than this. Most may only move to a node's queue, so windows do not bound it.
-const ROUND_LIMIT: usize = 4096;
-
 /// A queue is running out when it has no more than this many tasks for each CPU.
 const LAST_ROUNDS: usize = 16;
 
@@ -64,7 +61,8 @@ impl Scheduler {
         self.ready.put_long_chains_first(LAST_ROUNDS * self.fleet.allocated_cpus(), links);
     }
 
-    pub fn begin_round(&mut self, now: Time) -> Round {
+    /// It looks at no more than `limit` tasks. Most may be stale, or only move to a node's queue, so windows do not bound it.
+    pub fn begin_round(&mut self, limit: usize, now: Time) -> Round {
         let (mut open, mut closed) = (BinaryHeap::new(), Vec::new());
         for (id, queue) in self.ready.queues() {
             if self.best(queue).is_some() {
@@ -78,7 +76,7 @@ impl Scheduler {
             open.extend(self.reopen(id, None));
         }
         open.extend(self.open_node_queues());
-        Round { open, tasks_left: ROUND_LIMIT, has_balanced: false, now }
+        Round { open, tasks_left: limit, has_balanced: false, now }
     }
 
     /// The next task and a node with room for it, if there are both.
@@ -360,7 +358,7 @@ mod tests {
                 };
                 scheduler.enqueue(ticket, &template(1, UNIT, Resources::cpus(cpus)), None);
             }
-            let mut round = scheduler.begin_round(at_ms(0));
+            let mut round = scheduler.begin_round(usize::MAX, at_ms(0));
             let order = std::iter::from_fn(|| scheduler.next(&mut round, &|_, _| false));
             assert_eq!(order.map(|(ticket, _)| ticket.rank.depth).collect::<Vec<_>>(), [1, 0]);
         }
