@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::owner::lineage::{pacing, spilled_lineage};
 use crate::owner::results::entry::{Entry, Stored, Value};
+use crate::owner::retries::rule;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::starting;
 use crate::services::Services;
@@ -157,7 +158,7 @@ fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> 
         }
         let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
-        may_all_race &= task.may_race();
+        may_all_race &= rule::may_race(task);
         for &input in task.needed() {
             // Nobody knows what the recipes in a pack would cost.
             let entry = state.results.own(input).filter(|_| !spilled_lineage::is_pack(input.seq))?;

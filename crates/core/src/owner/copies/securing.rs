@@ -9,6 +9,7 @@ use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::exceptions;
 use crate::owner::retries::failing;
+use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, ending, followers, starting};
 use crate::policy::lanes::Ended;
@@ -133,7 +134,7 @@ pub(in crate::owner) fn on_secured(
     };
     let raised = state.tasks.run(seq).raised.clone();
     undo(state, seq, services);
-    starting::restart(state, seq);
+    starting::restart(state, seq, Reason::OutputsLost);
     match why {
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {

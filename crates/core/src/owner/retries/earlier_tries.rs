@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, repeats, starting};
 use crate::services::Services;
@@ -85,7 +86,7 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
     }
     for seq in due {
         if state.tasks.phase(seq) == Some(Phase::Resting) {
-            starting::restart(state, seq);
+            starting::restart(state, seq, Reason::Rested);
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use super::rule::{self, Reason};
 use crate::owner::copies::{precautions, securing};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::{exceptions, unread};
@@ -20,22 +21,19 @@ use crate::{
     Stop, StoreFull, Symptom, TaskSeq, Time, Warning,
 };
 
-/// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
-const REBUILD_RETRIES: u32 = 8;
-
 /// A full store is not the task's fault, so it uses up none of `max_retries`. A node's first refusal is not even
 /// counted here, until so many nodes have refused that all are probably full. Nor is any refusal by a disk that is
 /// at fault, or by a node whose outputs wait for their second copies, until `DISK_OUTAGE_LIMIT` has passed.
 const NO_ROOM_RETRIES: u32 = 3;
 const NO_ROOM_NODES: usize = 16;
 
-/// Nor is a worker that dies before it begins. These count only while no sound node is left, or expected back.
+/// A worker that dies before the task starts does not use one of its retries. Such deaths count only while no sound node is left, or expected back.
 const NO_WORKER_RETRIES: u32 = 4;
 
-/// Both of those may pass, so a task rests before it tries again: for `DISK_REST`, doubled up to this many times.
+/// A full store and a worker that fails to start may both pass, so a task rests before it tries again: for `DISK_REST`, doubled up to this many times.
 const REST_DOUBLINGS: u32 = 2;
 
-/// Nor is a file that changes under it. But a task that makes the change itself must fail in the end.
+/// A file that changes under a task uses none of its retries. But a task that makes the change itself must fail in the end.
 const SUSPECT_FILE_RETRIES: u32 = 5;
 const BYSTANDER_FILE_RETRIES: u32 = 100;
 
@@ -112,7 +110,6 @@ fn count(
         state.tasks.run(seq).constrain().store_bytes = size;
         return None;
     }
-    let max_retries = template.max_retries;
     if matches!(outcome, Outcome::NoRoom(StoreFull { size, capacity, .. }) if size <= capacity)
         && !retries::avoid(state, seq, runner, services.cx.now)
         && state.tasks.run(seq).setbacks.as_ref().is_some_and(|it| it.nodes_tried() <= NO_ROOM_NODES)
@@ -137,9 +134,9 @@ fn count(
         retries::avoid(state, seq, runner, services.cx.now);
     }
     let must_rest = matches!(outcome, Outcome::NoWorker(_) | Outcome::NoRoom(_));
+    let task = state.tasks.task(seq);
+    let (max_retries, least) = (rule::retries(task), rule::retries_of_any_exception(task));
     let run = state.tasks.run(seq);
-    let least = if run.is_rebuild { REBUILD_RETRIES } else { 0 };
-    let max_retries = max_retries.map_or(u32::MAX, |limit| limit.max(least));
     let times = run.failures + 1;
     let (cause, count, limit) = match outcome {
         Outcome::Raised { summary, retry: true, .. } => {
@@ -340,7 +337,7 @@ pub(in crate::owner) fn fail_rebuild(
 pub(in crate::owner) fn expire(state: &mut OwnerState, now: Time) {
     while let Some(seq) = state.resting.pop_due(now) {
         if state.tasks.phase(seq) == Some(Phase::Resting) {
-            starting::restart(state, seq);
+            starting::restart(state, seq, Reason::Rested);
         }
     }
     while let Some(seq) = state.failed_rebuilds.pop_due(now) {

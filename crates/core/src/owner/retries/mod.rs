@@ -1,4 +1,5 @@
-//! Keeps a sick node from using up a task's retries.
+//! Running a task again. `rule` says whether it may, and `failing` counts its failures. This file keeps a sick node from using
+//! up its retries.
 //!
 //! A retry avoids the nodes on which its task has failed. It goes back if the others stay busy, but **its last try is kept
 //! for a node on which it has not failed**, while one that fits it is live, silent or expected back. A failure on a node that is then excluded is refunded, and a task that has
@@ -11,6 +12,7 @@ pub(super) mod earlier_tries;
 pub(super) mod failing;
 pub(super) mod hangs;
 pub(super) mod poison;
+pub(super) mod rule;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +26,7 @@ use crate::policy::{Constraints, Prospect};
 use crate::services::Services;
 use crate::timing::EXPECTED_BACK_FOR;
 use crate::{Exit, Failure, Message, NodeId, Symptom, TaskSeq, Time, Warning};
+use rule::Reason;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -90,7 +93,7 @@ pub(super) fn on_failed(
         services.placement.policy.on_failed(runner, &template, (symptom, is_repeat), now);
     }
 
-    let may_retry = state.tasks.run(seq).is_rebuild || template.max_retries != Some(0);
+    let may_retry = rule::retries(state.tasks.task(seq)) > 0;
     let is_at_fault = matches!(symptom, Symptom::NoWorker(_))
         || (may_retry && services.placement.policy.fails_tasks(runner, template.job.id));
     refund(state, seq, services);
@@ -177,9 +180,8 @@ pub(super) fn defer(
 
 /// The same, for a task whose exception has just been secured. Returns whether it stays as it is for now.
 pub(super) fn defer_exception(state: &mut OwnerState, seq: TaskSeq, services: &Services) -> bool {
-    let is_deferred =
-        state.tasks.task(seq).template.max_retries.is_some_and(|most| state.tasks.run(seq).failures > most)
-            && may_get_refund(state, seq, services);
+    let is_deferred = state.tasks.run(seq).failures > rule::retries(state.tasks.task(seq))
+        && may_get_refund(state, seq, services);
     let run = state.tasks.run(seq);
     if let Some(setbacks) = run.setbacks.as_mut().filter(|_| is_deferred) {
         setbacks.deferred = Some((run.phase, None));
@@ -203,7 +205,7 @@ fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool
         if refund(state, seq, services) {
             securing::undo(state, seq, services);
             keep_last_try(state, seq, services);
-            starting::restart(state, seq);
+            starting::restart(state, seq, Reason::NoOutputs);
         } else if !may_get_refund(state, seq, services) {
             match failure {
                 Some(failure) => failing::fail(state, seq, failure, services),
@@ -245,6 +247,7 @@ fn stop_avoiding(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) 
 /// Gives back the retries that were used on nodes which are now known to be at fault. Returns whether there were any.
 fn refund(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
     let task = state.tasks.task(seq);
+    let retries = rule::retries(task);
     let (template, run) = (&task.template, task.run.as_mut().expect("it has a run"));
     let setbacks = run.setbacks.as_mut().expect("it has failed");
     let Services { placement, cx, .. } = services;
@@ -258,7 +261,7 @@ fn refund(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool
     }
     run.failures -= due.into_iter().map(std::mem::take).sum::<u32>();
     setbacks.deferred = None;
-    setbacks.is_last_try = template.max_retries == Some(run.failures) && !run.is_rebuild;
+    setbacks.is_last_try = run.failures == retries && !run.is_rebuild;
     true
 }
 

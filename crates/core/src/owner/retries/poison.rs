@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::failing;
+use super::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Run, starting};
 use crate::policy::{Prospect, Ruling, Strike, Strikes};
@@ -52,11 +53,11 @@ pub(in crate::owner) fn on_strike(state: &mut OwnerState, seq: TaskSeq, strike: 
     if !run.attempts.contains(&(strike.node, attempt)) {
         return;
     }
-    let strikes = run.strikes.get_or_insert_default();
-    strikes.add(strike);
-    // An attempt is otherwise given up only when another node is well, and the task may have left none.
-    if phase == Phase::Ready || (phase == Phase::Placed(strike.node, attempt) && strikes.call_for_hold()) {
-        starting::restart(state, seq);
+    run.strikes.get_or_insert_default().add(strike);
+    if phase == Phase::Ready {
+        starting::restart(state, seq, Reason::Requeued);
+    } else if phase == Phase::Placed(strike.node, attempt) {
+        starting::restart(state, seq, Reason::NodeStruck);
     }
 }
 

@@ -12,6 +12,7 @@ use crate::owner::lineage::pacing::{self, FirstRun};
 use crate::owner::lineage::{self, nested_reads, verifying};
 use crate::owner::results::entry::{Stage, Stored, Value};
 use crate::owner::results::exceptions;
+use crate::owner::retries::rule::Reason;
 use crate::owner::retries::{self, earlier_tries, failing, poison};
 use crate::owner::state::{OwnerState, Tally};
 use crate::policy::lanes::Ended;
@@ -133,7 +134,7 @@ fn replace_if_current(state: &mut OwnerState, runner: NodeId, ended: Ended, was_
         let run = state.tasks.run(seq);
         match run.attempts.iter().find(|&&(_, attempt)| was_frozen && Some(attempt) == run.backup) {
             Some(&(node, backup)) => run.phase = Phase::Placed(node, backup),
-            None => starting::restart(state, seq),
+            None => _ = starting::restart(state, seq, Reason::NoOutputs),
         }
     }
 }

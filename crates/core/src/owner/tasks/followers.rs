@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::{Phase, ending, starting};
 use crate::owner::copies::securing;
 use crate::owner::results::entry::Stage;
+use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -156,7 +157,7 @@ pub(in crate::owner) fn give_up(state: &mut OwnerState, leader: AttemptId, servi
         }
         if follower.is_waiting(state) || state.tasks.phase(task) == Some(Phase::Placed(runner, attempt)) {
             securing::undo(state, task, services);
-            starting::restart(state, task);
+            starting::restart(state, task, Reason::LeaderGivenUp);
         }
     }
 }

@@ -23,14 +23,14 @@ use super::lineage::pacing::{FirstRun, Turn};
 use super::lineage::spilled_lineage::is_pack;
 use super::results::Results;
 use super::results::entry::Entry;
-use super::retries::Setbacks;
+use super::retries::{Setbacks, rule};
 use super::seq_map::SeqMap;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::services::Services;
 use crate::timing::SLACK;
 use crate::{
-    Ancestry, Answer, AttemptId, BackupRule, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId,
-    Supervision, TaskSeq, Template, Time,
+    Ancestry, Answer, AttemptId, Blob, Call, Failure, Map, NodeId, Rank, ResultId, Seq, SiteId, Supervision,
+    TaskSeq, Template, Time,
 };
 use critical::Urgency;
 use stalling::Stall;
@@ -137,6 +137,8 @@ pub(super) struct Run {
     pub has_left_slow_node: bool,
     /// Whether any attempt has been sent to a node, even one that has ended since.
     pub was_sent: bool,
+    /// Whether [the rule](rule) has allowed an attempt that has yet to be sent.
+    pub has_leave: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -261,14 +263,10 @@ impl Task {
         self.safe_outputs = 0;
     }
 
-    /// Whether a second attempt may be started beside one that is merely late.
-    pub fn may_race(&self) -> bool {
-        self.template.backup == BackupRule::IfLate && !self.has_submitted
-    }
-
     /// Whether its attempts overlap because it has asked for that, and not because a node fell silent.
     pub fn is_racing(&self) -> bool {
-        self.may_race() && self.run.as_ref().is_some_and(|run| run.backup.is_some() || run.has_left_slow_node)
+        rule::may_race(self)
+            && self.run.as_ref().is_some_and(|run| run.backup.is_some() || run.has_left_slow_node)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -493,6 +491,7 @@ impl Tasks {
             is_acknowledged: false,
             is_shelved: false,
             was_sent: false,
+            has_leave: true,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             gives_up_recipe: false,

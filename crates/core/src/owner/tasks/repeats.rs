@@ -22,14 +22,13 @@ use super::ending::{self, RunEnd};
 use super::{Phase, Run, Task, starting};
 use crate::context::Context;
 use crate::owner::copies::securing;
+use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
 use crate::policy::Scheduler;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::timing::{PRESUME_LOST_AFTER, STALL_PATIENCE};
-use crate::{
-    Ancestry, AttemptId, BackupRule, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time,
-};
+use crate::{Ancestry, AttemptId, ChildOrder, Message, NodeId, Outcome, Set, Stop, TaskSeq, Time};
 
 /// Besides its function's time, a repeat may need this long for a new worker and its imports.
 const START_ALLOWANCE: Duration = Duration::from_secs(10);
@@ -92,7 +91,7 @@ pub(in crate::owner) fn on_returned(
 /// Whether outputs that could now be made ready must wait for the task's other attempts, or have been given up.
 pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
     let Some(held) = state.repeats.held.get_mut(&seq) else { return false };
-    let may_be_stopped = state.tasks.task(seq).template.backup != BackupRule::Never;
+    let may_be_stopped = rule::may_be_stopped(state.tasks.task(seq));
     let run = state.tasks.run(seq);
     let is_in_reach = |node| !services.cx.suspicion.is_suspect(node);
     // One that has hung is waited for a second time only if it may be stopped meanwhile.
@@ -141,7 +140,7 @@ fn take_doubt(run: &mut Run, silence: Duration) -> bool {
 fn run_again(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     state.repeats.held.remove(&seq);
     securing::undo(state, seq, services);
-    starting::restart(state, seq);
+    starting::restart(state, seq, Reason::Overlapped);
 }
 
 /// Makes a task's outputs ready, if they were held back and need no longer be.
@@ -188,7 +187,8 @@ pub(in crate::owner) fn on_raised_in_overlap(state: &mut OwnerState, seq: TaskSe
 fn run_alone(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let nodes: Vec<_> = nodes_at_work(state, seq, &services.cx).collect();
     if nodes.is_empty() {
-        return starting::restart(state, seq);
+        starting::restart(state, seq, Reason::Overlapped);
+        return;
     }
     nodes.into_iter().for_each(|node| services.cx.expect(node));
     state.tasks.run(seq).phase = Phase::Resting;

@@ -18,6 +18,7 @@ use crate::owner::results::entry::{Stage, Value};
 use crate::owner::results::holders::Departure;
 use crate::owner::results::unread;
 use crate::owner::retries::failing;
+use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::suspension;
 use crate::services::Services;
@@ -59,7 +60,7 @@ pub(in crate::owner) fn stall(
     let since = run.stall.as_ref().map_or(now, |stall| stall.since);
     let is_over =
         state.tasks.task(seq).is_asleep() || now - since >= patience(state, seq, failure, &services.cx);
-    if is_over {
+    if is_over || !rule::ask(state.tasks.task(seq), Reason::Stalled) {
         return false;
     }
     let next_look = match failed_own_input(state, seq, failure) {

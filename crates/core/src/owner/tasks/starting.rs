@@ -18,6 +18,7 @@ use crate::owner::copies::replicas;
 use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::lineage::{spilled_lineage, verifying};
 use crate::owner::results::entry::{Entry, Value};
+use crate::owner::retries::rule::{self, Reason};
 use crate::owner::retries::{failing, poison};
 use crate::owner::state::OwnerState;
 use crate::policy::{Backup, Choice, Ticket, Watched};
@@ -105,20 +106,24 @@ pub(in crate::owner) fn call_off_if_unwanted(state: &mut OwnerState, seq: TaskSe
     }
 }
 
-/// Sends a task back to look at all its inputs afresh.
-pub(in crate::owner) fn restart(state: &mut OwnerState, seq: TaskSeq) {
+/// Sends a task back to look at all its inputs afresh, if [the rule](rule) allows that. Returns whether it does.
+pub(in crate::owner) fn restart(state: &mut OwnerState, seq: TaskSeq, reason: Reason) -> bool {
+    if !rule::ask(state.tasks.task(seq), reason) {
+        return false;
+    }
     stalling::on_restart(state, seq);
     let run = state.tasks.run(seq);
     run.phase = Phase::Waiting { input: 0 };
     run.borrowed.retain(|_, answer| answer.is_none());
     state.runnable.push_back(seq);
+    true
 }
 
 /// A task that is waiting for a node, here or in a runner's queue, may now go to more of them.
 pub(in crate::owner) fn on_constraints_eased(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let run = state.tasks.run(seq);
     match run.phase {
-        Phase::Ready => restart(state, seq),
+        Phase::Ready => _ = restart(state, seq, Reason::Requeued),
         Phase::Placed(node, attempt) => services.placement.constrain(node, attempt, run.constraints.clone()),
         _ => {}
     }
@@ -266,12 +271,10 @@ pub(in crate::owner) fn enqueue_backup(
 ) -> bool {
     let (seq, policy) = (straggler.task.seq, &mut services.placement.policy);
     let is_current = state.tasks.phase(seq) == Some(Phase::Placed(straggler.node, straggler.id));
-    // A task that may be bringing nodes down must not have two at a time.
-    let is_struck = |run: &Run| run.strikes.as_ref().is_some_and(|strikes| strikes.has_own());
-    let may_have_one = |task: &&Task| task.may_race() && !task.run.as_deref().is_some_and(is_struck);
-    let Some(task) = state.tasks.get(seq).filter(may_have_one).filter(|_| is_current) else {
+    if !is_current || !rule::ask(state.tasks.task(seq), Reason::Late) {
         return false;
-    };
+    }
+    let task = state.tasks.get(seq).expect("it has a run");
     let mut constraints = task.constraints().cloned();
     if policy.should_back_up_elsewhere(straggler, &task.template) {
         Arc::make_mut(constraints.get_or_insert_default()).avoid.insert(straggler.node);
@@ -335,7 +338,8 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
     if choice.constraints.as_ref() != state.tasks.task(seq).constraints()
         || !matches!(readiness(state, seq, 0, None, services), Readiness::Ready)
     {
-        return restart(state, seq);
+        restart(state, seq, Reason::Requeued);
+        return;
     }
     let Some(Choice { node, footprint, .. }) = reconsider(state, seq, choice, services) else { return };
     let lane = send(state, seq, node, None, services);
@@ -525,6 +529,7 @@ fn send(
     state.tasks.cover(seq, &mut state.results, services);
     state.attempts_outstanding += 1;
     let run = state.tasks.run(seq);
+    assert!(std::mem::take(&mut run.has_leave), "task {seq:?} may not run again");
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));

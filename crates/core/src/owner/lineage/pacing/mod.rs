@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Task, starting};
 use crate::policy::Capacity;
@@ -216,7 +217,7 @@ pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) ->
     if let Some(seq) = next_due(state, head, services) {
         give_turn(state, seq);
         if matches!(state.tasks.phase(seq), Some(Phase::Waiting { .. })) {
-            starting::restart(state, seq);
+            starting::restart(state, seq, Reason::Requeued);
         }
         return true;
     }

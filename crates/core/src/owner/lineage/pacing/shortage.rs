@@ -6,6 +6,7 @@
 
 use super::{Place, Turn, detours, place_of, recipe};
 use crate::context::Context;
+use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, starting};
 use crate::{Map, NodeId, Seq, Set, TaskSeq};
@@ -50,7 +51,7 @@ fn drop_early_values(state: &mut OwnerState, runner: NodeId, cx: &mut Context) -
     let dropped: Set<_> = early.iter().map(|&(_, seq)| seq).collect();
     for task in holders.into_iter().filter(|_| !is_detour) {
         if recipe(state, task).needed().iter().any(|input| dropped.contains(&input.seq)) {
-            starting::restart(state, task);
+            starting::restart(state, task, Reason::InputDropped);
         }
     }
     !early.is_empty()

@@ -1,0 +1,91 @@
+//! The one rule for whether a task may have another attempt.
+//!
+//! A run begins with leave for one attempt. Whoever wants another gives a [`Reason`] to [`ask`], most often through
+//! `starting::restart`. **No attempt is sent without leave**, which `starting::send` asserts.
+
+use crate::BackupRule;
+use crate::owner::tasks::Task;
+use crate::policy::Strikes;
+
+/// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
+const REBUILD_RETRIES: u32 = 8;
+
+/// Why a task is sent back to wait for its inputs, or is to have a second attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::owner) enum Reason {
+    /// It has no current attempt, and only has to look at its inputs again. This gives no leave.
+    Requeued,
+
+    // Its current attempt, if it had one, has ended.
+    /// The attempt gave no outputs, and `failing` has found that it has tries left or has had one refunded.
+    NoOutputs,
+    /// It has met a failure that may pass, and waits for that.
+    Stalled,
+    /// It has waited before trying again.
+    Rested,
+    /// Its outputs could not be kept.
+    OutputsLost,
+    /// Another attempt may have spoiled its work.
+    Overlapped,
+
+    // Its current attempt may still be running.
+    /// The attempt reads the outputs of another, and those have been given up.
+    LeaderGivenUp,
+    /// One of its inputs has been dropped to make room for an earlier rebuild.
+    InputDropped,
+    NodeSilent,
+    /// The attempt's node answers, but is slow or keeps failing tasks.
+    NodeShunned,
+    /// The attempt's node has failed, perhaps because of this task.
+    NodeStruck,
+    /// The attempt is far slower than others of its function. It stays current, and the new one races it.
+    Late,
+}
+
+/// Returns whether the task may start again for this reason, and if so gives it leave for one attempt.
+pub(in crate::owner) fn ask(task: &mut Task, reason: Reason) -> bool {
+    let is_allowed = allows(task, reason);
+    task.run.as_mut().expect("it has a run").has_leave |= is_allowed && reason != Reason::Requeued;
+    is_allowed
+}
+
+fn allows(task: &Task, reason: Reason) -> bool {
+    let strikes = task.run.as_ref().and_then(|run| run.strikes.as_deref());
+    match reason {
+        Reason::Requeued
+        | Reason::NoOutputs
+        | Reason::Stalled
+        | Reason::Rested
+        | Reason::OutputsLost
+        | Reason::Overlapped
+        | Reason::LeaderGivenUp
+        | Reason::InputDropped => true,
+        // A fault may cost only time, so this does not depend on `max_retries`.
+        Reason::NodeSilent => true,
+        Reason::NodeShunned => may_race(task),
+        // An attempt is otherwise given up only when another node is well, and the task may have left none.
+        Reason::NodeStruck => strikes.is_some_and(Strikes::call_for_hold),
+        // A task that may be bringing nodes down must not have two attempts at a time.
+        Reason::Late => may_race(task) && !strikes.is_some_and(Strikes::has_own),
+    }
+}
+
+/// Whether a second attempt may be started beside one that is merely late.
+pub(in crate::owner) fn may_race(task: &Task) -> bool {
+    task.template.backup == BackupRule::IfLate && !task.has_submitted
+}
+
+/// Whether an attempt that hangs may be stopped.
+pub(in crate::owner) fn may_be_stopped(task: &Task) -> bool {
+    task.template.backup != BackupRule::Never
+}
+
+/// How many times the task runs again after its worker's death, or after an exception that it has asked to have retried.
+pub(super) fn retries(task: &Task) -> u32 {
+    task.template.max_retries.map_or(u32::MAX, |limit| limit.max(retries_of_any_exception(task)))
+}
+
+/// How many times it runs again after any other exception.
+pub(super) fn retries_of_any_exception(task: &Task) -> u32 {
+    if task.run.as_ref().is_some_and(|run| run.is_rebuild) { REBUILD_RETRIES } else { 0 }
+}
