@@ -2,10 +2,16 @@
 
 use std::time::Duration;
 
+use tenure_core::work::STEPS_PER_POLL;
 use tenure_sim::plan::{Fault, Pace};
 use tenure_sim::{Plan, replay};
 
 use crate::script::passes;
+
+/// A seed that was picked for what happens in it needs the pace of a real node, whatever it would draw.
+fn at_real_pace(plan: Plan) -> Plan {
+    Plan { pace: Pace { steps_per_poll: STEPS_PER_POLL, ..plan.pace }, ..plan }
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -15,7 +21,8 @@ fn the_first_seeds_keep_every_promise() {
 /// In the last two, a disk failed for a while under the only copy, and the download of a second copy broke.
 #[test]
 fn the_first_seeds_keep_every_promise_with_doubted_values() {
-    (0..200).chain([5071, 5689]).for_each(|seed| drop(passes(&Plan::with_doubts(seed))));
+    let picked = [5071, 5689].map(Plan::with_doubts).map(at_real_pace);
+    (0..200).map(Plan::with_doubts).chain(picked).for_each(|plan| drop(passes(&plan)));
 }
 
 #[test]
@@ -33,14 +40,14 @@ fn seeds_that_once_failed_keep_every_promise() {
         200040369, 200042142, 200054572, 200167598, 200168125, 200174547, 200223386, 200235344, 200267792,
         200293224, 200294724,
     ] {
-        passes(&Plan::from_seed(seed));
+        passes(&at_real_pace(Plan::from_seed(seed)));
     }
 }
 
 /// A head that has lost its record of a driver declares it dead, while another job loads the name of a freed result.
 #[test]
 fn a_verdict_on_a_node_that_the_head_has_forgotten_is_judged_like_any_other() {
-    passes(&Plan::from_seed(9512500));
+    passes(&at_real_pace(Plan::from_seed(9512500)));
 }
 
 /// Few random plans get far before their first fault, and until then each task must run once.
@@ -69,5 +76,5 @@ fn seeds_keep_every_promise_with_frozen_workers_added() {
 #[test]
 #[should_panic(expected = "the cluster spins")]
 fn a_task_with_one_ready_input_and_one_that_has_stalled_rests_between_its_looks() {
-    passes(&Plan::from_seed(9_614_066));
+    passes(&at_real_pace(Plan::from_seed(9_614_066)));
 }
