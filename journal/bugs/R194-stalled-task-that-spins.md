@@ -1,4 +1,4 @@
-# R194: a stalled task keeps its node's core busy (open)
+# R194: a stalled task keeps its node's core busy
 
 Found by [the check at 5caa5537](../checks.md), in the simulator's seed 9614066. It is at db4d1e7c too.
 
@@ -13,8 +13,10 @@ The rest was read in the code. `starting::on_located` stirs the task for the inp
 
 ## Outcome
 
-Untried. A stall should drop a stir that came before it.
+Fixed. A run notes that an answer has woken it. If it has stalled by the time that its turn comes, that turn is skipped, and the
+stall's own timer brings the next look. Taking the task out of the queue as it stalls would search the queue each time, which is
+quadratic when a million tasks stall together.
 
 ## Tests
 
-`cargo test -p tenure-sim rests_between_its_looks` is expected to panic.
+`cargo test -p tenure-sim rests_between_its_looks`. It failed with "the cluster spins" just before the fix.

@@ -72,9 +72,7 @@ fn seeds_keep_every_promise_with_frozen_workers_added() {
     }
 }
 
-/// R194, which is open.
 #[test]
-#[should_panic(expected = "the cluster spins")]
 fn a_task_with_one_ready_input_and_one_that_has_stalled_rests_between_its_looks() {
     passes(&at_real_pace(Plan::from_seed(9_614_066)));
 }

@@ -139,6 +139,8 @@ pub(super) struct Run {
     pub was_sent: bool,
     /// Whether [the rule](rule) has allowed an attempt that has yet to be sent.
     pub has_leave: bool,
+    /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
+    pub is_woken_by_answer: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
     /// What the owners of borrowed inputs have said. `None` while they are being asked.
     pub borrowed: Map<ResultId, Option<Answer>>,
@@ -492,6 +494,7 @@ impl Tasks {
             is_shelved: false,
             was_sent: false,
             has_leave: true,
+            is_woken_by_answer: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),
             gives_up_recipe: false,

@@ -139,6 +139,11 @@ pub(in crate::owner) fn begin(state: &mut OwnerState, seq: TaskSeq, services: &m
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(phase) = state.tasks.phase(seq) else { return };
+    // One input's answer has woken it, and another's has stalled it since. Asking both again at once would never end.
+    if std::mem::take(&mut state.tasks.run(seq).is_woken_by_answer) && phase == Phase::Stalled {
+        return;
+    }
     stalling::look(state, seq, services);
     let Some(Phase::Waiting { input: from }) = state.tasks.phase(seq) else { return };
     if state.is_suspended() || !poison::may_run(state, seq, services) {
@@ -325,6 +330,7 @@ pub(in crate::owner) fn on_located(
     if let Some(failure) = failure {
         failing::inherit(state, seq, failure, services);
     } else if state.tasks.task(seq).inputs().get(awaited as usize) == Some(&input) {
+        state.tasks.run(seq).is_woken_by_answer = true;
         state.runnable.push_back(seq);
     }
 }
