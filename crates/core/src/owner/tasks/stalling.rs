@@ -18,6 +18,7 @@ use crate::owner::results::entry::{Stage, Value};
 use crate::owner::results::holders::Departure;
 use crate::owner::results::unread;
 use crate::owner::retries::failing;
+use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::suspension;
 use crate::services::Services;
@@ -59,7 +60,7 @@ pub(in crate::owner) fn stall(
     let since = run.stall.as_ref().map_or(now, |stall| stall.since);
     let is_over =
         state.tasks.task(seq).is_asleep() || now - since >= patience(state, seq, failure, &services.cx);
-    if is_over {
+    if is_over || !rule::ask(state.tasks.task(seq), Reason::Stalled) {
         return false;
     }
     let next_look = match failed_own_input(state, seq, failure) {
@@ -75,6 +76,7 @@ pub(in crate::owner) fn stall(
     if let Some(due) = next_look {
         state.stalled.push(due, seq);
     }
+    state.have_stalled.insert(seq);
     let run = state.tasks.run(seq);
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
@@ -181,7 +183,8 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, now: Time) {
 
 /// The job or the owner is ending, so the stalled tasks will never run. Their failures count as unread ones.
 pub(in crate::owner) fn on_ending(state: &mut OwnerState, services: &mut Services) {
-    let stalled = state.tasks.with_runs().filter_map(|seq| Some((seq, current(state, seq)?.failure.clone())));
+    let stalled =
+        state.have_stalled.iter().filter_map(|&seq| Some((seq, current(state, seq)?.failure.clone())));
     for (seq, failure) in stalled.collect::<Vec<_>>() {
         unread::on_failed(state, seq, &failure, services);
         state.tasks.run(seq).is_acknowledged = true;
