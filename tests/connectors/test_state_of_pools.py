@@ -146,6 +146,14 @@ def test_an_executor_keeps_the_modules_of_its_first_call_in_workers_that_start_l
     run(main)
 
 
+def test_each_call_of_an_open_parallel_has_the_state_of_its_time(run):
+    main = """
+        with joblib.Parallel(2, backend="tenure") as parallel:
+            assert [parallel([joblib.delayed(config.read)()]) for config.RATE in (2, 3)] == [[(2, 1)], [(3, 1)]]
+        """
+    run(main)
+
+
 def test_the_scripts_name_for_a_modules_object_raises_once_the_caller_has_changed_that(run):
     main = """
         from config import SHOCKS

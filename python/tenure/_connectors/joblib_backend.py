@@ -150,6 +150,9 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
 
     def start_call(self) -> None:
         assert self._pool is not None
+        # With no initializer the workers keep nothing, so each call can have the latest state.
+        if not self._pool.has_initializer:
+            self._pool = Pool("spawn")
         self._batches = _Batches(self._max_workers, self._pool, **self._options)
 
     def stop_call(self) -> None:

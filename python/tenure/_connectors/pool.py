@@ -59,6 +59,7 @@ class Pool:
         self._kind, self._is_fork = kind, is_fork
         self._initializer = None if initializer is None else functools.partial(initializer, *initargs)
         self._script = Script(is_fork) if is_fork or initializer is not None else None
+        self.has_initializer = initializer is not None
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
         self.start: Start | ObjectRef[Start] | None = None

@@ -54,8 +54,7 @@ class ExitError(Exception):
 
 _start: Start | None = None
 _inheritance: Inheritance | None = None
-_ready_for: int | None = None
-"""The pool whose check and initializer this worker has passed."""
+"""`None` until this worker has passed the check and the initializer of that start."""
 _kept: list[object] = []
 """The script's subclasses and the initializer's piece, which last only while they are referred to."""
 
@@ -79,22 +78,18 @@ def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterat
 
 
 def _prepare(start: Start, modules: Iterable[str]) -> None:
-    global _start, _inheritance, _ready_for
+    """joblib's shared workers serve one pool after another."""
+    global _start, _inheritance
     if _start is None or _start.pool != start.pool or _inheritance is None:
-        _start, _inheritance, _ready_for = start._replace(load=None), start.load(), None
+        _start, _inheritance, inheritance = start._replace(load=None), None, start.load()
         _become_a_child_process()
         pins.follow_driver(_session.client())
-    if start.kind == "fork of one":
-        _state.refusal.report_here()
-        worker.current.is_only_worker = True
-    if _ready_for is None:
-        try:
-            # loky runs the initializer before it imports anything. Dask first runs the top of the script.
-            _begin(_inheritance, () if start.kind == "spawn" else modules, start.is_fork)
-        except BaseException:
-            _inheritance = None  # Its parts can be loaded only once.
-            raise
-        _ready_for = start.pool
+        if is_only_worker():
+            _state.refusal.report_here()
+            worker.current.is_only_worker = True
+        # loky runs the initializer before it imports anything. Dask first runs the top of the script.
+        _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
+        _inheritance = inheritance
     _enter(_inheritance.snapshot, modules)
 
 
@@ -182,9 +177,8 @@ class _ReturnPickler(_ResultPickler):
     """Sends the script's named functions back as references, which only the pool's own process can load."""
 
     def reducer_override(self, obj: Any) -> Any:
-        is_named = isinstance(obj, FunctionType | _wrappers.Cached) and "<" not in getattr(
-            obj, "__qualname__", "<"
-        )
+        is_function = isinstance(obj, FunctionType | _wrappers.Cached)
+        is_named = is_function and "<" not in getattr(obj, "__qualname__", "<")
         if is_named and (key := self._keys.get(id(obj))) is not None:
             return caller.find_function, (key,)
         return super().reducer_override(obj)

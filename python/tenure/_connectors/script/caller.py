@@ -255,9 +255,8 @@ class _Walk:
             is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
             variable = id(holder), name, piece.number, assignments
             is_early = isinstance(holder, enum.Enum) and _classes.is_made_of_attributes(type(holder))
-            (self._constants if is_code else self._members if is_early else self._state.variables).append(
-                variable
-            )
+            listed = self._constants if is_code else self._members if is_early else self._state.variables
+            listed.append(variable)
 
     def visit_piece(self, piece: Piece) -> None:
         if piece.number not in self._state.pieces:

@@ -191,6 +191,8 @@ class Copy:
         if variable is not None:
             text += f' If each process may have its own, as with a cache, add tenure.local("{variable}").'
         if not self.is_only_worker:
+            # The call will succeed, so nothing else would explain why the pool is slow.
+            print(f"tenure: warning: A new worker must run this call. {text}", file=sys.stderr)
             _state.refusal.refuse(text, filter(None, [variable]))
         raise _state_error(text, variable)
 
