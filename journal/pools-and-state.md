@@ -14,6 +14,10 @@ A pool takes one snapshot at its first call, and its workers check it with the c
 | At each call, as a task does | A change would need new workers, which would lose what the initializer and the calls had built. An `Executor(1)` could not go on at all. |
 | **At the first call** | It is what a fork has, and what the earlier documents promised. A later change to a module is a stated limit. |
 
+That limit bites: a ladder that assigns `config.SPREAD` between the calls of one Executor gets the first price each time, as with `ProcessPoolExecutor`.
+The pool warns of it once, which does not make it right. A pool of several workers could follow by starting a new group of them, and a pool of one could
+raise. Neither is built, since both would change what a program that counts on the fork's behaviour gets.
+
 A `Parallel` with no initializer keeps nothing in its workers, so each of its calls is a new pool, also inside one `with` block.
 
 Of the 157 programs of the state matrix, run in an Executor with no declaration, 64 are right, 92 raise and 1 differs with no error. That one

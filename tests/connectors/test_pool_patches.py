@@ -368,7 +368,7 @@ def test_a_task_raises_rather_than_miss_what_the_scripts_function_in_a_module_as
         SHOCK = 0
         def stress(): global SHOCK; SHOCK = 5
         hooks.HOOK = stress
-        with pytest.raises(tenure.exceptions.StateError, match="assigned the script's global SHOCK"):
+        with pytest.raises(tenure.exceptions.StateError, match="assigned the global SHOCK"):
             tenure.get(tenure.remote(lambda: (hooks.HOOK(), SHOCK)[1]).remote())
         """
     run(main=main, hooks="HOOK = None")

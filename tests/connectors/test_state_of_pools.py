@@ -146,6 +146,25 @@ def test_an_executor_keeps_the_modules_of_its_first_call_in_workers_that_start_l
     run(main)
 
 
+@pytest.mark.parametrize("change", ["config.RATE = 3", "config.SHOCKS['rate'] = 3"])
+def test_an_open_executor_warns_once_of_a_change_that_it_does_not_see(run, change):
+    main = f"""
+        import warnings
+        tenure.send("config.SHOCKS")
+        with tenure.Executor(2) as pool, warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("always")
+            for _ in range(2):
+                config.RATE = 2
+                pool.submit(int).result()
+            assert not caught
+            {change}
+            assert [pool.submit(config.read).result() for _ in range(2)] == [(2, 1)] * 2
+        [warning] = caught
+        assert {change[:11]!r} in str(warning.message) and warning.filename == __file__
+        """
+    run(main)
+
+
 def test_each_call_of_an_open_parallel_has_the_state_of_its_time(run):
     main = """
         with joblib.Parallel(2, backend="tenure") as parallel:

@@ -107,6 +107,7 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         self._check_open()
+        self._pool.warn_of_late_changes()
         future: CallFuture[T] = CallFuture()
         _futures.interruptible(future)
         try:

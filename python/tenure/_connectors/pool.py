@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 
 from tenure import _native, _session, _state, _task_errors, _waiting
 from tenure._cluster import cluster_resources
-from tenure._connectors import backlog
+from tenure._connectors import backlog, late_changes
 from tenure._connectors.pool_worker import ExitError, Inheritance, Start
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
@@ -62,6 +62,7 @@ class Pool:
         self.has_initializer = initializer is not None
         self._lock = threading.RLock()
         self._end: Callable[[], object] = lambda: None
+        self._late_changes: late_changes.Watch | None = None
         self.start: Start | ObjectRef[Start] | None = None
         self.group: tuple[int, bool] | None = None
         """The id of its group of workers, and whether those are its own."""
@@ -72,10 +73,14 @@ class Pool:
                 return self._pack_first(call, reducer)
             return Call(self, *self._pickle(call, reducer))
 
+    def warn_of_late_changes(self) -> None:
+        if (watch := self._late_changes) is not None:
+            watch.warn_once()
+
     def end(self) -> None:
         """Its workers go once they are idle, and their nodes keep the results that they own."""
         self._end()
-        self._initializer = self._script = self.start = None
+        self._initializer = self._script = self._late_changes = self.start = None
 
     def _pickle(self, value: object, reducer: Reducer | None = None) -> tuple[State | None, Deferred]:
         """Also returns what the value can reach of the script's state."""
@@ -109,6 +114,7 @@ class Pool:
             initializer,
         )
         self._begin(inheritance)
+        self._late_changes = late_changes.Watch(snapshot)
         return Call(self, state, packed)
 
     def _pickle_subclasses(self) -> tuple[State | None, Deferred]:
