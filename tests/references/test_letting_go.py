@@ -22,6 +22,7 @@ MODULE = """
     import tenure
 
     HANDLE, TABLE, KEPT = None, {}, []
+    __tenure_send__ = ["TABLE", "Settings.handle"]
 
     class Settings:
         handle = None

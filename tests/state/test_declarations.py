@@ -300,6 +300,32 @@ def test_an_importer_of_a_sent_object_follows_it(project, one_worker, head):
     assert call(pricer.rate) == 5
 
 
+@pytest.mark.parametrize(
+    ("name", "source", "change", "read"),
+    [
+        (
+            "Rating.BB",
+            "class Rating(enum.Enum): BB = 1\nRating.BB.loss = 0",
+            "Rating.BB.loss = it",
+            "Rating.BB.loss",
+        ),
+        ("DATE", "DATE = contextvars.ContextVar('date', default=0)", "DATE.set(it)", "DATE.get()"),
+        ("NOW", "NOW = threading.local()", "NOW.shock = it", "getattr(NOW, 'shock', 0)"),
+        ("rate", "def rate(): pass\nrate.value = 0", "rate.value = it", "rate.value"),
+    ],
+    ids=["an enum's member", "a context variable", "a thread's own", "a function"],
+)
+def test_send_takes_an_object_that_pickle_does_not_copy(project, one_worker, name, source, change, read):
+    source = (
+        f"import contextvars, enum, threading\n{source}\ndef change(it): {change}\ndef read(): return {read}"
+    )
+    desk = project.load("desk", {"desk.py": source})
+    desk.change(1)
+    assert f"desk.{name}" in refused(desk.read).variables
+    tenure.send(f"desk.{name}")
+    assert [desk.change(it) or call(desk.read) for it in (1, 2)] == [1, 2]
+
+
 def test_a_sent_value_that_cannot_be_pickled_is_refused_and_says_why(config):
     tenure.send("config.SETTINGS")
     config.SETTINGS["paths"] = (it for it in ())

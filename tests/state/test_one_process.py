@@ -2352,10 +2352,8 @@ NEEDED = {
     "a module's nested class is changed, and an attribute is deleted": send(
         "config.Swap.Leg.days", "config.Swap.cap"
     ),
-    "a module's function has what the script has registered": edit(
-        "config.fee.register(Bond, lambda bond: 5)",
-        "tenure.setup(lambda: config.fee.register(Bond, lambda bond: 5))",
-        "config.fee",
+    "a module's function has what the script has registered": setup(
+        "config.fee.register(Bond, lambda bond: 5)", "config.fee"
     ),
     "a module has what it copied from one that the driver had changed": ENGINE,
     "what the driver loaded for itself does no harm": local(

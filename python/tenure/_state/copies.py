@@ -124,7 +124,7 @@ class _Pickler(_pickling.FunctionPickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
-        if (reduced := _process.reduce(obj) or _reduce_mock(obj)) is not None:
+        if (reduced := _process.reduce(obj)) is not None:
             return reduced
         if type(obj) is CellType:
             return cloudpickle._make_empty_cell, (), gc.get_referents(obj) or None, None, None, _fill_cell
@@ -159,40 +159,6 @@ class _Pickler(_pickling.FunctionPickler):
 
 def _fill_cell(cell: CellType, contents: list[object]) -> None:
     cell.cell_contents = contents[0]
-
-
-def _reduce_mock(obj: Any) -> Any:
-    """A mock claims the class of its spec and makes one for each copy. A call answers to `__setstate__`."""
-    if (mock := sys.modules.get("unittest.mock")) is None:
-        return None
-    if issubclass(type(obj), mock.NonCallableMock):
-        return object.__new__, (type(obj),), vars(obj), None, None, _fill_mock
-    if type(obj) is type(mock.call):
-        return tuple.__new__, (type(obj), obj[:]), vars(obj), None, None, _fill_mock
-    return None
-
-
-def _fill_mock(mock: object, state: dict[str, object]) -> None:
-    object.__getattribute__(mock, "__dict__").update(state)
-
-
-@_pickling.despite_threads
-def parts_of(value: object) -> dict[int, object]:
-    """By `id`, the objects with an identity that a copy of this variable's value would duplicate."""
-    _pickling.dump(pickler := _PartsPickler(io.BytesIO(), {id(value): None}), value)
-    return pickler.parts
-
-
-class _PartsPickler(_Pickler):
-    def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
-        super().__init__(file, places)
-        self.parts: dict[int, object] = {}
-
-    def persistent_id(self, obj: object) -> Place | None:
-        place = super().persistent_id(obj)
-        if place is None and type(obj) not in _PLAIN_TYPES and references.has_identity(obj):
-            self.parts[id(obj)] = obj
-        return place
 
 
 def _load_nested(data: bytes) -> object:

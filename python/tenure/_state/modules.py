@@ -5,7 +5,9 @@ They are the modules that are not installed, and the installed ones that the pro
 
 import os
 import sys
+import threading
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from enum import EnumType
 from importlib.machinery import ModuleSpec
 from types import ModuleType
@@ -146,8 +148,12 @@ def read(place: Place) -> Any:
     owner, name = owner_of(place)
     if issubclass(type(owner), ModuleType):
         return namespace_of(owner).get(name, ABSENT)
+    if issubclass(type(owner), EnumType) and name in owner._member_map_:
+        return owner._member_map_[name]
     if issubclass(type(owner), type):
         return _attributes_of(owner).get(name, ABSENT)
+    if type(owner) is ContextVar and name == "value":
+        return owner.get(ABSENT)
     if name in (own := getattr(owner, "__dict__", {})) or not hasattr(
         getattr(type(owner), name, 0), "__set__"
     ):
@@ -159,7 +165,10 @@ def write(place: Place, value: object) -> None:
     """It passes by the owner's own `__setattr__`, which the caller has run already."""
     owner, name = owner_of(place)
     base: Any = type if isinstance(owner, type) else ModuleType if isinstance(owner, ModuleType) else object
-    if value is not ABSENT:
+    base = threading.local if isinstance(owner, threading.local) else base
+    if type(owner) is ContextVar:  # Once it is set, it cannot be unset.
+        owner.set(value) if value is not ABSENT else None
+    elif value is not ABSENT:
         base.__setattr__(owner, name, value)
     elif read(place) is not ABSENT:
         base.__delattr__(owner, name)

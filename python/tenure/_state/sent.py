@@ -1,7 +1,10 @@
 """The caller's side of the variables that travel: those assigned from outside, and those in `send`."""
 
+import threading
 from collections.abc import Container, Iterator, Mapping
-from types import ModuleType
+from contextvars import ContextVar
+from enum import Enum
+from types import FunctionType, ModuleType
 from typing import NamedTuple
 
 from tenure._contents import PickleWatch
@@ -144,12 +147,30 @@ def _places_under(name: str, job: dict[str, ModuleType]) -> Iterator[Place]:
     module, path = modules.split(name)
     is_class = isinstance(value := modules.read((module, path)), type) and value.__qualname__ == path
     if path and not (is_class and value.__module__ == module):
-        yield from [(module, path)] if module in job else []
+        yield from _parts_of((module, path)) if module in job else []
         return
     for each in [module] if path else [it for it in job if name in modules.prefixes(it)]:
         for inner, it in modules.variables_of(job[each]) if each in job else ():
             if name in modules.prefixes(f"{each}.{inner}") and not _is_code(it):
-                yield each, inner
+                yield from _parts_of((each, inner))
+
+
+def _parts_of(place: Place) -> list[Place]:
+    """The pickle of some objects is only their name, and others have none. Their attributes are sent."""
+    value = modules.read(place)
+    if type(value) is ContextVar:
+        names = ["value"]
+    elif issubclass(type(value), threading.local) or _is_at_its_own_name(place, value):
+        names = [it for it in vars(value) if not it.endswith("_")]
+    else:
+        return [place]
+    return [(place[0], f"{place[1]}.{it}") for it in names]
+
+
+def _is_at_its_own_name(place: Place, value: object) -> bool:
+    if issubclass(type(value), Enum):
+        return modules.owner_of(place)[0] is type(value)
+    return type(value) is FunctionType and history.is_as_imported(place, value) and bool(vars(value))
 
 
 def _is_code(value: object) -> bool:

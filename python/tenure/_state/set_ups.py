@@ -1,7 +1,7 @@
 """Calls that the program has made through `tenure.setup`, and that each worker repeats before its tasks."""
 
 import sys
-from collections.abc import Iterable
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure._contents import PickleWatch
@@ -76,7 +76,7 @@ def describe(
     return SetUp(name, call, values, surroundings.current(), history.time, _importer()), script_globals
 
 
-def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:
+def _homes_of(objects: list[object]) -> dict[int, Place | None]:
     """A set-up is there to change things. To change a copy of a module's object would do nothing.
 
     So here a local variable counts, and so does a library's, as in `setup(setattr, mpmath.mp, "dps", 50)`.
@@ -88,6 +88,17 @@ def _homes_of(objects: Iterable[object]) -> dict[int, Place | None]:
         if history.is_as_imported(place, modules.read(place)):
             found[key] = place
     wanted -= references.homes().keys()
+    functions = {id(it) for it in objects if type(it) is FunctionType}
+    for name, module in modules.job_modules().items() if functions else ():
+        for path, value in modules.variables_of(module):  # As the `register` of a `singledispatch` is.
+            attributes = (
+                vars(value).items() if type(value) is FunctionType and value.__module__ == name else ()
+            )
+            found |= {
+                id(it): (name, f"{path}.{key}")
+                for key, it in attributes
+                if key == "register" and id(it) in functions
+            }
     for name, module in sorted(sys.modules.copy().items(), key=lambda it: len(it[0])) if wanted else ():
         if name.partition(".")[0] not in ("__main__", "__mp_main__", "builtins", "tenure"):
             is_importable = (
