@@ -73,7 +73,7 @@ def to_send(values: Namespace, find: Callable[[str, str], object] | None = None)
     """A pickler is not asked about lists and dicts, so those that the reader has are replaced beforehand."""
     places = {name: references.place_of(it, name) for name, it in values.items()}
     return {
-        name: _process.to_send(values[name]) if place is None else Loads(find or references.value_at, *place)
+        name: _process.to_send(values[name]) if place is None else Loads(find or references.share, *place)
         for name, place in places.items()
     }
 

@@ -439,6 +439,36 @@ def test_a_modules_object_inside_a_scripts_global_is_the_workers_own(script, tmp
     assert output_of(script, tmp_path, source, market=market) == "(True, True, [5])"
 
 
+def test_a_function_does_not_have_what_another_has_done_to_an_imported_object(script, tmp_path):
+    source = """
+        import quotes
+        from quotes import SPOTS
+        def crash():
+            SPOTS["IBM"] /= 2
+            return SPOTS["IBM"]
+        print(call(crash), call(lambda: SPOTS["IBM"]), call(quotes.halve), call(lambda: SPOTS["IBM"]))
+        print(call(crash), call(quotes.read))
+        """
+    quotes = "SPOTS = {'IBM': 100}\ndef halve(): SPOTS['IBM'] /= 2\ndef read(): return SPOTS['IBM']"
+    assert output_of(script, tmp_path, source, quotes=quotes).split() == "50.0 100 None 100 50.0 100".split()
+
+
+def test_each_task_has_a_sent_value_as_it_is_at_the_call_and_needs_no_new_worker(project, one_worker):
+    source = """
+        import os, random
+        RNG, COUNT = random.Random(), 0
+        def draw():
+            global COUNT
+            COUNT += 1
+            return RNG.random(), COUNT, os.getpid()
+        """
+    dice = project.load("dice", {"dice.py": source})
+    tenure.send("dice.RNG", "dice.COUNT")
+    task = tenure.remote(dice.draw)
+    [drawn] = {tenure.get(task.remote(), timeout=60) for _ in range(3)}
+    assert drawn[:2] == dice.draw()[:2]
+
+
 def test_a_modules_class_has_the_scripts_subclasses_as_they_are_at_the_call(script, tmp_path):
     source = """
         import base

@@ -161,6 +161,25 @@ def _fill_cell(cell: CellType, contents: list[object]) -> None:
     cell.cell_contents = contents[0]
 
 
+@_pickling.despite_threads
+def parts_of(value: object) -> dict[int, object]:
+    """By `id`, the objects with an identity that a copy of this variable's value would duplicate."""
+    _pickling.dump(pickler := _PartsPickler(io.BytesIO(), {id(value): None}), value)
+    return pickler.parts
+
+
+class _PartsPickler(_Pickler):
+    def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
+        super().__init__(file, places)
+        self.parts: dict[int, object] = {}
+
+    def persistent_id(self, obj: object) -> Place | None:
+        place = super().persistent_id(obj)
+        if place is None and type(obj) not in _PLAIN_TYPES and references.has_identity(obj):
+            self.parts[id(obj)] = obj
+        return place
+
+
 def _load_nested(data: bytes) -> object:
     """The native loader has the handles at hand, but takes no `persistent_load`."""
     return _Unpickler(io.BytesIO(data)).load()

@@ -20,7 +20,7 @@ class Worker:
     def __init__(self) -> None:
         self.snapshot: Snapshot | None = None
         """That of the latest task. A driver has none."""
-        self.receiver = received.Receiver(self._scope)
+        self.receiver = received.Receiver(self.scope)
         self.is_loading = False
         """Whether a task is still being loaded. Its error then waits, so that it can name every variable."""
         self._proven: dict[str, digests.ModuleDigest] = {}
@@ -186,7 +186,7 @@ class Worker:
 
     # The comparison
 
-    def _scope(self) -> digests.Scope:
+    def scope(self) -> digests.Scope:
         assert self.snapshot is not None
         roots = self.snapshot.facts.roots | modules.roots(modules.job_modules())
         return declarations.scope(self.snapshot.facts.declared, roots)
@@ -194,7 +194,7 @@ class Worker:
     def _read(self) -> dict[str, digests.ModuleDigest]:
         assert self.snapshot is not None
         job, names = modules.job_modules(), [*self.snapshot.facts.digests, *self._proven]
-        return self._reader.read({it: job[it] for it in names if it in job}, self._scope())
+        return self._reader.read({it: job[it] for it in names if it in job}, self.scope())
 
     def _prove(self) -> None:
         with self._lock:

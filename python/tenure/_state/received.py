@@ -85,6 +85,17 @@ class Receiver:
         seen = {place: [it for it in each if it.time < time] for place, each in self._values.items()}
         return [".".join(it) for it in seen if it[0] in sys.modules and seen[it] and seen[it][-1].is_unknown]
 
+    def has_shown(self, place: Place) -> bool:
+        return place in self._variables and self._variables[place].shown is not None
+
+    def put_back(self, place: Place) -> None:
+        """A task may have changed or rebound the variable. It is loaded again unless it is still equal."""
+        variable = self._variables[place]
+        modules.write(place, variable.value)
+        variable.shown = _STALE
+        self._show(place)
+        self._unproven.pop(place, None)
+
     def is_untouched(self, place: Place) -> bool:
         """Whether the variable still has the object that it was given."""
         return place in self._variables and modules.read(place) is self._variables[place].value

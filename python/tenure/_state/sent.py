@@ -162,6 +162,7 @@ def _parts_of(place: Place) -> list[Place]:
         names = ["value"]
     elif issubclass(type(value), threading.local) or _is_at_its_own_name(place, value):
         names = [it for it in vars(value) if not it.endswith("_")]
+        names += ["__defaults__", "__kwdefaults__"] if type(value) is FunctionType else []
     else:
         return [place]
     return [(place[0], f"{place[1]}.{it}") for it in names]
@@ -170,7 +171,7 @@ def _parts_of(place: Place) -> list[Place]:
 def _is_at_its_own_name(place: Place, value: object) -> bool:
     if issubclass(type(value), Enum):
         return modules.owner_of(place)[0] is type(value)
-    return type(value) is FunctionType and history.is_as_imported(place, value) and bool(vars(value))
+    return type(value) is FunctionType and history.is_as_imported(place, value)
 
 
 def _is_code(value: object) -> bool:

@@ -1,0 +1,63 @@
+"""What earlier tasks have left in this worker must not reach a task that was promised the caller's value.
+
+That promise covers a sent variable, which is put back before each task. It also covers a module's object that
+the script has as a global: a function's own calls may build on their changes to it, as with any of its
+globals, but another function gets a fresh worker.
+"""
+
+from tenure._contents import PickleWatch
+from tenure._state import declarations, digests, modules, references, refusal
+from tenure._state.history import LAST
+from tenure._state.modules import Place
+from tenure._state.proof import worker
+from tenure._state.snapshot import Snapshot
+
+_watches: dict[Place, tuple[object, PickleWatch]] = {}
+_last_function: object = None
+
+
+def clear_for(function: object, snapshot: Snapshot) -> None:
+    """Comes before a task's arguments are loaded. `function` stands for one pickle of a function."""
+    global _last_function
+    last, _last_function = _last_function, function
+    if snapshot.values:
+        _put_back_sent(snapshot, is_first=last is None)
+    if function is not last:
+        for place in [it for it in references.shared if _is_promised(it, snapshot)]:
+            wanted = snapshot.facts.digests[place[0]].variables[place[1]].digest
+            if _may_have_changed(place) and last is not None:
+                _insist(place, wanted)
+
+
+def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:
+    for place, versions in snapshot.values.items():
+        if (sent := versions[-1]).time == LAST and worker.receiver.has_shown(place):
+            if _may_have_changed(place) and not is_first:
+                if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
+                    _insist(place, sent.digest)
+                worker.receiver.put_back(place)
+                _may_have_changed(place)
+
+
+def _is_promised(place: Place, snapshot: Snapshot) -> bool:
+    name, declared = ".".join(place), declarations.in_force
+    is_compared = (
+        place[0] in snapshot.facts.digests and place[1] in snapshot.facts.digests[place[0]].variables
+    )
+    return is_compared and declared.constant.isdisjoint(modules.prefixes(name))
+
+
+def _may_have_changed(place: Place) -> bool:
+    """Since the last time that this was asked. It is much quicker than a digest."""
+    value, known = modules.read(place), _watches.get(place)
+    if known is not None and known[0] is value and not known[1].has_changed():
+        return False
+    watch = PickleWatch(follows_code=False)
+    watch.begin(value)
+    _watches[place] = value, watch
+    return True
+
+
+def _insist(place: Place, digest: int | None) -> None:
+    if digests.digest_of(modules.read(place), worker.scope()).digest != digest:
+        refusal.refuse(f"An earlier task has changed {'.'.join(place)} in this worker.", [".".join(place)])
