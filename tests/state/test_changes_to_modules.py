@@ -29,7 +29,7 @@ def show(where, function):
         print(where(function))
     except (ValueError, tenure.exceptions.StateError) as error:
         print("error:", *getattr(error, "variables", [error]))
-        print(error, file=sys.stderr)
+        print(f"{type(error).__name__}: {error}", file=sys.stderr)
 """
 
 

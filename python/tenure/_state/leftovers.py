@@ -31,12 +31,13 @@ def clear_for(function: object, snapshot: Snapshot) -> None:
 
 def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:
     for place, versions in snapshot.values.items():
-        if (sent := versions[-1]).time == LAST and worker.receiver.has_shown(place):
-            if _may_have_changed(place) and not is_first:
-                if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
-                    _insist(place, sent.digest)
-                worker.receiver.put_back(place)
-                _may_have_changed(place)
+        if (sent := versions[-1]).time != LAST or not worker.receiver.has_shown(place):
+            continue
+        if _may_have_changed(place) and not is_first:
+            if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
+                _insist(place, sent.digest)
+            worker.receiver.put_back(place)
+            _may_have_changed(place)
 
 
 def _is_promised(place: Place, snapshot: Snapshot) -> bool:
