@@ -48,14 +48,6 @@ class Step(NamedTuple):
     """Where its expression begins in the source. That is the same for all the steps of `a.b[...].c()`."""
     is_jump_target: bool = False
 
-    @property
-    def has_name(self) -> bool:
-        """Whether it is about a global, an attribute or an import."""
-        return self.opname.endswith(("_ATTR", "_GLOBAL", "_METHOD", "_NAME", "IMPORT_FROM"))
-
-    def is_sign(self, sign: str) -> bool:
-        return self.opname == "BINARY_OP" and self.argval == sign
-
 
 def steps_of(code: CodeType) -> list[Step]:
     _check_this_python()

@@ -180,15 +180,6 @@ def _slots_of(code: Any) -> Iterator[_Slot]:
 # What a value is made of
 
 
-def leads_to(value: object, ids: Iterable[int]) -> bool:
-    waiting, seen = [value], set[int]()
-    for part in waiting:
-        if _is_data(part) and id(part) not in seen:
-            seen.add(id(part))
-            waiting += _parts_of(part)
-    return not seen.isdisjoint(ids)
-
-
 def _is_data(value: object) -> bool:
     return type(value) not in _ATOMS and not _globals.is_code(value)
 

@@ -60,11 +60,6 @@ class Reader:
                 slow_checks.warn_once(objects, self._nodes)
         return False
 
-    def holder_of(self, obj: object) -> Place | None:
-        if self._objects is None or (node := self._objects.node_of(obj)) is None:
-            return None
-        return next(iter(self._holders_of([node], self._objects)), None)
-
     def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
         checks = self._cache_checks.items()
         return [it for name, check in checks if name in callers for it in check.differences(callers[name])]
