@@ -99,6 +99,10 @@ def test_two_fresh_imports_agree(source):
 
 
 READS = {
+    "a sparse sum": (
+        "import scipy.sparse as s; X = s.csr_matrix([[1, 0], [0, 2]])",
+        "first.X.sum(), first.X.has_sorted_indices",
+    ),
     "another layout": (
         "import numpy; X = numpy.arange(600_000.0).reshape(2, 3, -1)",
         "first.X = first.numpy.asfortranarray(first.X)",
@@ -123,6 +127,13 @@ def test_what_leaves_a_value_as_it_was_is_no_difference(source, change):
 
 
 CHANGES = {
+    "QuantLib's date": (
+        "import QuantLib as q; X = q.Date(1, 1, 2024), q.Date()",
+        "first.X = first.X[0] + 1, first.X[1]",
+        "X",
+    ),
+    "QuantLib's period": ("import QuantLib as q; X = q.Period('1M')", "first.X = first.q.Period('1Y')", "X"),
+    "a day counter": ("import QuantLib as q; X = q.Actual360()", "first.X = first.q.Actual360(True)", "X"),
     "a parted window": (
         "import numpy as n; X = n.zeros(4); Y = n.lib.stride_tricks.sliding_window_view(X, 2)",
         "first.Y = first.Y.copy()",
@@ -245,6 +256,7 @@ def test_sharing_is_compared_in_both_directions():
         ("X = {'rows': (n for n in ())}", "generator"),
         ("import sqlite3; X = sqlite3.connect(':memory:')", "sqlite3.Connection"),
         ("import QuantLib; X = QuantLib.TARGET()", "TARGET"),
+        ("import QuantLib as q; X = q.ActualActual(q.ActualActual.ISMA)", "its dates"),
     ],
 )
 def test_what_cannot_be_read_is_a_difference(source, reason):
@@ -258,6 +270,12 @@ def test_what_cannot_be_read_is_a_difference(source, reason):
         ("X = 0.01", "first.X = 0.05", "is 0.05 in the caller and 0.01 in the worker"),
         ("X = {}", "first.X[5] = 1", "is a dict of 1 item in the caller and a dict of 0 items in the worker"),
         ("X = {'a': [1]}", "first.X['a'][0] = 2", "has ['a'][0] = 2 in the caller and 1 in the worker"),
+        (
+            "import numpy; X = numpy.ones(2)",
+            "first.X[1] = 2",
+            "has [1] = 2.0 in the caller and 1.0 in the worker",
+        ),
+        ("class A: pass\nX = [A(), [1]]", "first.X[0].a = 1", "has [0].a only in the caller"),
         ("X = 1", "del first.X", "is 1 in the worker, and the caller has none"),
         ("X = [0] * 99", "first.X[98] = 1", "is a list of 99 items in both, with other contents"),
         (

@@ -248,8 +248,22 @@ def test_a_task_agrees_with_the_script_if(script, program):
     script(PRELUDE + textwrap.dedent(PROGRAMS[program])).succeed()
 
 
+def test_an_argument_is_found_among_the_keys_of_a_modules_table(script, tmp_path):
+    (tmp_path / "fx.py").write_text("class Currency: pass\nRATES = {(EUR := Currency()): 2}")
+    program = """
+        import fx
+        assert call(lambda it: fx.RATES.get(it[0], 1), [fx.EUR]) == 2
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
 AGREES = "test_a_task_agrees_with_the_script_if"
 REMEDIES = {
+    "test_an_argument_is_found_among_the_keys_of_a_modules_table": edit(
+        "it: fx.RATES.get(it[0], 1), [fx.EUR]",
+        "it, rates: rates.get(it[0], 1), [fx.EUR], fx.RATES",
+        names="fx.RATES",
+    ),
     f"{AGREES}[an argument is a key of a global]": edit(
         "desk: LIMITS.get(desk, 0), RATES", "desk, limits: limits.get(desk, 0), RATES, LIMITS", names="LIMITS"
     ),

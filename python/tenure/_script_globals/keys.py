@@ -1,12 +1,13 @@
-"""An argument that is also a key of one of the script's tables. Its copy would not be found there.
+"""An argument that is also a key of a table of the script or of a module.
 
-An object that equals only itself arrives twice, once with the function's globals and once with the call.
+An object that equals only itself arrives as a copy, which the task would not find in that table.
 """
 
 from collections.abc import Iterable, Mapping
+from typing import NoReturn
 
 from tenure._script_globals.data import is_of_the_job, objects_in
-from tenure._state import declarations
+from tenure._state import caller, declarations
 from tenure.exceptions import StateError
 
 _HOOKS = "__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__"
@@ -27,14 +28,23 @@ def among(variables: Mapping[str, object], candidates: set[int]) -> dict[int, st
     return found
 
 
-def check(keys: Mapping[int, str], arguments: Iterable[object]) -> None:
-    for it in arguments:
-        if (name := keys.get(id(it))) is not None and not declarations.is_local(f"__main__.{name}"):
-            error = StateError(
-                f"This call's {type(it).__name__} is a key in the script's {name}, and equals only itself. "
-                "A task gets separate copies of its arguments and its globals, so it would not find it. "
-                "Give the class an __eq__ and a __hash__, or make the table an argument instead. If the "
-                f'task does not look it up, add tenure.local("__main__.{name}").'
-            )
-            error.variables = [f"__main__.{name}"]
-            raise error
+def check(of_the_script: Mapping[int, str], arguments: Iterable[object]) -> None:
+    objects = objects_in(arguments)
+    for key in objects.keys() & of_the_script.keys():
+        if not declarations.is_local(name := f"__main__.{of_the_script[key]}"):
+            _refuse(objects[key], name)
+    for key in objects.keys() & caller.reader.keys.keys():
+        if is_found_only_by_identity(type(it := objects[key])) and (
+            found := caller.variable_with_key(it, objects)
+        ):
+            _refuse(it, found)
+
+
+def _refuse(key: object, name: str) -> NoReturn:
+    error = StateError(
+        f"This call's arguments have a {type(key).__name__} that is a key in {name}, and equals only itself. "
+        "A task gets a copy of it, and would not find that there. Give the class an __eq__ and a __hash__, "
+        f'or make the table an argument instead. If no task looks it up, add tenure.local("{name}").'
+    )
+    error.variables = [name]
+    raise error

@@ -3,7 +3,7 @@
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from types import ModuleType
 from typing import ParamSpec, TypeVar
 
@@ -69,7 +69,7 @@ class _Taken:
     def is_current(self) -> bool:
         if (
             self._stamp != _stamp()
-            or _reader.has_changed()
+            or reader.has_changed()
             or _sender.has_changed()
             or _later_globals.has_changed()
         ):
@@ -90,18 +90,24 @@ class _Taken:
 
 
 _taken: _Taken | None = None
-_reader, _sender = digests.Reader(), sent.Sender()
+reader, _sender = digests.Reader(), sent.Sender()
+
+
+def variable_with_key(key: object, other_than: Container[int]) -> str | None:
+    with _lock:
+        current()
+        return reader.variable_with_key(key, other_than)
 
 
 def _let_go() -> None:
     global _taken, _sender
     _taken, _sender = None, sent.Sender()
-    _reader.clear()
+    reader.clear()
 
 
 def end_task() -> None:
     """The task may have dropped a handle or a view that an earlier one's snapshot still has."""
-    if (taken := _taken) is not None and (_reader.holds_results or taken.snapshot.handles):
+    if (taken := _taken) is not None and (reader.holds_results or taken.snapshot.handles):
         taken.expire()
 
 
@@ -118,7 +124,7 @@ def _take() -> Snapshot:
         scope = declarations.scope(declarations.in_force, roots)
         facts = Facts(
             began={name: history.began[name] for name in job} | given.facts.began,
-            digests=given.facts.digests | _reader.read(job, scope),
+            digests=given.facts.digests | reader.read(job, scope),
             declared=declarations.in_force,
             roots=roots,
             clearings=digests.clearings.copy(),
@@ -130,7 +136,7 @@ def _take() -> Snapshot:
         if last is not None and last.snapshot == snapshot:
             snapshot = last.snapshot
         _taken = _Taken(snapshot, stamp)
-        if given is EMPTY and (_reader.holds_results or snapshot.handles):
+        if given is EMPTY and (reader.holds_results or snapshot.handles):
             _expiry.expire_soon(_taken)
         return snapshot
 

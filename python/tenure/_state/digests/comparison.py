@@ -122,8 +122,11 @@ def describe(callers: Variable, own: Variable) -> str:
         if path in ours and theirs[path] != ours[path]:
             return f"has {path} = {theirs[path]} in the caller and {ours[path]} in the worker"
     for path, other in zip(theirs, ours, strict=False):
+        if path != other and (path not in ours or other not in theirs):
+            extra, side = (other, "worker") if path in ours else (path, "caller")
+            return f"has {extra} only in the {side}"
         if path != other:
-            return f"has {path} in the caller where it has {other} in the worker"
+            return f"has {path} and {other} in another order"
     return f"is {theirs['']} in both, with other contents"
 
 

@@ -177,11 +177,7 @@ class Contents:
             module = sys.modules.get(value.get("__name__", "")) if kind is dict else None
             return ["of the interpreter", module] if _is_of_the_interpreter(value) else None
         if (layout := self.layout(kind)).defining_attributes:
-            values = (getattr(value, it, None) for it in layout.defining_attributes)
-            return [
-                peek(kind, "__name__"),
-                *(str(it) if peek(type(it), "__name__") == "URL" else it for it in values),
-            ]
+            return [peek(kind, "__name__"), *libraries.values_of(value, layout.defining_attributes).values()]
         if layout.is_of_each_process:
             return ["of each process"]
         if issubclass(kind, logging.Logger):

@@ -15,6 +15,8 @@ from typing import Any
 
 from tenure._state.digests import definitions
 from tenure._state.digests.contents import ATOMS, Contents
+from tenure._state.digests.layouts import name_of_class
+from tenure._state.digests.libraries import values_of
 from tenure._state.digests.scope import module_of, namespace_of, peek
 
 Outline = tuple[tuple[str, str], ...]
@@ -53,7 +55,12 @@ def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
     if (layout := contents.layout(kind)).is_of_each_process or issubclass(kind, logging.Logger):
         return ()
     if layout.defining_attributes:
-        return [(f".{it}", getattr(value, it, None)) for it in layout.defining_attributes]
+        try:
+            return [(f".{name}", it) for name, it in values_of(value, layout.defining_attributes).items()]
+        except Exception:  # The variable is reported as unreadable.
+            return ()
+    if name_of_class(kind) == "numpy.ndarray" and value.ndim == 1 and value.base is None:
+        return [(f"[{at}]", it) for at, it in enumerate(value[:_MOST_PARTS])]
     if issubclass(kind, dict):
         items = list(itertools.islice(dict.items(value), _MOST_PARTS))
         return [(f"[{_text_of('', _without_root(key, contents))}]", it) for key, it in items]

@@ -74,6 +74,9 @@ _IMMUTABLE = {
 """Modules and classes. No call reads their instances again, and two equal ones count as one."""
 
 _DEFINING_ATTRIBUTES = {
+    "QuantLib.QuantLib.Date": "serialNumber() __repr__()",
+    "QuantLib.QuantLib.DayCounter": "name()",
+    "QuantLib.QuantLib.Period": "length() units()",
     "_ctypes.CFuncPtr": "__name__ restype",
     "_ctypes.PyCFuncPtr": "__name__ restype",
     "_struct.Struct": "format",
@@ -104,7 +107,11 @@ _READ_BY_ATTRIBUTES = {
 
 _REDUCERS = ("__getstate__", "__reduce__", "__reduce_ex__")
 _CACHES_OF_AN_ENUM = frozenset({"_inverted_", "_value2member_map_"})
-_PLACE_OF_A_MAP = frozenset({"filename", "mode", "offset"})
+_SKIPPED = {
+    "numpy.memmap": ("filename", "mode", "offset"),
+    "scipy.sparse._base._spbase": ("_has_canonical_format", "_has_sorted_indices"),
+}
+"""The attributes that a copy lacks, or that merely reading adds."""
 _HEAP_TYPE = 1 << 9
 
 
@@ -138,7 +145,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         if module_of(it) not in _READ_BY_ATTRIBUTES and not is_job(module_of(it))
     ]
     cached = frozenset(name for name, it in members if issubclass(type(it), functools.cached_property))
-    skipped = cached | exemptions.names_in(bases) | (_PLACE_OF_A_MAP if name == "numpy.memmap" else set())
+    skipped = cached.union(exemptions.names_in(bases), *(_SKIPPED.get(name_of_class(it), ()) for it in bases))
     defining = (_DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
         is_local or _is_of_each_process(kind),

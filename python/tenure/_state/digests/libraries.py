@@ -15,6 +15,7 @@ from tenure._state.digests.scope import module_of, peek
 
 _LARGEST_MAP_BYTES = 256 << 20
 _PIECE_BYTES = 1 << 20
+_DAY_COUNTERS_WITH_DATES = "30E/360 (ISDA)", "Actual/Actual (ISMA)"
 
 
 class Memory:
@@ -54,6 +55,18 @@ def reduced(obj: Any) -> list[object]:
     if isinstance(recipe, str):
         return [recipe]
     return [*recipe[:3], *(None if items is None else list(items) for items in recipe[3:5])]
+
+
+def values_of(obj: Any, attributes: list[str]) -> dict[str, object]:
+    """An attribute that ends in `()` is called."""
+    values: dict[str, object] = {}
+    for name in attributes:
+        value = getattr(obj, name.removesuffix("()"), None)
+        value = value() if value is not None and name.endswith("()") else value
+        values[name] = str(value) if peek(type(value), "__name__") == "URL" else value
+    if values.get("name()") in _DAY_COUNTERS_WITH_DATES:
+        raise TypeError("its name does not show its dates")
+    return values
 
 
 def parts_of_scalar(scalar: Any) -> list[object]:

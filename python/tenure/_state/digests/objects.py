@@ -37,6 +37,8 @@ class Objects:
         self.needs: dict[Node, frozenset[str]] = {}
         self.unreadable: dict[Node, str] = {}
         self.caches: dict[Node, Cache] = {}
+        self.keys: dict[Node, set[int]] = {}
+        """For each dict and set, the `id`s of the mutable objects among its keys."""
         self.volatile: dict[Node, _Signature] = {}
         """The objects whose changes `Parts` cannot see."""
         self._watches = watches
@@ -93,6 +95,8 @@ class Objects:
                 self.unreadable[node] = content.unreadable
             if content.is_volatile:
                 self.volatile[node] = _signature_of(content)
+            if children and (keys := _keys_of(obj).intersection(id(it) for _, it in content.children)):
+                self.keys[node] = keys
             if (kind := type(obj)) is Cached:
                 self.caches[node] = Cache(obj, frozenset())
             elif kind is not dict and (properties := self.contents.layout(kind).cached_properties):
@@ -154,7 +158,7 @@ class Objects:
         self.contents.remember_values_in(others)
 
     def _drop_notes(self, node: Node) -> None:
-        for notes in self.needs, self.unreadable, self.caches, self.volatile:
+        for notes in self.needs, self.unreadable, self.caches, self.keys, self.volatile:
             notes.pop(node, None)
 
     def keeps_alive(self, roots: list[Node]) -> bool:
@@ -168,6 +172,11 @@ class Objects:
             if libraries.is_frame(type(frame := self.objects[node])):
                 memories = {self.node_of(it) for it in libraries.memory_under_frame(frame)}
                 yield from ((node, it) for it in memories if it is not None)
+
+
+def _keys_of(obj: Any) -> set[int]:
+    tables: tuple[Any, ...] = dict, set, frozenset
+    return next((set(map(id, it.__iter__(obj))) for it in tables if issubclass(type(obj), it)), set())
 
 
 def _key_of(obj: object) -> int:

@@ -2,7 +2,7 @@
 
 import gc
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -38,6 +38,8 @@ class Reader:
         self._objects: Objects | None = None
         self._namespaces = Parts(())
         self._nodes: dict[Place, Node] = {}
+        self.keys: dict[int, list[Node]] = {}
+        """By `id`, the mutable objects that are keys, each with its dicts and sets."""
         self._cache_checks: dict[str, CacheCheck] = {}
         self._cached: dict[tuple[str, CacheKey, int], tuple[Cache, object]] = {}
         """Without `watches`, the keys in the caches, and which of those the reading before did not have."""
@@ -59,6 +61,13 @@ class Reader:
             if self._slow_checks == slow_checks.IN_A_ROW:
                 slow_checks.warn_once(objects, self._nodes)
         return False
+
+    def variable_with_key(self, key: object, other_than: Container[int]) -> str | None:
+        """One that leads to a table with this key. `other_than` has the `id`s of tables that do not count."""
+        if (objects := self._objects) is None:
+            return None
+        tables = [it for it in self.keys.get(id(key), ()) if id(objects.objects[it]) not in other_than]
+        return next(map(".".join, self._holders_of(tables, objects)), None)
 
     def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
         checks = self._cache_checks.items()
@@ -91,7 +100,11 @@ class Reader:
                 return self.read(modules, scope)
             objects.keep(kept, constants)
             if not objects.keeps_alive(kept):  # Otherwise each call reads everything again.
-                self._objects = objects
+                self._objects, keys = objects, dict[int, list[Node]]()
+                for table, each in objects.keys.items():
+                    for key in each:
+                        keys.setdefault(key, []).append(table)
+                self.keys = keys
         if self._objects is None:
             self._namespaces = Parts(())
         return digests
