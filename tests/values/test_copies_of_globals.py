@@ -257,6 +257,19 @@ def test_an_argument_is_found_among_the_keys_of_a_modules_table(script, tmp_path
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
+def test_a_fitted_model_whose_arrays_share_memory_can_be_sent(script, tmp_path):
+    model = "from sklearn.linear_model import LogisticRegression\nMODEL = LogisticRegression()"
+    (tmp_path / "scoring.py").write_text(model)
+    program = """
+        import scoring
+        tenure.send("scoring.MODEL")
+        for labels in [0, 1, 1], [0, 0, 1]:
+            scoring.MODEL.fit([[0], [1], [2]], labels)
+            check(lambda: scoring.MODEL.predict_proba([[1]]).tolist())
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
 AGREES = "test_a_task_agrees_with_the_script_if"
 REMEDIES = {
     "test_an_argument_is_found_among_the_keys_of_a_modules_table": edit(

@@ -3,11 +3,12 @@
 import itertools
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from tenure._mapped_files import bounds_of
 from tenure._script_globals.data import objects_in
+from tenure._state import digests
 
 _FEW = 32
 """Among more views of one array, only neighbours are compared."""
@@ -18,17 +19,30 @@ Slices = dict[int, tuple[Any, ...]]
 
 def among(values: Iterable[object], arrays: list[Any]) -> Slices:
     """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count."""
-    owners = Counter(id(it if it.base is None else it.base) for it in arrays)
-    if not any(owners[id(it.base)] > 1 for it in arrays):
+    return _of(objects_in(values).values(), arrays, _overlap) if _have_one_owner(arrays) else {}
+
+
+def in_a_sent_value(value: object, arrays: list[Any]) -> Slices:
+    """Its copy must have the same digest, which shows even the views that do not overlap."""
+    if not _have_one_owner(arrays):
         return {}
+    return _of(digests.mutable_objects_in(value), arrays, lambda views: len(views) > 1)
+
+
+def _have_one_owner(arrays: list[Any]) -> bool:
+    owners = Counter(id(it if it.base is None else it.base) for it in arrays)
+    return any(owners[id(it.base)] > 1 for it in arrays)
+
+
+def _of(objects: Iterable[Any], arrays: list[Any], must_share: Callable[[list[Any]], bool]) -> Slices:
     array, pickled = type(arrays[0]), set(map(id, arrays))
     groups = defaultdict[int, list[Any]](list)
-    for it in objects_in(values).values():
+    for it in objects:
         if type(it) is array is type(it.base) and id(it) in pickled and _is_plain(it):
             groups[id(it.base)].append(it)
     slices: Slices = {}
     for key, views in groups.items():
-        if key in pickled or _overlap(views):
+        if key in pickled or must_share(views):
             memory = views[0].base if key in pickled else _span_of(views)
             for it in views:
                 offset = it.ctypes.data - memory.ctypes.data

@@ -16,6 +16,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _globals, _pickling, _process, _quoted, _wrappers
 from tenure._native import ObjectRef, checksum, unpickle
+from tenure._script_globals import slices
 from tenure._state import history, references
 from tenure._state.modules import Place
 
@@ -94,9 +95,13 @@ def dump_with_globals(
     is_copied: bool = False,
     open_file: Callable[[], io.BytesIO] = io.BytesIO,
 ) -> tuple[Copy, ScriptGlobals]:
-    pickler = _Pickler(file := open_file(), places)
-    pickler.to_copy = id(value) if is_copied and id(value) in places else None
-    handles = tuple(_pickling.dump(pickler, value))
+    views: slices.Slices = {}
+    for _ in range(2):  # Only the first pickle shows whether some of its arrays share memory.
+        pickler = _Pickler(file := open_file(), places)
+        pickler.to_copy, pickler.views = id(value) if is_copied and id(value) in places else None, views
+        handles = tuple(_pickling.dump(pickler, value))
+        if views or not (views := slices.in_a_sent_value(value, pickler.arrays)):
+            break
     data = pickle.dumps(_globals.Loads(_load_nested, file.getvalue()), protocol=5)
     key = checksum(data) + "".join(it.hex() for it in handles)
     return Copy(data, handles, key, pickler.has_script_code), pickler.script_globals
@@ -110,6 +115,8 @@ class _Pickler(_pickling.FunctionPickler):
         self._places = places
         self.to_copy: int | None = None
         """The `id` of an object that is copied where it is first met, whatever its place."""
+        self.arrays: list[object] = []
+        self.views: slices.Slices = {}
         self.has_script_code = False
         self.script_globals: ScriptGlobals = {}
 
@@ -122,6 +129,10 @@ class _Pickler(_pickling.FunctionPickler):
         return self._places[id(obj)] if id(obj) in self._places else references.place_of(obj)
 
     def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self.views:
+            return self.views[id(obj)]
+        if type(obj) is getattr(sys.modules.get("numpy"), "ndarray", None):
+            self.arrays.append(obj)
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
         if (reduced := _process.reduce(obj)) is not None:

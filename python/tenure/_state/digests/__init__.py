@@ -15,7 +15,7 @@ only make two equal values look different.
 from tenure._state.digests.caches import clearings, repeat_clearings, watch_clearings
 from tenure._state.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
 from tenure._state.digests.definitions import BOOKKEEPING
-from tenure._state.digests.reader import Reader, digest_of
+from tenure._state.digests.reader import Reader, digest_of, mutable_objects_in
 from tenure._state.digests.scope import Scope
 
 __all__ = [
@@ -29,6 +29,7 @@ __all__ = [
     "describe",
     "differences",
     "digest_of",
+    "mutable_objects_in",
     "repeat_clearings",
     "watch_clearings",
 ]

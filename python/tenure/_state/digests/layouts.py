@@ -122,6 +122,7 @@ class Layout(NamedTuple):
     native_base: type
     """The first class in the order of resolution that is not written in Python."""
     has_a_library_reducer: bool
+    is_hashed_by_identity: bool
     slots: list[tuple[str, Any]]
     cached_properties: frozenset[str]
     skipped: frozenset[str]
@@ -154,6 +155,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         native_base=next(it for it in bases if not _is_written_in_python(it)),
         has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
         or (not is_job(module) and any(it is kind for it in copyreg.dispatch_table)),
+        is_hashed_by_identity=not any("__hash__" in namespace_of(it) for it in bases[:-1]),
         slots=[(name, it) for name, it in members if type(it) is types.MemberDescriptorType],
         cached_properties=cached,
         skipped=skipped | _CACHES_OF_AN_ENUM if issubclass(kind, enum.Enum | enum.EnumMeta) else skipped,

@@ -38,7 +38,7 @@ class Objects:
         self.unreadable: dict[Node, str] = {}
         self.caches: dict[Node, Cache] = {}
         self.keys: dict[Node, set[int]] = {}
-        """For each dict and set, the `id`s of the mutable objects among its keys."""
+        """For each dict and set, the `id`s of its keys that equal only themselves."""
         self.volatile: dict[Node, _Signature] = {}
         """The objects whose changes `Parts` cannot see."""
         self._watches = watches
@@ -95,8 +95,10 @@ class Objects:
                 self.unreadable[node] = content.unreadable
             if content.is_volatile:
                 self.volatile[node] = _signature_of(content)
-            if children and (keys := _keys_of(obj).intersection(id(it) for _, it in content.children)):
-                self.keys[node] = keys
+            if children and (keys := _keys_of(obj)):
+                mutable = (it for _, it in content.children if id(it) in keys)
+                if keys := {id(it) for it in mutable if self.contents.layout(type(it)).is_hashed_by_identity}:
+                    self.keys[node] = keys
             if (kind := type(obj)) is Cached:
                 self.caches[node] = Cache(obj, frozenset())
             elif kind is not dict and (properties := self.contents.layout(kind).cached_properties):

@@ -39,7 +39,7 @@ class Reader:
         self._namespaces = Parts(())
         self._nodes: dict[Place, Node] = {}
         self.keys: dict[int, list[Node]] = {}
-        """By `id`, the mutable objects that are keys, each with its dicts and sets."""
+        """By `id`, the keys that equal only themselves, each with its dicts and sets."""
         self._cache_checks: dict[str, CacheCheck] = {}
         self._cached: dict[tuple[str, CacheKey, int], tuple[Cache, object]] = {}
         """Without `watches`, the keys in the caches, and which of those the reading before did not have."""
@@ -226,6 +226,13 @@ def digest_of(value: object, scope: Scope) -> Variable:
     contents = Contents(scope)
     [(digest, unreadable, _)] = Objects(contents, watches=False).digests_of([value], [])
     return Variable(digest, outline_of("", value, contents), unreadable)
+
+
+def mutable_objects_in(value: object) -> list[object]:
+    """Those whose identity is part of its digest."""
+    objects = Objects(Contents(Scope(lambda _: False)), watches=False)
+    objects.digests_of([value], [])
+    return [*objects.objects.values()]
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:
