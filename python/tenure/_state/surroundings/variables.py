@@ -13,7 +13,7 @@ import threading
 import time
 import traceback
 from collections.abc import Container, Iterator
-from types import CodeType, FrameType
+from types import FrameType
 from typing import Any, NamedTuple
 
 from tenure._native import checksum
@@ -72,7 +72,7 @@ _received = Origins({}, {}, {}, -1)
 _expected: Values = {}
 """The caller's values."""
 _kept: set[bytes] = set()
-"""Those for which this worker has a value of its own."""
+"""Those for which this worker has a value of its own. In a driver, those that `env_vars` has overruled."""
 _set_here: Values = {}
 """What code in this worker has last assigned, even if that has been undone."""
 _verified: set[bytes] = set()
@@ -113,7 +113,7 @@ def _inherited() -> dict[bytes, bytes]:
 
 def _earlier_setter(name: bytes) -> Setter | None:
     """A module that names the variable may have set it, unless the script names it too."""
-    script = (it for it in _codes_on_the_stack() if it.co_name == _IMPORT)
+    script = (it.f_code for it in stack() if it.f_code.co_name == _IMPORT)
     if OF_ONE_MACHINE.fullmatch(name) or any(os.fsdecode(name) in it.co_consts for it in script):
         return None
     for module_name, module in modules.job_modules().items():
@@ -125,10 +125,6 @@ def _earlier_setter(name: bytes) -> Setter | None:
 
 def stack() -> list[FrameType]:
     return [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
-
-
-def _codes_on_the_stack() -> list[CodeType]:
-    return [it.f_code for it in stack()]
 
 
 def _module_of(frame: FrameType) -> str:
@@ -175,10 +171,16 @@ def _record(name: bytes, is_a_librarys: bool, setter: Setter | None) -> None:
     if (value := _data.get(name)) is not None:
         _last_set[name] = value, is_a_librarys, setter
     _of_libraries.add(name) if is_a_librarys else _of_libraries.discard(name)
-    is_checked = setter is not None and not OF_ONE_MACHINE.fullmatch(name)
-    _setters.update({name: setter}) if setter and is_checked else _setters.pop(name, None)
+    _attribute(name, None if OF_ONE_MACHINE.fullmatch(name) else setter)
     _remember(name, value)
     version += 1
+
+
+def _attribute(name: bytes, setter: Setter | None) -> None:
+    if setter is None:
+        _setters.pop(name, None)
+    else:
+        _setters[name] = setter
 
 
 def _remember(name: bytes, value: bytes | None) -> None:
@@ -259,10 +261,8 @@ def note_start_of_worker() -> None:
 def adopt(values: Values, sent: Origins, *, is_first: bool) -> None:
     """`is_first` is true until this worker has started a task."""
     global _received
-    is_newer, _received = (
-        sent.version > _received.version,
-        sent._replace(version=max(sent.version, _received.version)),
-    )
+    is_newer = sent.version > _received.version
+    _received = sent._replace(version=max(sent.version, _received.version))
     for name, checksums in sent.replaceable.items():
         if name in _base and checksum(_base[name]) not in checksums:
             _kept.add(name)
@@ -273,7 +273,7 @@ def adopt(values: Values, sent: Origins, *, is_first: bool) -> None:
         _of_libraries.difference_update(values)
         write(values if is_first else _changed | values)
     for name in values:
-        _setters.update({name: sent.setters[name]}) if name in sent.setters else _setters.pop(name, None)
+        _attribute(name, sent.setters.get(name))
 
 
 def differences(values: Values) -> Values:
@@ -292,8 +292,7 @@ def write(values: Values) -> None:
     assigned = differences(values)
     for name, value in assigned.items():
         _assign(name, value)
-        setter = _received.setters.get(name) if _expected.get(name) == value else None
-        _setters.update({name: setter}) if setter else _setters.pop(name, None)
+        _attribute(name, _received.setters.get(name) if _expected.get(name) == value else None)
     for name in {*assigned, *values}:
         _changed[name] = values.get(name, _data.get(name))
         if name not in values:
