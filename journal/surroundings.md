@@ -44,6 +44,8 @@ and with no reading of source. They now cover any existing database, and the fil
 
 ## What failed
 
+- Putting the global generators back after every repeated import, as planned. A module with `np.random.seed(42)` at its top and one task that draws had been
+  right, and gave another number in each run. A reviewer's program found that. The seed now stands unless the worker has touched that generator.
 - Python 3.11.7 raised no audit event for a new thread, so a shared SQLite connection kept its authorizer and deadlocked. `Thread.start` is wrapped instead.
 - A refusal that was raised again at the end of every import killed the worker, since reporting an error imports modules. Each is now raised once.
 - `mock.patch.dict` deletes and sets every variable. That made it the setter of all of them, and put a checksum of each inherited one into the call.
@@ -67,6 +69,7 @@ and with no reading of source. They now cover any existing database, and the fil
 | W223 (cache, removed) | Open. The first is a cache of the script's that is not sent. In the second the caller removes a running task's directory. |
 | W23 (no fanotify, 501 folders) | Open. Nothing reports native reads there. |
 | R60, R83 (private variables of a preloaded module) | Open. Comparing private variables would turn preloading off for real libraries. |
+| A filter that turns warnings into errors, for tasks. A change in place to a library's list, such as pandas' holiday rules. | Open. Both need `tenure.setup`. |
 | Native code reads package data that the driver has changed | Open, with a warning. No audit event shows it. |
 
 None of the open ones was run under Ray or loky, so none is claimed as a limit of running in several processes.

@@ -275,3 +275,50 @@ def test_rebuilds_on_another_node_have_the_surroundings_of_their_calls(site):
     doomed.kill()
     driver.go_on()
     assert driver.read() is True, driver.output()
+
+
+@pytest.mark.parametrize("library", ["random", "numpy.random"])
+@pytest.mark.parametrize("task", ["draws.draw", "lambda: __import__('draws').draw()"], ids=["early", "late"])
+def test_a_modules_seed_stands_for_a_task_that_has_not_touched_the_generator(seen, library, task):
+    module = f"import {library} as it\nit.seed(42)\ndef draw(): return it.random()"
+    tasks, drivers = seen(f"import draws\n[run({task}), draws.draw()]", "", draws=module)
+    assert tasks == drivers
+
+
+def test_a_set_ups_seed_outlasts_the_import_of_a_module_that_seeds(seen):
+    module = "import random\nrandom.seed(42)\ndef draw(): return random.random()"
+    program = "import draws, random\ntenure.setup(lambda: random.seed(1))\n[run(draws.draw), draws.draw()]"
+    tasks, drivers = seen(program, "", draws=module)
+    assert tasks == drivers
+
+
+def test_a_method_that_the_script_gives_to_frames_raises_until_it_is_sent(seen):
+    program = """
+        import pandas as pd
+        pd.DataFrame.sum = lambda frame: 7
+        pd.options.display.precision = 2
+        def total(): return pd.DataFrame().sum()
+        [refusal(total), tenure.send("pandas.DataFrame.sum") or run(total)]
+        """
+    assert seen(program, DIGITS) == [["pandas.DataFrame.sum"], 7]
+
+
+def test_a_value_that_a_modules_import_assigns_in_a_library_raises_in_a_task_that_lacks_the_module(seen):
+    program = """
+        import house
+        found = [refusal(digits), run(lambda: house and digits()), run(int)]
+        tenure.setup(__import__, "house")
+        [*found, run(digits)]
+        """
+    assert seen(program, DIGITS, house="import mpmath\nmpmath.mp.dps = 50") == [["mpmath.mp.dps"], 50, 0, 50]
+
+
+def test_an_exchange_rate_raises_until_a_set_up_adds_it(seen):
+    assert seen("""
+        def add(): ql.ExchangeRateManager.instance().add(ql.ExchangeRate(ql.EURCurrency(), ql.USDCurrency(), 1.25))
+        def rate(): return ql.ExchangeRateManager.instance().lookup(ql.EURCurrency(), ql.USDCurrency(), ql.Date()).rate()
+        add()
+        refused = refusal(rate)
+        ql.ExchangeRateManager.instance().clear(), tenure.setup(add)
+        [refused, run(rate)]
+        """) == [["QuantLib.exchange_rates"], 1.25]

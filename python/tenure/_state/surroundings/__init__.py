@@ -22,6 +22,7 @@ from tenure._state import declarations, refusal
 from tenure._state.surroundings import (
     directory,
     file_guard,
+    generators,
     imports,
     inherited,
     library_values,
@@ -59,6 +60,8 @@ class Surroundings(NamedTuple):
         global _entered
         if self is _entered:
             return
+        if _entered is None:
+            generators.note_start()
         _entered = self
         if self.kind == "task":
             pins.enter(self.pins)

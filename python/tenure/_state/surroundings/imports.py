@@ -1,14 +1,13 @@
 """The settings with which a caller imported each module, and a worker's repeat of that import.
 
 One process would not import the module again. So **a repeated import runs with the settings of its own time,
-and leaves the worker's as they were.** Otherwise a module's `seed(0)` or `chdir("..")` would overrule
+and leaves the worker's as they were.** Otherwise a module's `prec = 9` or `chdir("..")` would overrule
 whatever the program has done since.
 """
 
 import contextlib
 import functools
 import os
-import random
 import sys
 import threading
 import zlib
@@ -17,15 +16,17 @@ from typing import Any, NamedTuple
 
 from tenure._code.unsent import places
 from tenure._native import add_audit_hook
-from tenure._state import refusal
+from tenure._state import modules, refusal
 from tenure._state.surroundings import (
     directory,
     file_guard,
+    generators,
     inherited,
     library_values,
     moment,
     native_writes,
     options,
+    script_assignments,
     variables,
 )
 from tenure._state.surroundings.moment import Moment
@@ -80,6 +81,8 @@ def is_watched(name: str) -> bool:
 def note_earlier_imports() -> None:
     """Those that came before tenure's are taken to have had the present settings."""
     _starts.update(dict.fromkeys(filter(is_watched, sys.modules.copy()), moment.now()))
+    for name in modules.job_modules():
+        script_assignments.note_module(name)
 
 
 def forget() -> None:
@@ -102,6 +105,8 @@ def recording(name: str, *, is_job: bool) -> Iterator[None]:
     finally:
         _thread.imports.pop()
         version += 1
+    if is_job:
+        script_assignments.note_module(name)
     if written:
         _written[name] = tuple(written)
     if (end := moment.now()) is not start and end != start:
@@ -201,7 +206,7 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         if not _thread.repeats:
             if threading.active_count() == 1 or is_job:
-                stack.enter_context(_generators_kept())
+                stack.enter_context(generators.around_import(may_seed=not keeps_inherited_settings))
             if keeps_inherited_settings:
                 stack.enter_context(inherited.kept())
         if not lasts:
@@ -258,21 +263,6 @@ def _settings_kept(name: str) -> Iterator[None]:
                 options.write(
                     options.without_functions(before.options) if _thread.repeats else before.options
                 )
-
-
-@contextlib.contextmanager
-def _generators_kept() -> Iterator[None]:
-    numpy: Any = sys.modules.get("numpy.random")
-    state, numpys = random.getstate(), numpy and (numpy.get_bit_generator(), numpy.get_state(legacy=False))
-    try:
-        yield
-    finally:
-        random.setstate(state)
-        if numpys:
-            numpy.set_bit_generator(numpys[0])
-            numpy.set_state(numpys[1])
-        elif (seed := getattr(sys.modules.get("numpy.random"), "seed", None)) is not None:
-            seed()
 
 
 @contextlib.contextmanager

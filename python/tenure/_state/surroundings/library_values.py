@@ -1,4 +1,4 @@
-"""The values that a script assigns in installed packages, as in `mpmath.mp.dps = 50`.
+"""The values that the job assigns in installed packages, as in `mpmath.mp.dps = 50`.
 
 Nothing tells a library's setting from its note that a set-up has run. So such a value travels only if `send`
 names it. Otherwise a worker that imports the library refuses the task if its own value differs.
@@ -19,7 +19,7 @@ from tenure._state import declarations, modules
 from tenure._state.surroundings import script_assignments
 from tenure._state.surroundings.script_assignments import Key, Path
 
-_OF_OTHER_RULES = {"__main__", "decimal", "os", "pandas", "sys", "tenure"}
+_OF_OTHER_RULES = {("__main__",), ("decimal",), ("os",), ("pandas", "options"), ("sys",), ("tenure",)}
 _LARGEST_PARTS = 1000
 _LONGEST_TEXT = 80
 _ABSENT = "absent"
@@ -32,6 +32,8 @@ class Value(NamedTuple):
     shown: str
     pickled: bytes | None
     """Only a declared one has this."""
+    author: str | None = None
+    """The module whose import assigns it, unless the script does too."""
 
 
 Values = dict[Place, Value]
@@ -47,12 +49,14 @@ _verified: set[tuple[Place, str]] = set()
 def read(*, for_an_import: bool = False) -> Values:
     """A task passes on its caller's. An import may come before the declaration that sends a value."""
     paths, sent = script_assignments.paths(), declarations.sent_names()
+    authors = {path: it for path, it in script_assignments.of_modules.copy().items() if path not in paths}
+    paths = [*paths, *authors]
     if not paths and not sent:
         return _received
     values = _received.copy()
     named = [tuple(it.split(".")) for it in sorted(sent)]
     whole = [it for it in named if not any(path[: len(it)] == it for path in paths)]
-    for path in (it for it in (*paths, *whole) if it[0] not in _OF_OTHER_RULES):
+    for path in (it for it in (*paths, *whole) if _OF_OTHER_RULES.isdisjoint((it[:1], it[:2]))):
         module, rest = place = _split(path)
         if rest and place not in values and not modules.is_job(module):
             with contextlib.suppress(AttributeError, LookupError, TypeError):  # It has yet to be assigned.
@@ -60,7 +64,7 @@ def read(*, for_an_import: bool = False) -> Values:
                 # A property that is never the same would keep a call from being sent.
                 if (shown := _shown(value)) == _shown(_value_at(place)):
                     is_sent |= for_an_import and _text_of(value) is not None
-                    values[place] = Value(shown, _pickle_of(value) if is_sent else None)
+                    values[place] = Value(shown, _pickle_of(value) if is_sent else None, authors.get(path))
     return {
         place: it for place, it in values.items() if it.pickled or not declarations.is_local(_name(place))
     }
@@ -179,11 +183,18 @@ def findings() -> Iterator[tuple[str, str]]:
             continue
         _verified.add((place, value.shown))
         own = _ABSENT if (it := _own(place)) is _ABSENT else _shown(it)
-        if own != value.shown:
+        if own != value.shown and value.author not in sys.modules:
             name, keys = _name(place), "".join(f"[{it.key!r}]" for it in place[1] if isinstance(it, Key))
             explanation = (
                 f"{name}{keys} is {value.shown} in the caller, whose script assigns it, and {own} in the "
                 f'worker. If it is a setting, add tenure.send("{name}"), or assign it in a function that you '
                 f'call with tenure.setup. If each process has its own, add tenure.local("{name}").'
             )
+            if value.author is not None:
+                explanation = (
+                    f"The caller has imported {value.author}, which assigns {name}{keys}, and this task "
+                    "has not. Import it in the task's module, or add "
+                    f'tenure.setup(__import__, "{value.author}"). If tasks do not need that, add '
+                    f'tenure.local("{name}").'
+                )
             yield name, explanation

@@ -1,19 +1,19 @@
-"""QuantLib's global state. Its `Settings` travel, and its fixings and added holidays are compared.
+"""QuantLib's global state. Its `Settings` travel, and its fixings, holidays and exchange rates are compared.
 
-Reading those two is far too slow for every call. Python can change them only through a few functions of
+Reading those is far too slow for every call. Python can change them only through a few functions of
 QuantLib's extension module, so those are wrapped, and the tables are read again only after one has run.
 """
 
 import contextlib
 import functools
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
 from tenure._native import checksum
 from tenure._state import declarations
 
 Tables = dict[str, dict[str, str]]
-"""For "fixings" and for "holidays", a checksum by index or calendar. Empty ones are left out."""
+"""For each kind of table, a checksum by index, calendar or pair of currencies. Empty ones are left out."""
 
 _FLAGS = {
     "includeReferenceDateEvents": False,
@@ -24,6 +24,8 @@ _WRITERS = (
     "Calendar_addHoliday",
     "Calendar_removeHoliday",
     "Calendar_resetAddedAndRemovedHolidays",
+    "ExchangeRateManager_add",
+    "ExchangeRateManager_clear",
     "Index_addFixing",
     "Index_addFixings",
     "Index_clearFixings",
@@ -34,6 +36,7 @@ _WRITERS = (
 
 library: Any = None
 version = 0
+_exchange_rates: dict[str, list[object]] = {}
 _read: tuple[int, Tables] = -1, {}
 
 
@@ -70,11 +73,23 @@ def _counting(write: Callable[..., object]) -> Callable[..., object]:
     def write_and_count(*args: object, **kwargs: object) -> object:
         global version
         try:
-            return write(*args, **kwargs)
+            result = write(*args, **kwargs)
+            if write.__name__.startswith("ExchangeRateManager"):
+                _note_exchange_rate(*args[1:], *kwargs.values())
+            return result
         finally:
             version += 1
 
     return write_and_count
+
+
+def _note_exchange_rate(rate: Any = None, *dates: Any) -> None:
+    """Its manager cannot list them. With no rate, it has been cleared."""
+    if rate is None:
+        _exchange_rates.clear()
+    else:
+        pair = f"{rate.source().code()}/{rate.target().code()}"
+        _exchange_rates.setdefault(pair, []).append((rate.rate(), *(it.serialNumber() for it in dates)))
 
 
 def tables() -> Tables | None:
@@ -83,11 +98,12 @@ def tables() -> Tables | None:
     if library is None:
         return None
     if _read[0] != (now := version):
-        _read = now, {"fixings": _checksums(_fixings()), "holidays": _checksums(_holidays())}
+        entries = {"fixings": _fixings(), "holidays": _holidays(), "exchange_rates": _exchange_rates.items()}
+        _read = now, {kind: _checksums(it) for kind, it in entries.items()}
     return _read[1]
 
 
-def _checksums(entries: Iterator[tuple[str, list[object]]]) -> dict[str, str]:
+def _checksums(entries: Iterable[tuple[str, list[object]]]) -> dict[str, str]:
     return {name: checksum(repr(it).encode()) for name, it in entries if it}
 
 

@@ -1,4 +1,4 @@
-"""The places in imported modules to which the script's source assigns, as in `mpmath.mp.dps = 50`.
+"""The places in imported modules to which the job's source assigns, as in `mpmath.mp.dps = 50`.
 
 This is a guess, so it only chooses what `library_values` compares.
 """
@@ -6,12 +6,14 @@ This is a guess, so it only chooses what `library_values` compares.
 import ast
 import contextlib
 import functools
+import re
 import sys
 import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
 from tenure._main_module import script_globals
+from tenure._state import modules
 
 
 class Key(NamedTuple):
@@ -20,6 +22,11 @@ class Key(NamedTuple):
 
 Path = tuple[str | Key, ...]
 """Attributes and keys, from a top-level module on."""
+
+_MAY_ASSIGN = re.compile(rb"^ {0,8}(?!self\b)\w+[.\[][^=(\n]*=[^=]", re.MULTILINE)
+
+of_modules: dict[Path, str] = {}
+"""The places outside the standard library that the job's modules assign as they are imported, with which."""
 
 _starred: dict[str, int] = {}
 """How many names each module of a star import had when the script was read. That import may come later."""
@@ -41,7 +48,20 @@ def _paths(file: object, cells: int) -> list[Path]:
     sources: list[str | bytes] = list(history) if type(history) is list else []
     with contextlib.suppress(OSError), open(str(file), "rb") as script:
         sources.append(script.read())
-    nodes = [it for source in sources for it in _outside_functions(source)]
+    return _assigned_by([it for source in sources for it in _outside_functions(source, but="main")])
+
+
+def note_module(name: str) -> None:
+    with contextlib.suppress(KeyError, OSError), open(vars(sys.modules[name])["__file__"], "rb") as file:
+        if _MAY_ASSIGN.search(source := file.read()):  # Parsing every module would slow the driver's start.
+            found = _assigned_by(_outside_functions.__wrapped__(source, but=None))
+            found = [
+                it for it in found if it[0] not in sys.stdlib_module_names and not modules.is_job(str(it[0]))
+            ]
+            of_modules.update(dict.fromkeys(found, name))
+
+
+def _assigned_by(nodes: list[ast.AST]) -> list[Path]:
     first = dict(name for node in nodes for name in _imported_by(node))
     for node in nodes:
         first = dict(_aliased_by(node, first)) | first
@@ -55,15 +75,15 @@ def _paths(file: object, cells: int) -> list[Path]:
 
 
 @functools.lru_cache(maxsize=4096)
-def _outside_functions(source: str | bytes) -> list[ast.AST]:
-    """In the order of the text. A worker may run any function but `main` too, and so assign the same."""
+def _outside_functions(source: str | bytes, but: str | None) -> list[ast.AST]:
+    """In the order of the text. A worker may run any other function too, and so assign the same."""
     try:
         with warnings.catch_warnings(action="ignore"):  # Python has warned of its syntax already.
             nodes: list[ast.AST] = [ast.parse(source)]
     except (SyntaxError, ValueError, RecursionError):
         return []
     for node in nodes:
-        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name != "main"
+        is_function = isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and node.name != but
         nodes += (it for it in ast.iter_child_nodes(node) if not (is_function and isinstance(it, ast.stmt)))
     kinds = ast.Import | ast.ImportFrom | ast.Assign | ast.AnnAssign | ast.Attribute | ast.Subscript
     found = [it for it in nodes if isinstance(it, kinds)]
