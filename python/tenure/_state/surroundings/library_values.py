@@ -55,7 +55,8 @@ def read(*, for_an_import: bool = False) -> Values:
         return _received
     values = _received.copy()
     named = [tuple(it.split(".")) for it in sorted(sent)]
-    whole = [it for it in named if not any(path[: len(it)] == it for path in paths)]
+    known = [*paths, *((*module.split("."), *rest) for module, rest in _received)]
+    whole = [it for it in named if not any(path[: len(it)] == it for path in known)]
     for path in (it for it in (*paths, *whole) if _OF_OTHER_RULES.isdisjoint((it[:1], it[:2]))):
         module, rest = place = _split(path)
         if rest and place not in values and not modules.is_job(module):
