@@ -52,6 +52,14 @@ another object altogether, such as the last curve that it looked up, so it is us
 | A set-up that was given a library's object changed a copy (found here) | Its arguments and its bound object are looked up among all modules' variables. |
 | An assignment inside a cached function of the script was made twice (found here) | It is withheld, and so raises. |
 
+### What a task has changed
+
+A model that tried ordinary programs found that two promises were broken by earlier tasks, with no error. After `from quotes import SPOTS`, one function halved a price, and another
+function then read 50 or 100 according to its worker. Before, each had its own copy. And a sent generator stayed advanced, though `send` says "as it is at each call".
+
+A sent variable is now put back before each task. Retiring the worker would be simpler, but would start one for every task that draws. It is retired only if other variables would keep the changed object.
+An object that the script has imported is compared with the caller's digest when the worker turns to another function, and a difference hands that task to a fresh worker. Checking after every task would cost as much as the caller's check does.
+
 ### Smaller choices
 
 - An installed module that defines a task is checked. Its globals used to travel with the task, so without the check a driver's change would have become silently wrong.
@@ -87,3 +95,15 @@ Leaving those out of the group needs a guess at which modules tasks load. A wron
 | Removed from `test_patch_costs`, as costs of the old design | A list that only a docstring mentions; no copy of an unread table; no worker for unread variables; two that counted the old readings; the limit after 20 s. The second and third are the costs above. |
 | New | `test_declarations`, `test_state_programs` and `test_state_matrix`. |
 
+## The open cases of these files
+
+| Case | State |
+|---|---|
+| W38 (a module's generator), W42, W86, W170 (a module's cached result), W178, W256, R43 | Raises, and is right with a remedy. W256's wrapper cannot be sent, and only raises. |
+| W112 (a recursive task), W169 (two cases), W141 (a parent's setting), a task of a pool's call | Right |
+| R41: first uses, counters and logs | Raises, and is right with `local` or `send`. Plugins are imported with their registry. The two costs above remain. |
+| W106 (the script keeps its set-up's result), W112 (a setting that a task leaves; a parent's set-up of a library), W168, W170 (a parent's `register`), W39 (the plain case) | Limits. Each program was run under Ray and loky, which gave our answer. `LIMITS` in `test_one_process.py` pins them. |
+| W106 (a flag in a global or an attribute), W112 (a flag in the environment) | Still open. loky gives our answer, but Ray is right, since it never sends a function again. |
+| W112 (a child changes its parent's setting again; a parent resets a counter; a worker for each value), W141 (two cases), W152, W176, W177, the rest of W39 | Still open, and not tried again |
+
+The state matrix has 2 silently wrong runs of 314, 184 errors and 128 right ones. Both wrong runs are a script's global whose class has a `__getstate__` that drops the setting.

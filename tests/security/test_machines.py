@@ -87,8 +87,6 @@ def wrong_clock(site, seconds):
 
 @pytest.mark.parametrize("case", ["ahead_of_the_file_server", "set_back", "control"])
 def test_a_workers_import_keeps_the_drivers_output_though_the_drivers_clock_is_wrong(site, case):
-    """The driver compares a file's ctime with its own clock at the import. If that clock is ahead of the files', or is
-    set back later, the worker's import removes what the driver has written since, with no error."""
     out = site.root / "shared/out"
     site.write(
         "home/job/model.py",
@@ -110,7 +108,8 @@ def test_a_workers_import_keeps_the_drivers_output_though_the_drivers_clock_is_w
             with open(model.OUT + "/inputs.csv", "w") as file: file.write("21")
             report([run(model.price, 21), os.listdir(model.OUT)])
             """)
-    assert driver.read() == [42, ["inputs.csv"]], driver.output()
+    assert driver.read() == ["error", ["inputs.csv"]], driver.output()
+    assert f"imports it again would remove {out}/inputs.csv" in driver.finish()
 
 
 # Another user of the same machine
@@ -352,8 +351,7 @@ def test_a_name_that_was_loaded_while_its_owner_was_suspended_stays_readable(san
 
 @pytest.mark.parametrize("is_clone", [True, False], ids=["clone", "control"])
 def test_an_import_rewrites_a_nodes_own_file_that_has_the_inode_of_the_drivers(site, is_clone):
-    """A worker takes a file for the driver's if it has the same inode, as each file of a disk image has on every
-    clone. So the import's write is dropped, and tasks silently read what the image had."""
+    """Each file of a disk image has the same inode on every clone. Tasks must not read what the image had."""
     disk = site.root / "disk"
     disk.mkdir()
 
@@ -376,12 +374,16 @@ def test_an_import_rewrites_a_nodes_own_file_that_has_the_inode_of_the_drivers(s
     )
     script = """
         import model, tenure
-        print(model.rate(), tenure.get(tenure.remote(model.rate).remote(), timeout=30))
+        task = tenure.remote(model.rate)
+        try: tenure.get(task.remote(), timeout=30)
+        except tenure.exceptions.StateError as error: print(*error.variables)
+        tenure.local("model.__import__")
+        print(model.rate(), tenure.get(task.remote(), timeout=30))
         """
     driver = [*booted(), sys.executable, site.write("home/job/main.py", script)]
     environment = os.environ | {"TENURE_ADDRESS": site.cluster.address}
     job = subprocess.run(driver, env=environment, capture_output=True, text=True, timeout=60)
-    assert job.stdout.split() == ["0.05", "0.05"], job.stderr
+    assert job.stdout.split() == ["model", "0.05", "0.05"], job.stderr
 
 
 @pytest.mark.parametrize("is_copied", [True, False], ids=["copied", "control"])

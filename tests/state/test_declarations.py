@@ -450,7 +450,28 @@ def test_a_function_does_not_have_what_another_has_done_to_an_imported_object(sc
         print(call(crash), call(quotes.read))
         """
     quotes = "SPOTS = {'IBM': 100}\ndef halve(): SPOTS['IBM'] /= 2\ndef read(): return SPOTS['IBM']"
-    assert output_of(script, tmp_path, source, quotes=quotes).split() == "50.0 100 None 100 50.0 100".split()
+    assert output_of(script, tmp_path, source, quotes=quotes).split() == [
+        "50.0",
+        "100",
+        "None",
+        "100",
+        "50.0",
+        "100",
+    ]
+
+
+@pytest.mark.parametrize("draw", ["lambda: RNG.random()", "paths.draw"], ids=["script", "module"])
+def test_an_importer_does_not_keep_a_sent_generator_that_a_task_has_advanced(script, tmp_path, draw):
+    source = f"""
+        import dice, paths
+        from dice import RNG
+        tenure.send("dice.RNG")
+        print(len({{call({draw}) for _ in range(3)}} | {{paths.draw()}}))
+        """
+    paths = "from dice import RNG\ndef draw(): return RNG.random()"
+    assert (
+        output_of(script, tmp_path, source, dice="import random\nRNG = random.Random(1)", paths=paths) == "1"
+    )
 
 
 def test_each_task_has_a_sent_value_as_it_is_at_the_call_and_needs_no_new_worker(project, one_worker):

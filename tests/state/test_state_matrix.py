@@ -3,8 +3,6 @@
 As tasks and in an Executor, each gives what it gives in one process, or it raises.
 """
 
-# ruff: noqa: E501
-
 import os
 import secrets
 import signal
@@ -157,7 +155,12 @@ def run(way, modules, script):
         Path(folder, "job.py").write_text(
             f"{WAYS[way]}\n{script}\nprint('OUT', __import__('json').dumps(out))\n"
         )
-        own = dict(HOME=folder, TMPDIR=folder, TENURE_TOKEN=secrets.token_hex(32), OPENBLAS_NUM_THREADS="1")
+        own = {
+            "HOME": folder,
+            "TMPDIR": folder,
+            "TENURE_TOKEN": secrets.token_hex(32),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
         job = subprocess.Popen(
             [sys.executable, "job.py"], cwd=folder, env=os.environ | own, text=True,
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, start_new_session=True,
@@ -184,4 +187,5 @@ def test_a_program_is_never_silently_wrong(name, modules, script):
             assert "StateError" in answer or (name.startswith("script/") and "pickle" in answer), answer
 
 
-LIMITS = {}
+# A copy of a script's global lacks what its class's own `__getstate__` drops.
+LIMITS = {(way, "script/getstate drops cache"): "OUT [0, 0, 0]" for way in ("task", "pool")}

@@ -1,7 +1,5 @@
 """Ordinary programs are right as tasks, or raise `StateError` naming a variable and are right with one line."""
 
-# ruff: noqa: E501
-
 import os
 import secrets
 import signal
@@ -423,7 +421,12 @@ def run(program: Program, runner: str, remedy: tuple[str, str] = ("", "")) -> tu
         for path, text in (program.files | {"runner.py": runner}).items():
             Path(folder, path).parent.mkdir(exist_ok=True)
             Path(folder, path).write_text((text.replace(*remedy) if remedy[0] else text) + "\n")
-        own = dict(HOME=folder, TMPDIR=folder, TENURE_TOKEN=secrets.token_hex(32), OPENBLAS_NUM_THREADS="1")
+        own = {
+            "HOME": folder,
+            "TMPDIR": folder,
+            "TENURE_TOKEN": secrets.token_hex(32),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
         environment = {name: it for name, it in os.environ.items() if name != "TENURE_ADDRESS"} | own
         job = subprocess.Popen(
             [sys.executable, "job.py"], cwd=folder, env=environment, text=True,

@@ -36,8 +36,23 @@ def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:
         if _may_have_changed(place) and not is_first:
             if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
                 _insist(place, sent.digest)
-            worker.receiver.put_back(place)
+            changed = worker.receiver.put_back(place)
+            if changed is not modules.read(place) and _has_other_holders(place, snapshot):
+                _refuse(place)
+            if sent.digest is not None:
+                _insist(place, sent.digest)
             _may_have_changed(place)
+
+
+def _has_other_holders(place: Place, snapshot: Snapshot) -> bool:
+    """They would keep the object that a task has changed, if the variable got a new one."""
+    variables = snapshot.facts.digests[place[0]].variables
+    is_shared = any(
+        place in dict(it.shares) for each in snapshot.facts.digests.values() for it in each.variables.values()
+    )
+    return (
+        is_shared or place in references.shared or bool(place[1] in variables and variables[place[1]].shares)
+    )
 
 
 def _is_promised(place: Place, snapshot: Snapshot) -> bool:
@@ -61,4 +76,9 @@ def _may_have_changed(place: Place) -> bool:
 
 def _insist(place: Place, digest: int | None) -> None:
     if digests.digest_of(modules.read(place), worker.scope()).digest != digest:
-        refusal.refuse(f"An earlier task has changed {'.'.join(place)} in this worker.", [".".join(place)])
+        _refuse(place)
+
+
+def _refuse(place: Place) -> None:
+    """This worker has run other tasks, so nobody sees the error, and a fresh one runs the task."""
+    refusal.refuse(f"An earlier task has changed {'.'.join(place)} in this worker.", [".".join(place)])

@@ -88,13 +88,14 @@ class Receiver:
     def has_shown(self, place: Place) -> bool:
         return place in self._variables and self._variables[place].shown is not None
 
-    def put_back(self, place: Place) -> None:
-        """A task may have changed or rebound the variable. It is loaded again unless it is still equal."""
+    def put_back(self, place: Place) -> object:
+        """Loads the variable again unless it is still equal. Returns the object that tasks were given."""
         variable = self._variables[place]
-        modules.write(place, variable.value)
+        modules.write(place, given := variable.value)
         variable.shown = _STALE
         self._show(place)
         self._unproven.pop(place, None)
+        return given
 
     def is_untouched(self, place: Place) -> bool:
         """Whether the variable still has the object that it was given."""
