@@ -17,7 +17,7 @@ bytecode was searched for `in` or `is`, and the worker swapped objects by serial
 The names in the code still matter, but only for whether the call raises. A list that only a constructor mentions travels, since the constructor has run already. A class attribute
 that a method mentions raises, since it may be a set-up's flag. One that no method mentions, such as a count of instances, travels with its class.
 
-**The price.** Thirteen programs that were right by the old guesses now raise, and are right with one changed line. Most have `self in DESKS` after `DESKS` has grown.
+**The price.** More than a dozen programs in the tests that were right by the old guesses now raise, and are right with one changed line. Most have `self in DESKS` after `DESKS` has grown.
 
 A wrong guess on the way: `local` on a class's flag did nothing at first, because the assignment also counted as a change to the class's list of attributes, and the class travelled with the flag.
 
@@ -28,7 +28,7 @@ A wrong guess on the way: `local` on a class's flag did nothing at first, becaus
 | An attribute that a library's reducer leaves out of a frame, or of the job's subclass | It is sent along. If it cannot be pickled and the copy has not made one anew, the task raises. |
 | The memory that two overlapping slices share, when the function does not mention their array | The part that they span is sent once. |
 | A change to a result in the cache of a script's function | The task raises if it computes another result for that key. Sending the entries would skip a set-up that the cache stands for. |
-| An argument's identity with a key of a global | The call raises. Membership of a list does not: `for it in BOOK: task.remote(it)` is too common, and is usually right. |
+| An argument's identity with a key of a table, in the script or in a module | The call raises. Membership of a list does not: `for it in BOOK: task.remote(it)` is too common, and is usually right. |
 
 Comparing a full digest of each global with its copy would be the general check. It was not built: a worker would read every large global in Python each time that it loads a function, at about 10 µs an object.
 
@@ -60,6 +60,7 @@ A limit was checked by running its program under loky, where the last column say
 | R144: an installed task's default | Right, or raises and is right with `send` | |
 | W171: overlapping slices | Right | |
 | W171: an argument that is a key | Raises with a remedy | Right |
+| An argument that is a key of a module's table | Raises with a remedy, but not in a pool or for a `put` value | |
 | W170: a changed result of a script's cached function | Raises with a remedy | |
 | W54 and R168, for a task's globals | Right | |
 | R164: an object in a module's place, a module that a helper replaces | Raises, and is right with `send` | |

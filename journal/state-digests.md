@@ -39,7 +39,18 @@ Only the prototype and the last option were built. The others were rejected on p
 The scan compares machine words: a dict's version, a list's items, and the fields of functions, cells and instances. It only ever proves that nothing has changed. At any
 difference the portable form decides, so a wrong guess about a harmless word costs time and no answer. It is off from Python 3.13 on, where a dict's version misses assignments to an object's attributes.
 
-TABLE
+These are the caller's thread times on Python 3.11, as the range of three runs. The machine had more work than cores, so a quiet one should be quicker.
+
+| The modules have | First reading | Check, portable form | Check, with the scan | Reading after one assignment |
+|---|---|---|---|---|
+| 30 small modules, 450 variables | 15 to 23 ms | 12 to 25 µs | 6 to 11 µs | 11 to 17 ms |
+| 100,000 instances | 1.7 to 2.6 s | 4.2 to 7.2 ms | 2.6 to 4.3 ms | 0.17 to 0.28 s |
+| The same, and 200 variables that lead to them | 4.3 to 5.6 s | 4.4 to 7.6 ms | 2.8 to 4.5 ms | 2.3 to 2.9 s |
+| An array of 80 MB | 6 to 7 ms | | 4.1 to 5.0 ms, all of it the hash | 5 to 6 ms |
+
+**The scan gains about twice, which is less than was hoped.** A timing of the idea alone had given 1.3 µs and 0.7 ms. This scan compares five words of each dict where the version would do, and
+visits both an instance and its dict. The last column is the other weak spot: after any change, every variable is walked again in Rust, although only the changed objects are read again.
+Keeping the digests of the variables that do not lead to a change would mend that. Neither was tried.
 
 The warning needs 100 checks in a row over 50 µs, since one slow check may be the machine's fault. It is left out if no single variable takes half of that, because then no one line would help.
 
@@ -62,9 +73,13 @@ Trying real libraries, and converting other tests, found these.
 |---|---|
 | **Silent:** a subclass of `ndarray` did not show which memory it shares, so `send` parted two views | It shows it. |
 | **Silent:** a part that had left a `constant` was never watched again | All is read again. |
-| **A crash:** reading an array over a file that had been cut short killed the driver | The variable is unreadable. |
+| **Silent:** a rebuild found a subclass that a later call had made its worker import | That is a difference, so a fresh worker runs it. |
+| **Silent:** a worker kept a result that its import had cached, and that the driver had since cleared | The worker clears it too. |
+| A sliding window over 1.6 MB was copied to 400 MB for its hash | It is hashed in pieces. |
+| A fitted model could not be sent, since a pickle parts the views that its coefficients are | A sent value keeps its views. |
+| **A crash:** reading an array over a closed map, or a file that had been cut short, killed the driver | The variable is unreadable. |
 | The collector does not list an unset slot, so a value's move between two slots was missed | `Parts` notes which are unset. |
-| Numba's functions, `dask.delayed`, `joblib.Memory`, `busdaycalendar`, SWIG's `cvar` and attrs's `__hash__` always differed | Each counts by the attributes that define it. This list will grow. |
+| Numba's functions, `dask.delayed`, `joblib.Memory`, `busdaycalendar`, QuantLib's dates, SWIG's `cvar` and attrs's `__hash__` always differed | Each counts by the attributes that define it. This list will grow. |
 | A sent copy differed from its original: a mock's class, a named tuple's `__new__`, the cell of `super()`, a memory map | They agree. |
 | The error blamed a task's random id, or a `local` attribute | A description leaves out what is not compared. |
 
