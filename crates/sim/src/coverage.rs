@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{Message, Outcome, Stop};
+use tenure_core::{CopyPurpose, Message, Outcome, Stop};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Coverage(FxHashMap<&'static str, u64>);
@@ -34,7 +34,8 @@ impl Coverage {
                 "message: of a stand-in"
             }
             Message::ProbeAck(_) => "message: indirect probe answered",
-            Message::Replicate(_) => "message: replicate",
+            Message::TakeCopy(CopyPurpose::Replica, _) => "message: replicate",
+            Message::TakeCopy(CopyPurpose::Second, _) => "message: take a second copy",
             Message::Archive(_) => "message: archive",
             Message::Spare(_) => "message: spare",
             Message::Park(_) => "message: park",

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -156,7 +157,13 @@ impl Arena {
     /// The room that is left on the spill file's disk, unless the disk will not say.
     pub fn free_disk_bytes(&self) -> Option<u64> {
         let disk = self.0.calls.track(|| rustix::fs::fstatvfs(self.spill_file())).ok()?;
-        (disk.f_blocks > 0).then(|| disk.f_bavail * disk.f_frsize)
+        let free_bytes = (disk.f_blocks > 0).then(|| disk.f_bavail * disk.f_frsize)?;
+        // A limit on the size of a file, as `ulimit -f` sets, fills the store as surely as a small disk does.
+        let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::Fsize).current else {
+            return Some(free_bytes);
+        };
+        let used_bytes = self.0.calls.track(|| self.spill_file().metadata()).ok()?.blocks() * 512;
+        Some(free_bytes.min(limit.saturating_sub(used_bytes)))
     }
 
     /// Makes a system call on the file behind this extent.

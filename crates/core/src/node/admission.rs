@@ -66,10 +66,7 @@ impl Node {
             | Message::Archive(copy)
             | Message::Spare(copy)
             | Message::Divert { copy, .. } => is_senders(copy.result.owner),
-            Message::Adopt(location)
-            | Message::TakeSecond(location)
-            | Message::TakeMirror(location)
-            | Message::Replicate(location) => is_senders(location.copy.result.owner),
+            Message::TakeCopy(_, location) => is_senders(location.copy.result.owner),
             Message::Denied(_, copies) | Message::Park(copies) | Message::Claim(copies) => {
                 copies.iter().try_for_each(|copy| is_senders(copy.result.owner))
             }

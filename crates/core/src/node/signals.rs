@@ -116,13 +116,8 @@ impl Node {
                 }
                 services.store.unpin_if_acquired(extent);
             }
-            Taker::Heir { copy, job } => match extent {
-                Ok(extent) => services.store.on_inherited(copy, job, extent, &mut services.cx),
-                Err(_) if services.store.has(copy) || services.cx.roster.is_dead(copy.result.owner.node) => {}
-                Err(_) => services.cx.send(copy.result.owner.node, Message::Dropped(copy)),
-            },
-            Taker::Second { copy, job } => {
-                services.store.on_second_fetched(copy, job, extent.ok(), &mut services.cx)
+            Taker::Asked { purpose, copy, job } => {
+                services.store.on_copy_fetched(purpose, copy, job, extent.ok(), &mut services.cx)
             }
             Taker::InputSnapshot { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {

@@ -2,8 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::copies::deferring::Deferred;
+use super::copies::fetching::Fetching;
+use super::copies::handing_on::HandingOn;
 use super::copies::mirrors::Mirrors;
-use super::copies::precautions::Precautions;
+use super::copies::requests::Requests;
+use super::copies::seconds::Seconds;
 use super::lineage::Lineage;
 use super::lineage::input_snapshots::InputSnapshots;
 use super::lineage::pacing::Pacing;
@@ -35,7 +39,11 @@ pub(super) struct OwnerState {
     pub repeats: Repeats,
     pub earlier_tries: EarlierTries,
     pub followers: Followers,
-    pub precautions: Precautions,
+    pub copy_requests: Requests,
+    pub seconds: Seconds,
+    pub fetching: Fetching,
+    pub handing_on: HandingOn,
+    pub deferred: Deferred,
     pub mirrors: Mirrors,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub runnable: VecDeque<TaskSeq>,
@@ -97,7 +105,11 @@ impl OwnerState {
             repeats: Repeats::default(),
             earlier_tries: EarlierTries::default(),
             followers: Followers::default(),
-            precautions: Precautions::default(),
+            copy_requests: Requests::default(),
+            seconds: Seconds::default(),
+            fetching: Fetching::default(),
+            handing_on: HandingOn::default(),
+            deferred: Deferred::default(),
             mirrors: Mirrors::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),

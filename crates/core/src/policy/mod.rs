@@ -71,7 +71,7 @@ pub(crate) use hubs::Hubs;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;
-pub(crate) use replication::{Outputs, Replay, Replication, replica_node};
+pub(crate) use replication::{Outputs, Replay, Replication};
 pub(crate) use scheduler::{Capacity, Choice, Prospect, Scheduler};
 pub(crate) use strikes::{Ruling, Strike, Strikes};
 pub(crate) use trees::{ClusterView, Trees, WORTH_A_TREE_BYTES};

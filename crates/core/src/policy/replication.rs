@@ -1,13 +1,8 @@
-//! Which values are worth a second copy on another node, and which node should have it.
+//! Which values are worth a second copy on another node.
 //!
 //! A value's *replay time* is how long it would take to make again from the nearest replicas, along its longest
 //! chain of tasks. It is replicated once that is far more than the copy would cost. So a node's death sets a chain
 //! back by a bounded time, however deep it is. A budget bounds what all of an owner's replicas cost together.
-
-use std::net::IpAddr;
-
-use super::Scheduler;
-use crate::{NodeId, Template};
 
 /// About what a copy costs the nodes: its messages and wake-ups, and then its bytes.
 const COPY_US: u64 = 200;
@@ -26,9 +21,6 @@ const WORK_PER_BUDGET: u64 = 50;
 /// An input that more tasks read is replayed once for all of them. If it counted in their replay times, one costly
 /// input would have every cheap result of it replicated.
 const FEW_READERS: u32 = 16;
-
-/// So many nodes of the job's, and then of the fleet's, are looked at for one on another machine.
-const CANDIDATES: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Replication {
@@ -90,45 +82,11 @@ impl Replication {
     }
 }
 
-/// Where the replicas of a node's values go: to the next node on another machine, in the job's scope if that has one.
-/// It is the same each time, so a job needs one more connection for each node that it uses.
-pub(crate) fn replica_node(
-    source: NodeId,
-    template: &Template,
-    scheduler: &Scheduler,
-    machine_of: impl Fn(NodeId) -> Option<IpAddr>,
-) -> Option<NodeId> {
-    let (scope, fleet) = scheduler.rings_from(source, template);
-    let candidates = scope.take(CANDIDATES).chain(fleet.take(CANDIDATES));
-    first_apart(source, candidates.filter(|&node| scheduler.is_well(node)), machine_of)
-}
-
-/// The first candidate on another machine than the source's, or else the first other node.
-fn first_apart(
-    source: NodeId,
-    candidates: impl Iterator<Item = NodeId>,
-    machine_of: impl Fn(NodeId) -> Option<IpAddr>,
-) -> Option<NodeId> {
-    let (machine, mut others) = (machine_of(source), candidates.filter(|&node| node != source).peekable());
-    let first = others.peek().copied();
-    others.find(|&node| machine_of(node) != machine).or(first)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const SMALL: Outputs = Outputs { count: 1, bytes: 8 << 10, are_awaited: true };
-
-    #[test]
-    fn a_replica_goes_to_another_machine_if_there_is_one() {
-        let machine_of = |NodeId(node)| Some(IpAddr::from([10, 0, 0, node as u8 / 10]));
-        let choose =
-            |candidates: &[u64]| first_apart(NodeId(11), candidates.iter().copied().map(NodeId), machine_of);
-        assert_eq!(choose(&[11, 12, 21, 31]), Some(NodeId(21)));
-        assert_eq!(choose(&[11, 12, 13]), Some(NodeId(12)));
-        assert_eq!(choose(&[11]), None);
-    }
 
     #[test]
     fn cheap_tasks_with_a_costly_history_keep_within_the_budget() {

@@ -111,7 +111,11 @@ enum Progress {
 
 impl ReadMode {
     pub(crate) fn need(self) -> Need {
-        if self == (ReadMode::Wait { fetch: false }) { Need::Finished } else { Need::Value }
+        match self {
+            Self::Wait { fetch: false } => Need::Finished,
+            Self::Wait { fetch: true } => Need::Copy,
+            Self::Get => Need::Value,
+        }
     }
 }
 
@@ -179,7 +183,7 @@ impl Reads {
 
     /// Call it as a task with a time limit opens a read. See [`has_finished`](Self::has_finished).
     pub fn ask_if_finished(&mut self, id: ReadId, Services { cx, locator, .. }: &mut Services) {
-        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() == Need::Value) else {
+        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() != Need::Finished) else {
             return;
         };
         read.is_timed = true;
@@ -588,7 +592,7 @@ impl Read {
             }
             Err(Unavailable::NoSource) => {
                 *progress = Progress::Locating { has_finished: true };
-                services.locator.ask(*result, Need::Value, Asker::Read(item), &mut services.cx);
+                services.locator.ask(*result, self.mode.need(), Asker::Read(item), &mut services.cx);
                 return Ok(());
             }
         };

@@ -1,7 +1,7 @@
 //! Ends the attempts that reach their task's `timeout`, by killing their workers.
 //!
 //! The clock runs from when the worker calls the function. Each retry gets a new worker, so a task would never succeed
-//! if slow imports counted against it. A rebuild has no limit, or a result that was once ready could be lost.
+//! if slow imports counted against it. A rebuild and its descendants have no limit, or a result that was once ready could be lost.
 //! The clock stops while only the runtime holds the task up, since a lost node or a busy one must use no retry.
 //! A download counts while its bytes arrive, or a loop of reads would never reach its limit.
 
@@ -129,5 +129,6 @@ pub(super) fn is_timed(worker: &Worker, slots: &Slots, now: Time) -> bool {
 
 fn time_limit(worker: &Worker, slots: &Slots) -> Option<Duration> {
     let slot = slots.get(worker.running()?)?;
-    slot.template.timeout.filter(|_| !slot.attempt.rank.rebuild)
+    let serves_rebuild = slot.attempt.ancestry.as_ref().is_some_and(|ancestry| ancestry.is_rebuild);
+    slot.template.timeout.filter(|_| !slot.attempt.rank.rebuild && !serves_rebuild)
 }

@@ -68,6 +68,8 @@ struct Arrival {
     filled: u64,
     /// When bytes last arrived.
     progressed: Time,
+    /// Its download, while one is running.
+    transfer: Option<TransferId>,
     /// The download that may be given up for a better source. That is done only once, so that it ends.
     divertible: Option<TransferId>,
     is_diverted: bool,
@@ -96,6 +98,7 @@ impl Arrival {
             into: None,
             filled: 0,
             progressed: Time::default(),
+            transfer: None,
             divertible: None,
             is_diverted: false,
             refused: None,
@@ -286,6 +289,7 @@ impl Arrivals {
         let finished = sources.last().filter(|_| hops > 0 && *size < WORTH_A_TREE_BYTES);
         let upstream = finished.map(|&source| Upstream { source, size: *size, job: *job });
         cx.effects.push(Effect::Download(Download { transfer, from, copy, into, filled, hops, upstream }));
+        self.arrival(copy).transfer = Some(transfer);
     }
 
     pub fn on_progressed(&mut self, transfer: TransferId, filled: u64, now: Time) {
@@ -327,7 +331,7 @@ impl Arrivals {
             self.downloads.remove(&transfer).expect("a download ends once");
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
-        arrival.divertible = None;
+        (arrival.transfer, arrival.divertible) = (None, None);
         let (hops, size, rest) = (arrival.hops, arrival.size, arrival.size - arrival.filled);
         match result {
             _ if hops > 0 => {}
@@ -431,6 +435,31 @@ impl Arrivals {
         self.pending.get(&copy).is_some_and(|arrival| arrival.takers.iter().all(Taker::is_precaution))
     }
 
+    pub fn is_fetching_for_others(&self) -> bool {
+        self.pending.values().any(|arrival| !arrival.takers.iter().all(Taker::is_precaution))
+    }
+
+    /// Ends the large downloads that nothing waits for, if they share the link with one that something does.
+    fn make_way(&mut self, cx: &mut Context) {
+        let gives_way = |it: &Arrival| !it.takers.is_empty() && it.takers.iter().all(Taker::gives_way);
+        let is_in_the_way = |it: &Arrival| gives_way(it) && it.size - it.filled >= WORTH_A_TREE_BYTES;
+        let running = self.downloads.values().map(|running| running.copy);
+        let in_the_way: Vec<_> = running.filter(|copy| is_in_the_way(&self.pending[copy])).collect();
+        if in_the_way.is_empty() || self.downloads.values().all(|it| gives_way(&self.pending[&it.copy])) {
+            return;
+        }
+        in_the_way.into_iter().for_each(|copy| self.call_off(copy, cx));
+    }
+
+    /// Ends the download of a second copy, unless something else wants it too. Its taker is told that it had no source.
+    pub fn call_off(&mut self, copy: CopyId, cx: &mut Context) {
+        if self.is_only_a_precaution(copy) {
+            let arrival = self.arrival(copy);
+            arrival.sources.clear();
+            cx.effects.extend(arrival.transfer.map(Effect::Abort));
+        }
+    }
+
     pub fn refuse(&mut self, copy: CopyId, why: Unavailable, cx: &mut Context) {
         for taker in self.take(copy) {
             cx.signal(Signal::Acquired { taker, extent: Err(why.clone()) });
@@ -470,6 +499,7 @@ impl Arrivals {
                 cx.effects.push(Effect::Abort(transfer));
             }
         }
+        self.make_way(cx);
         self.report_crawls(cx);
     }
 

@@ -73,6 +73,7 @@ struct Lines {
     cached_on_disk: Line,
     spare_on_disk: Line,
     archived_on_disk: Line,
+    lasting_bytes: u64,
 }
 
 /// Oldest first.
@@ -108,6 +109,11 @@ impl Copy {
         self.kind == Kind::Orphan
     }
 
+    /// Its size, if its store may not drop it.
+    fn lasting_bytes(&self) -> u64 {
+        if matches!(self.kind, Kind::Primary | Kind::Second) { self.extent.len } else { 0 }
+    }
+
     /// The shared memory that it takes, if it is a primary.
     fn primary_bytes(&self) -> u64 {
         if self.kind == Kind::Primary && !self.extent.is_on_disk() { self.extent.len } else { 0 }
@@ -139,7 +145,9 @@ impl Copies {
         let copy = find(&mut self.by_owner, id).expect("it is here");
         self.lines.leave(copy);
         let before = copy.primary_bytes();
+        self.lines.lasting_bytes -= copy.lasting_bytes();
         copy.kind = kind;
+        self.lines.lasting_bytes += copy.lasting_bytes();
         if let Some(share) = self.lines.shares.get_mut(&copy.job) {
             share.primary_bytes = share.primary_bytes - before + copy.primary_bytes();
         }
@@ -261,6 +269,10 @@ impl Copies {
         self.lines.shares.values().map(|share| share.bytes).sum()
     }
 
+    pub fn lasting_bytes(&self) -> u64 {
+        self.lines.lasting_bytes
+    }
+
     pub fn primary_bytes_in_memory(&self) -> u64 {
         self.lines.shares.values().map(|share| share.primary_bytes).sum()
     }
@@ -271,7 +283,8 @@ impl Copies {
         let in_memory = all.iter().map(|copy| copy.extent).filter(|extent| !extent.is_on_disk());
         assert_eq!(in_memory.map(|extent| extent.len).sum::<u64>(), self.bytes_in_memory());
 
-        let Lines { shares, cached_on_disk, spare_on_disk, archived_on_disk } = &self.lines;
+        let Lines { shares, cached_on_disk, spare_on_disk, archived_on_disk, lasting_bytes } = &self.lines;
+        assert_eq!(all.iter().map(|copy| copy.lasting_bytes()).sum::<u64>(), *lasting_bytes);
         let lines = shares.values().flat_map(|share| &share.lines);
         let in_line: usize =
             lines.chain([cached_on_disk, spare_on_disk, archived_on_disk]).map(Line::len).sum();
@@ -316,6 +329,7 @@ fn find(by_owner: &mut Map<OwnerId, Owned>, id: CopyId) -> Option<&mut Copy> {
 
 impl Lines {
     fn add(&mut self, id: CopyId, copy: &mut Copy) {
+        self.lasting_bytes += copy.lasting_bytes();
         if !copy.extent.is_on_disk() {
             let share = self.shares.entry(copy.job).or_default();
             share.bytes += copy.extent.len;
@@ -326,6 +340,7 @@ impl Lines {
     }
 
     fn remove(&mut self, copy: &mut Copy) {
+        self.lasting_bytes -= copy.lasting_bytes();
         self.leave(copy);
         if let Some(share) = self.shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {
             share.bytes -= copy.extent.len;

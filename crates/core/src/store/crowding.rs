@@ -1,7 +1,7 @@
 //! Getting back the room of second copies, when memory and disk are both full.
 //!
 //! **A store never drops a second copy for lack of room**, since it cannot know whether the first still exists. It tells
-//! the owner, who finds the copy another node and then lets go of it here (`owner/copies/precautions.rs`).
+//! the owner, who finds the copy another node and then lets go of it here (`owner/copies/seconds.rs`).
 //! During a fault that may pass, only local owners are told, since they know of it and will give up no copy.
 
 use std::cmp::Reverse;

@@ -64,13 +64,10 @@ impl Message {
                 require(location.copy.result == *result, "the location of another result")?;
                 location.check_limits()
             }
-            Self::Located { need: Need::Value, answer: Answer::Finished, .. } => {
+            Self::Located { need: Need::Copy | Need::Value, answer: Answer::Finished, .. } => {
                 Err(Violation("an answer without the value that was asked for"))
             }
-            Self::Adopt(location)
-            | Self::TakeSecond(location)
-            | Self::TakeMirror(location)
-            | Self::Replicate(location) => location.check_limits(),
+            Self::TakeCopy(_, location) => location.check_limits(),
             Self::Load(Load { others, blocked, fetching, backfill, .. }) => require(
                 [others, blocked, fetching, backfill].into_iter().all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",

@@ -127,8 +127,6 @@ pub enum Message {
     Park(Vec<CopyId>),
     /// The sender holds these only on behalf of silent nodes. It says so again for as long as that is true.
     HeldForSilent(Vec<ResultId>),
-    /// Fetch this second copy, if there is plenty of room. `Copied` follows if it arrives.
-    Replicate(Location),
     /// Only a rebuild would read this copy. Move it to disk soon, and drop it if its room is wanted.
     Archive(CopyId),
     /// The owner relies on another node's copy, so drop this one if the disk is full.
@@ -164,16 +162,12 @@ pub enum Message {
     Farewell,
     /// To an owner: free this copy, once it is safe elsewhere.
     Offer(CopyId),
-    /// From an owner: fetch this, and do not drop it for lack of room. Answered by `Adopted`, if it works.
-    Adopt(Location),
-    Adopted(CopyId),
 
-    // Second copies
-    /// From an owner: fetch this if there is room to spare, and do not drop it unless told to. Always answered.
-    TakeSecond(Location),
-    /// Like `TakeSecond`, and with the same answer, but only within the share of the disk that mirrors may take.
-    TakeMirror(Location),
-    SecondTaken {
+    // Extra copies
+    /// From an owner: fetch this copy, and keep it as the purpose says.
+    TakeCopy(CopyPurpose, Location),
+    CopyTaken {
+        purpose: CopyPurpose,
         copy: CopyId,
         is_taken: bool,
     },
@@ -295,10 +289,25 @@ pub enum Refusal {
     StaleName,
 }
 
+/// Why an owner asks a node to take a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CopyPurpose {
+    /// It becomes the first copy, which is never dropped for lack of room. A refusal says that the node has no copy.
+    First,
+    /// The second copy of a doubted result. It is taken if there is room to spare, and dropped only on the owner's word.
+    Second,
+    /// As for `Second`, but it is taken only within the mirrors' share of the disk, and the owner then declares it spare.
+    Mirror,
+    /// A cached copy, which is taken only if a quarter of the store stays free. It gets no answer but `Copied`.
+    Replica,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Need {
     /// Its task has ended once. Nothing is rebuilt for this.
     Finished,
+    /// As for `Value`, but nobody will look at it, so a rebuild may still give another.
+    Copy,
     Value,
 }
 
@@ -507,6 +516,11 @@ pub struct Output {
 }
 
 impl Output {
+    /// What its runner counts as awaiting a second copy, until `Settled`.
+    pub(crate) fn bytes_to_copy(&self) -> u64 {
+        if self.doubt.is_some() { self.stored_bytes() } else { 0 }
+    }
+
     pub(crate) fn stored_bytes(&self) -> u64 {
         if let Body::Stored { size, .. } = self.body { size } else { 0 }
     }

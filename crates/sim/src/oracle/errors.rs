@@ -164,7 +164,7 @@ impl Oracle {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
             Cause::Nondeterministic { .. } => {
-                call.map_or(Ok(()), |call| self.check_not_doubted(origin, call))?;
+                call.map_or(Ok(()), |call| self.check_not_doubted(result, origin, call, env))?;
                 call.is_some_and(|call| self.has_differed_on_one_platform(call))
             }
             Cause::UnlikePlatform { ref made_on, ref ran_on } => grant(

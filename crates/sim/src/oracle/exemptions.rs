@@ -26,6 +26,7 @@ macro_rules! exemptions {
 exemptions! {
     // Promise 1: a read fails though the handle's owner is alive.
     OnlyCopyDamaged,
+    BothCopiesLost,
     RecipesDamaged,
     RebuildKeepsFailing,
     PlatformGone,
@@ -89,6 +90,7 @@ exemptions! {
     TaskAwaitsNode,
     TaskAwaitsInput,
     TaskAwaitsDisk,
+    TaskAwaitsCopies,
     TaskAwaitsWorker,
     TaskAwaitsVerdict,
     TaskAwaitsLargerStore,

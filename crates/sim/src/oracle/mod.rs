@@ -19,6 +19,7 @@ mod platforms;
 mod rebuilds;
 mod reclaim;
 mod repeats;
+mod seconds;
 mod starvation;
 mod value;
 
@@ -38,6 +39,7 @@ pub use self::history::History;
 use self::holds::Holds;
 use self::packs::Packs;
 use self::reclaim::Garbage;
+use self::seconds::Keepers;
 use self::starvation::Waits;
 pub use self::value::Value;
 use crate::env::Env;
@@ -126,6 +128,7 @@ struct Entry {
     /// Set once a reader has seen its value, or a value that was made from it.
     handed_out: Option<Digest>,
     rotten_on: Vec<NodeId>,
+    keepers: Keepers,
 }
 
 struct Read {
@@ -256,6 +259,7 @@ impl Oracle {
 
     pub fn overhear(&mut self, from: NodeId, to: NodeId, messages: &[Message], now: Time) {
         for message in messages {
+            self.note_keepers(from, to, message);
             match *message {
                 Message::Located { result, .. } => _ = self.located.insert((to, result), now),
                 Message::Run(ref attempt) => _ = self.attempts.insert((from, attempt.id), attempt.task),

@@ -1,11 +1,11 @@
-//! Until something goes wrong, a task runs once. And whatever goes wrong elsewhere, a doubted result is not lost.
+//! Until something goes wrong, a task runs once.
 
+use tenure_core::BackupRule;
 use tenure_core::timing::HICCUP;
-use tenure_core::{BackupRule, ResultId};
 
 use super::{Call, Oracle};
 use crate::env::Env;
-use crate::plan::{Nature, Pace};
+use crate::plan::Pace;
 use crate::violation::{Checked, ensure};
 
 impl Oracle {
@@ -31,18 +31,6 @@ impl Oracle {
             call.id.first_output(),
             "it runs again, and nothing has gone wrong"
         );
-        Ok(())
-    }
-
-    /// A rebuild of this result has been refused. If its task is deterministic, the owner's node should have had a copy.
-    pub(super) fn check_not_doubted(&self, result: ResultId, call: &Call) -> Checked {
-        let is_unverified = |&input: &ResultId| self.call(input).is_some_and(|it| !it.task.verify);
-        let is_doubted = call.task.nature == Nature::Doubted
-            || (call.task.nature != Nature::Random && call.inputs.iter().any(is_unverified));
-        let owner = result.owner.node;
-        let has_disk_failed = self.history.with_full_disks.contains_key(&owner)
-            || self.results.values().any(|entry| entry.rotten_on.contains(&owner));
-        ensure!(!is_doubted || has_disk_failed, DoubtedResultsAreKept, result, "it relied on its recipe");
         Ok(())
     }
 }

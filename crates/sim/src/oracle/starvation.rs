@@ -70,6 +70,8 @@ pub(super) struct Waits {
     avoided_at: FxHashMap<(NodeId, NodeId), Time>,
     /// When each runner was last seen to hold a reservation.
     saved_up_at: FxHashMap<NodeId, Time>,
+    /// When each runner was last seen to hold back each submitter's tasks, for outputs that await second copies.
+    held_back_at: FxHashMap<(NodeId, NodeId), Time>,
     /// When each runner was last seen to isolate an attempt.
     isolated_at: FxHashMap<NodeId, Time>,
     /// When each node was last seen to take the fleet for overloaded.
@@ -156,6 +158,9 @@ impl Oracle {
             }
             if machine.core.is_saving_up() {
                 self.waits.saved_up_at.insert(machine.id, now);
+            }
+            for &submitter in submitters.iter().filter(|&&it| machine.core.awaits_copies_for(it)) {
+                self.waits.held_back_at.insert((submitter, machine.id), now);
             }
             if machine.core.is_isolating()
                 && self.has_cause_to_isolate(machine.id, env.ago(WAIT_LIMIT), machines, env)
@@ -326,6 +331,8 @@ impl Oracle {
         });
         let is_its_value = |result: ResultId| {
             result == call.id.exception()
+                // A step of a chain that has run may wait for the second copy of a later step's output.
+                || (call.runs.get() > 0 && self.lineage_of(result).contains(&call.id.first_output()))
                 || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_INPUT_SNAPSHOT)
                 || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
         };
@@ -343,6 +350,10 @@ impl Oracle {
                 Exemption::TaskAwaitsDisk,
                 hosts.any(|it| it.disk.busy_at(env.now()) > since)
                     || (may_need_room && self.may_have_had_no_room(owner, since)),
+            ),
+            (
+                Exemption::TaskAwaitsCopies,
+                [runners[0], idle].iter().any(|&it| self.waits.held_back_at.get(&(owner, it)) > Some(&since)),
             ),
             (Exemption::TaskAwaitsWorker, runners.iter().any(has_started_worker)),
             (

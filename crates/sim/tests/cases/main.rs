@@ -30,6 +30,7 @@ mod read_ahead;
 mod remainders;
 mod replicas;
 mod script;
+mod seconds;
 mod seeds;
 mod sick;
 mod silences;

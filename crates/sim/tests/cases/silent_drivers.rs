@@ -500,15 +500,20 @@ fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict(
     }
 }
 
-/// Its verdict comes before the task's driver is back, or while that waits to be listed.
+/// Its verdict comes before the task's driver is back, or while that waits to be listed. In a few timings the task's driver
+/// reads the outcome itself before it hears its own verdict, and then has no use for the withheld one.
 #[test]
 fn a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too() {
     for silent_from in [10.0, 30.0] {
         let script = returning_a_third_drivers_handle(Silence::Cut, 100.0);
-        script.silence(Silence::Stall, 4, silent_from, 35.0).check(|report| {
-            saw(report, "task: run again", 1..=1);
-            saw(report, "error: freed", ..1);
-        });
+        script.silence(Silence::Stall, 4, silent_from, 35.0).check_until_seen(
+            "task: run again",
+            1,
+            |report| {
+                saw(report, "task: run again", ..=1);
+                saw(report, "error: freed", ..1);
+            },
+        );
     }
 }
 

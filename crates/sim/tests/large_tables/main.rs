@@ -209,6 +209,17 @@ fn the_node_with_the_copies_dies() {
 }
 
 #[test]
+fn the_node_with_the_first_copies_of_doubted_results_dies() {
+    let mut scene = Scene::new(LARGE_STORE);
+    let results = scene.make(Work::ReturnDoubted);
+    scene.world.set_paused(scene.runner, true);
+    scene.world.pass(2 * VERDICT_AFTER);
+    assert_eq!(count_values(scene.get(&results)), COUNT);
+    scene.release(&results);
+    scene.wait_for_size(scene.driver.node, "copies", 0);
+}
+
+#[test]
 fn a_node_hears_of_its_own_verdict() {
     let mut scene = Scene::new(LARGE_STORE);
     scene.make(Work::ReturnStored);

@@ -23,6 +23,7 @@ const BUSY_POLL: Duration = Duration::from_micros(20);
 #[derive(Clone, Copy)]
 pub enum Work {
     ReturnSmall,
+    ReturnDoubted,
     /// Its outputs stay in the store of its node.
     ReturnStored,
     /// It never ends, and the test makes its worker's requests.
@@ -134,8 +135,12 @@ impl World {
 
     /// The worker's task returns outputs of this size.
     pub fn finish(&mut self, id: OwnerId, size: usize) {
+        self.finish_with(id, sealed(size));
+    }
+
+    fn finish_with(&mut self, id: OwnerId, output: Sealed) {
         let worker = &self.workers[&id];
-        let outputs = vec![sealed(size); worker.returns as usize];
+        let outputs = vec![output; worker.returns as usize];
         self.request(id, Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100 }));
         if self.staying.contains(&id) {
             self.staying.retain(|&it| it != id);
@@ -253,7 +258,11 @@ impl World {
                 if work == Work::Stay as u8 {
                     return self.staying.push(id);
                 }
-                self.finish(id, if work == Work::ReturnStored as u8 { 1024 } else { 8 });
+                let doubt = (work == Work::ReturnDoubted as u8).then(|| "a type".into());
+                self.finish_with(
+                    id,
+                    Sealed { doubt, ..sealed(if work == Work::ReturnSmall as u8 { 8 } else { 1024 }) },
+                );
             }
             Reply::Retire | Reply::Finish => self.end_worker(id, Exit::Code(0)),
             _ => {}

@@ -1,13 +1,14 @@
 //! Which results are *doubted*: their tasks are deterministic, but a rebuild might fail or be refused all the same.
 //!
 //! The worker says so of its own outputs. Its node adds what only an owner knows: that the task was given a result which
-//! may be rebuilt differently, or that its worker has had a child which may not repeat. `precautions` acts on it.
+//! may be rebuilt differently, or that its worker has had a child which may not repeat. `seconds` acts on it.
 
+use super::fetching;
 use crate::owner::lineage;
 use crate::owner::results::entry::{Entry, Stage};
 use crate::owner::state::OwnerState;
 use crate::services::Services;
-use crate::{Outcome, Output, Reach, TaskSeq, Template};
+use crate::{Outcome, Output, Reach, ResultId, TaskSeq, Template};
 
 /// Whether outputs that have a recipe must not rely on it alone. Inline ones never do.
 pub(in crate::owner) fn is_doubted(
@@ -35,7 +36,8 @@ pub(in crate::owner) fn is_doubted(
 }
 
 /// Whether a first run's outputs are doubted so that its doubted inputs need not be kept for its recipe. Those would never
-/// be evicted, whereas the outputs' second copies can be moved. It is so if the outputs are far smaller, or too much is kept.
+/// be evicted, whereas the outputs' second copies can be moved. It is so if the outputs are far smaller, if too much is
+/// kept, or if the owner has fallen behind and would have to fetch those inputs.
 pub(in crate::owner) fn replaces_inputs(
     state: &OwnerState,
     seq: TaskSeq,
@@ -50,9 +52,17 @@ pub(in crate::owner) fn replaces_inputs(
     };
     let inputs = task.handles().iter().filter_map(|&handle| state.results.own(handle));
     let inputs = inputs.filter(|input| input.needs_precaution()).filter(is_for_this_task);
+    let is_elsewhere = |handle: &ResultId| {
+        state.results.own(*handle).is_some_and(|input| is_for_this_task(&input))
+            && fetching::is_only_elsewhere(state, handle.seq)
+    };
     let freed: u64 = inputs.filter_map(|it| Some(it.stored()?.size / u64::from(it.retains))).sum();
     let bytes: u64 = outputs.iter().map(Output::stored_bytes).sum();
-    bytes > 0 && freed > 0 && (2 * bytes <= freed || lineage::retains_too_much(state, services))
+    bytes > 0
+        && freed > 0
+        && (2 * bytes <= freed
+            || lineage::retains_too_much(state, services)
+            || task.handles().iter().any(is_elsewhere))
 }
 
 /// A parent's rebuild runs its children again, whatever has been kept of them. And a worker may cache what a child has

@@ -2,7 +2,7 @@
 //!
 //! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
 //!
-//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its disk runs low (`store/mirrors.rs`).
+//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
 //! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
 
 use std::collections::BTreeSet;
@@ -10,11 +10,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use super::is_listed;
-use crate::context::Context;
+use super::requests::{self, Search, share_a_machine};
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::timing::DISK_REST;
-use crate::{CopyId, Map, Message, NodeId, Seq, Time};
+use crate::{CopyId, CopyPurpose, Map, Message, NodeId, Seq, Time};
 
 /// Mirrors share their owner's link with the job. One that is larger than this goes alone.
 const BYTES_IN_FLIGHT: u64 = 32 << 20;
@@ -22,9 +22,6 @@ const COPIES_IN_FLIGHT: usize = 256;
 
 /// A node that has declined a mirror, or has dropped one, is not asked for another for this long.
 const NODE_REST: Duration = Duration::from_secs(10);
-
-/// This many nodes are considered for each mirror, in turn.
-const CANDIDATES: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Mirrors {
@@ -56,14 +53,12 @@ impl Mirrors {
         self.holders.remove(&seq);
     }
 
-    /// The owner has outlived a verdict. Its requests may have been lost, and the copies that it claims are no longer spare.
-    pub fn ask_again(&mut self) {
-        self.waiting.extend(std::mem::take(&mut self.asked).into_keys());
+    /// The owner has outlived a verdict, and the copies that it claims are no longer spare.
+    pub fn renew_all(&mut self) {
         self.waiting.extend(std::mem::take(&mut self.holders).into_keys());
     }
 
-    /// Whether this node's `SecondTaken` answers a request for a mirror.
-    pub fn awaits(&self, node: NodeId, copy: CopyId) -> bool {
+    pub fn has_asked(&self, node: NodeId, copy: CopyId) -> bool {
         self.asked.get(&copy.result.seq).is_some_and(|request| (request.node, request.copy) == (node, copy))
     }
 
@@ -123,12 +118,6 @@ pub(in crate::owner) fn on_copy_lost(state: &mut OwnerState, seq: Seq, node: Nod
     }
 }
 
-/// Its requests will never be answered. A tick would not notice if its next incarnation has joined already.
-pub(in crate::owner) fn on_node_lost(state: &mut OwnerState, node: NodeId) {
-    let Mirrors { waiting, asked, .. } = &mut state.mirrors;
-    waiting.extend(asked.extract_if(|_, request| request.node == node).map(|(seq, _)| seq));
-}
-
 /// The value's mirror, if it had one, may have been freed or may no longer be spare.
 pub(in crate::owner) fn renew(state: &mut OwnerState, seq: Seq) {
     if state.mirrors.holders.remove(&seq).is_some() {
@@ -137,15 +126,7 @@ pub(in crate::owner) fn renew(state: &mut OwnerState, seq: Seq) {
 }
 
 pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
-    let (Mirrors { waiting, asked, resting, .. }, cx) = (&mut state.mirrors, &mut services.cx);
-    resting.retain(|_, until| *until > cx.now);
-    // There is no time limit, since a second download would only share a slow link with the first.
-    asked.retain(|&seq, &mut Request { node, .. }| {
-        cx.expect(node);
-        let is_in_reach = cx.roster.peer(node).is_some() && !cx.suspicion.is_suspect(node);
-        waiting.extend((!is_in_reach).then_some(seq));
-        is_in_reach
-    });
+    state.mirrors.resting.retain(|_, until| *until > services.cx.now);
     if services.store.awaits_disk(&services.cx) && services.cx.now >= state.mirrors.next_give_way {
         state.mirrors.next_give_way = services.cx.now + DISK_REST;
         free_those_on_this_machine(state, services);
@@ -155,7 +136,8 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
 
 /// They may be what fills the owner's disk, and their nodes cannot know that its room is wanted.
 fn free_those_on_this_machine(state: &mut OwnerState, services: &mut Services) {
-    let nearby = state.mirrors.holders.iter().filter(|&(_, &node)| is_on_this_machine(node, &services.cx));
+    let me = services.cx.me.node;
+    let nearby = state.mirrors.holders.iter().filter(|&(_, &node)| share_a_machine(node, me, &services.cx));
     for (seq, node) in nearby.map(|(&seq, &node)| (seq, node)).collect::<Vec<_>>() {
         if kept_copy(state, seq, services).is_some_and(|copy| !services.store.is_suspect(copy)) {
             state.results.free_copies(seq, |each| each == node, &mut services.cx);
@@ -179,16 +161,15 @@ fn advance(state: &mut OwnerState, services: &mut Services) {
             if services.store.is_suspect(copy) {
                 return;
             }
-            let listed = &state.results.stored_as(copy).expect("it is kept").copies.clone();
-            let Some(node) = choose_node(&state.mirrors, listed, services) else { return };
-            let Services { cx, store, .. } = services;
-            let location = state.results.location(seq, cx).expect("it is stored");
-            let request = Request { node, copy, size: location.size, was_listed: listed.contains(&node) };
-            state.mirrors.asked.insert(seq, request);
-            bytes += request.size;
-            store.linger(copy, cx.now);
-            cx.expect(node);
-            cx.send(node, Message::TakeMirror(location));
+            let Some(node) = choose_node(state, seq, services) else { return };
+            let size = state.results.stored_as(copy).expect("it is kept").size;
+            state
+                .mirrors
+                .asked
+                .insert(seq, Request { node, copy, size, was_listed: is_listed(state, copy, node) });
+            bytes += size;
+            services.store.linger(copy, services.cx.now);
+            requests::ask(state, seq, CopyPurpose::Mirror, node, &mut services.cx);
         }
         state.mirrors.waiting.remove(&seq);
     }
@@ -211,34 +192,10 @@ fn has_second(state: &OwnerState, copy: CopyId) -> bool {
     state.mirrors.asked.contains_key(&seq) || holders.any(is_elsewhere)
 }
 
-/// A node on another machine is best, and then one that need fetch nothing.
-fn choose_node(mirrors: &Mirrors, listed: &[NodeId], services: &mut Services) -> Option<NodeId> {
-    let Services { cx, placement, store, .. } = services;
-    let with_copies = listed.iter().copied().take(CANDIDATES);
-    let is_fit = |node, is_draining: bool| {
-        node != cx.me.node
-            && !is_draining
-            && !mirrors.resting.contains_key(&node)
-            && cx.roster.peer(node).is_some()
-            && !cx.suspicion.is_suspect(node)
-    };
-    // A driver that has read the value is no holder. It may leave at any time, and has little room.
-    let mut with_copies =
-        with_copies.filter(|&node| placement.policy.is_well(node)).collect::<Vec<_>>().into_iter();
-    let mut nearby = None;
-    for _ in 0..with_copies.len() + CANDIDATES {
-        let Some(node) = with_copies.next().or_else(|| placement.policy.next_heir()) else { break };
-        if is_fit(node, placement.is_draining(node)) {
-            if !is_on_this_machine(node, cx) {
-                return Some(node);
-            }
-            nearby = nearby.or(Some(node));
-        }
-    }
-    nearby.filter(|_| store.is_disk_accepting(cx))
-}
-
-fn is_on_this_machine(node: NodeId, cx: &Context) -> bool {
-    let machine_of = |node| cx.roster.peer(node).map(|peer| peer.address.ip());
-    machine_of(node) == machine_of(cx.me.node)
+/// A node on the owner's machine may share its disk, so it serves only while that has room.
+fn choose_node(state: &OwnerState, seq: Seq, services: &mut Services) -> Option<NodeId> {
+    let me = services.cx.me.node;
+    let is_excluded = |node| node == me || state.mirrors.resting.contains_key(&node);
+    let choice = requests::choose(state, seq, Search::InTurn, Some(me), is_excluded, services)?;
+    (choice.is_apart || services.store.is_disk_accepting(&services.cx)).then_some(choice.node)
 }

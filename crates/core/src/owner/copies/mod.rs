@@ -1,31 +1,47 @@
-//! What an owner does when a copy of one of its values appears, has to move, or is lost.
+//! Where an owner's values are stored, and what it does when a copy appears or is lost. Every change wakes the result's waiters.
 //!
-//! Every change wakes the result's waiters. A draining node's copy is freed only once a node that is
-//! staying has one.
+//! | Module | Subject |
+//! |---|---|
+//! | `requests` | having another node take a copy, for any purpose |
+//! | `securing` | values with no recipe, which the owner's node keeps |
+//! | `doubted`, `seconds` | which results need a second copy, and where that goes |
+//! | `fetching`, `handing_on` | moving second copies to the owner's node, and away from it |
+//! | `deferring` | the steps of a chain, which mostly need none |
+//! | `mirrors`, `replicas` | spare copies against a damaged disk, and against a long rebuild |
+//! | `draining`, `hedging`, `parking` | copies on a node that is leaving or slow, and those that only silent nodes hold |
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
 //! own node, or else the last copy of a held value could be dropped as a spare. Any other that a store would
 //! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk. The exception
-//! is a doubted result's [second copy](super::copies::precautions).
+//! is a doubted result's [second copy](seconds).
 
+pub(super) mod deferring;
 pub(super) mod doubted;
+pub(super) mod draining;
+pub(super) mod fetching;
+pub(super) mod handing_on;
 pub(super) mod hedging;
 pub(super) mod mirrors;
 pub(super) mod parking;
-pub(super) mod precautions;
 pub(super) mod replicas;
+pub(super) mod requests;
+pub(super) mod seconds;
 pub(super) mod securing;
 
-use super::results::entry::{Entry, Stage};
+use super::results::entry::Entry;
 use super::state::OwnerState;
 use super::tasks::starting;
 use crate::context::Context;
 use crate::services::Services;
 use crate::signal::Keeping;
-use crate::{CopyId, Happening, Message, NodeId, Seq};
+use crate::work::take_steps;
+use crate::{CopyId, CopyPurpose, Happening, Message, NodeId, Seq};
 
 /// The most copies that one message claims. Each message is one step of a poll.
 const CLAIM_BATCH: usize = 8;
+
+/// A lost node may leave any number of results to see to. Each kind of work takes at most this many steps in a tick.
+const STEPS_PER_TICK: usize = 256;
 
 pub(super) fn is_listed(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
     let stored = state.results.get(copy.result.seq).and_then(Entry::stored);
@@ -61,51 +77,6 @@ pub(super) fn add_lasting(state: &mut OwnerState, copy: CopyId, node: NodeId, cx
     }
 }
 
-/// A draining node has a listed copy.
-pub(super) fn on_offer(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
-    // The owner is fetching it from there, and would not turn to an heir. It will be offered again.
-    if state.results.get(copy.result.seq).is_some_and(|entry| matches!(entry.stage, Stage::Securing(_))) {
-        return;
-    }
-    if precautions::relies_on_second(state, copy.result.seq, node) {
-        precautions::move_second(state, copy.result.seq, services);
-    } else {
-        find_heir(state, copy, services);
-    }
-}
-
-/// Asks a node that is staying to take over a value. One that has it already need fetch nothing. But a doubted value's
-/// second copy stays the second if there is any other heir, or the two would become one.
-fn find_heir(state: &mut OwnerState, copy: CopyId, services: &mut Services) {
-    let Services { cx, placement, .. } = services;
-    let (me, seq) = (cx.me.node, copy.result.seq);
-    let is_doubted = state.results.get(seq).is_some_and(|it| it.holds > 0 && it.needs_precaution());
-    let second = state.results.second(seq).filter(|_| is_doubted);
-    // The owner could never drop a first copy to make room.
-    let has_second_here = is_doubted && !is_first(state, seq, me);
-    let is_fit = |node| {
-        !placement.is_draining(node) && !cx.suspicion.is_suspect(node) && (node != me || !has_second_here)
-    };
-    let with_copy = state
-        .results
-        .stored_as(copy)
-        .and_then(|stored| stored.copies.iter().copied().find(|&node| is_fit(node) && Some(node) != second));
-    let last_resort = second.filter(|&node| is_fit(node)).or((!placement.is_draining(me)).then_some(me));
-    let mut in_turn = std::iter::from_fn(|| placement.policy.next_heir()).take(2);
-    let heir = with_copy.or_else(|| in_turn.find(|&node| Some(node) != second)).or(last_resort);
-    if let Some(heir) = heir {
-        ask_to_adopt(state, seq, heir, cx);
-    }
-}
-
-pub(super) fn ask_to_adopt(state: &mut OwnerState, seq: Seq, heir: NodeId, cx: &mut Context) {
-    if let Some(location) = state.results.location(seq, cx) {
-        // An heir that has stopped would otherwise be chosen until its verdict.
-        cx.expect(heir);
-        cx.send(heir, Message::Adopt(location));
-    }
-}
-
 fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
     state.results.get(seq).and_then(Entry::stored).is_some_and(|stored| stored.copies.first() == Some(&node))
 }
@@ -114,29 +85,8 @@ fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
 fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
     let held = state.results.get(seq).filter(|entry| entry.holds > 0);
     if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
-        let location = state.results.location(seq, cx).expect("it is stored");
-        cx.send(next, Message::Adopt(location));
+        requests::ask(state, seq, CopyPurpose::First, next, cx);
     }
-}
-
-pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
-    let Services { cx, placement, .. } = services;
-    // A copy that was listed has been adopted to take the first one's place.
-    if !is_listed(state, copy, heir) {
-        add_lasting(state, copy, heir, cx);
-    }
-    on_copied(state, heir, copy, cx);
-    if is_listed(state, copy, heir) && !placement.is_draining(heir) {
-        // A second copy is freed only once it has an heir of its own.
-        let (me, seq) = (cx.me.node, copy.result.seq);
-        let second =
-            state.results.second(seq).filter(|&node| precautions::relies_on_second(state, seq, node));
-        let is_freed = |node| node != me && Some(node) != second && placement.is_draining(node);
-        state.results.free_copies(seq, is_freed, cx);
-        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&node| node != heir);
-    }
-    precautions::on_adopted(state, heir, copy, services);
-    mirrors::renew(state, copy.result.seq);
 }
 
 pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
@@ -148,21 +98,10 @@ pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, ser
         services.cx.note(copy.result, Happening::Evicted(node));
         state.waiters.wake(copy.result.seq);
         repair(state, copy.result.seq, services);
-        precautions::on_copy_lost(state, copy.result.seq, node, services);
+        seconds::on_copy_lost(state, copy.result.seq, node, services);
         mirrors::on_copy_lost(state, copy.result.seq, node, services.cx.now);
     } else {
-        on_heir_failed(state, node, copy, services);
-    }
-}
-
-/// Otherwise the offers that go to a full node would each wait to be made again, and hold up all the others.
-fn on_heir_failed(state: &mut OwnerState, heir: NodeId, copy: CopyId, services: &mut Services) {
-    let Services { cx, placement, .. } = services;
-    let first = state.results.stored_as(copy).and_then(|stored| stored.copies.first().copied());
-    if let Some(leaver) = first.filter(|&node| placement.is_draining(node))
-        && placement.policy.pass_over_as_heir(heir, cx.now)
-    {
-        on_offer(state, leaver, copy, services);
+        draining::on_heir_failed(state, node, copy, services);
     }
 }
 
@@ -192,6 +131,7 @@ pub(super) fn set_stuck(
 
 /// The node is dead. [`lose_next`] goes through its copies.
 pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId) {
+    state.copy_requests.give_up_on(node);
     state.losing.push_back((node, state.results.queue_stored_on(node).unwrap_or_default()));
 }
 
@@ -202,7 +142,6 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     let Some(seq) = queue.pop() else {
         state.losing.pop_front();
         state.presumed_lost.retain(|&it| it != node);
-        mirrors::on_node_lost(state, node);
         return true;
     };
     let Some(copy) = state.results.copy_on(seq, node) else { return true };
@@ -210,7 +149,7 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     state.results.remove_copy(copy, node);
     services.cx.note(copy.result, Happening::LostWith(node));
     state.waiters.wake(seq);
-    precautions::on_copy_lost(state, seq, node, services);
+    seconds::on_copy_lost(state, seq, node, services);
     mirrors::on_copy_lost(state, seq, node, services.cx.now);
     // Left until the task's turn came, the rebuild would run alone at the end of the job.
     if state.results.entry(seq).task_holds > 0 {
@@ -256,4 +195,22 @@ pub(super) fn repair(state: &mut OwnerState, seq: Seq, services: &mut Services) 
     if kept.is_some_and(|stored| !stored.copies.contains(&me)) {
         securing::keep(state, seq, Keeping::Repair, services);
     }
+}
+
+/// Nothing holds the result.
+pub(super) fn on_released(state: &mut OwnerState, seq: Seq) {
+    state.mirrors.forget(seq);
+    state.fetching.forget(seq);
+    if !state.results.get(seq).is_some_and(Entry::needs_precaution) {
+        seconds::forget(state, seq);
+    }
+}
+
+pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    requests::tick(state, services);
+    take_steps(STEPS_PER_TICK, || deferring::step(state, services));
+    take_steps(STEPS_PER_TICK, || seconds::step(state, services));
+    fetching::advance(state, services);
+    handing_on::tick(state, services);
+    mirrors::tick(state, services);
 }

@@ -7,14 +7,14 @@
 //! A result is *superseded* when nothing holds it, and every task that names it is shielded. Its copies are then freed.
 //! So each new replica frees those behind it, and a chain has one or two at a time.
 
+use super::requests::{self, Search};
 use crate::context::Context;
-use crate::owner::results::Results;
 use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
-use crate::policy::{Outputs, Replay, replica_node};
+use crate::policy::{Outputs, Replay};
 use crate::services::Services;
 use crate::work::take_steps;
-use crate::{Message, NodeId, Output, Seq, TaskSeq};
+use crate::{CopyPurpose, NodeId, Output, Seq, TaskSeq};
 
 /// The end of a rebuild looks at this many lost results at most. Later polls look at the rest.
 const LOST_REVIEWED_AT_ONCE: usize = 64;
@@ -50,10 +50,14 @@ pub(in crate::owner) fn on_made(
     if runner == services.cx.me.node || !replication.is_due(&replay, outputs) {
         return;
     }
-    let machine_of = |node| services.cx.roster.peer(node).map(|peer| peer.address.ip());
-    if let Some(node) = replica_node(runner, &task.template, &services.placement.policy, machine_of) {
-        replication.on_replicating(outputs);
-        task.outputs(seq).for_each(|result| replicate(results, result, node, &mut services.cx));
+    let mut due = task.outputs(seq).filter(|&result| results.get(result).and_then(at_risk).is_some());
+    let first = due.next().expect("some output is at risk");
+    let due: Vec<_> = [first].into_iter().chain(due).collect();
+    let choice =
+        requests::choose(state, first, Search::Neighbours, Some(runner), |it| it == runner, services);
+    if let Some(choice) = choice {
+        state.replication.on_replicating(outputs);
+        due.into_iter().for_each(|result| replicate(state, result, choice.node, &mut services.cx));
     }
 }
 
@@ -113,17 +117,12 @@ fn at_risk(entry: &Entry) -> Option<&Stored> {
     entry.stored().filter(|stored| is_wanted && !stored.is_replicated)
 }
 
-fn replicate(results: &mut Results, seq: Seq, node: NodeId, cx: &mut Context) {
-    if results.get(seq).and_then(at_risk).is_none() {
-        return;
-    }
-    let location = results.location(seq, cx).expect("it is stored");
+fn replicate(state: &mut OwnerState, seq: Seq, node: NodeId, cx: &mut Context) {
+    requests::ask(state, seq, CopyPurpose::Replica, node, cx);
+    let entry = state.results.entry(seq);
     // Its descendants are timed as if this had already worked. If it fails, a later one is replicated instead.
-    results.entry(seq).replay_us = 0;
-    results.stored_as(location.copy).expect("it is stored").is_replicated = true;
-    // A node outside the job's scope would otherwise be chosen until its verdict.
-    cx.expect(node);
-    cx.send(node, Message::Replicate(location));
+    entry.replay_us = 0;
+    entry.stored_mut().expect("it is at risk").is_replicated = true;
 }
 
 /// The result has one more copy, which may be its replica.

@@ -4,6 +4,7 @@
 //! them: they are fetched to the owner's node, which is listed for the handles inside them. Either all of an
 //! attempt's outputs are secured, or all are put back as they were.
 
+use super::deferring;
 use crate::owner::copies;
 use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::results::entry::{Entry, Stage, Value};
@@ -124,6 +125,7 @@ pub(in crate::owner) fn on_secured(
     let Err(why) = step else {
         if pending > 1 {
             state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
+            deferring::review(state, attempt, services);
         } else if state.tasks.run(seq).raised.is_some() {
             exceptions::commit(state, seq, services);
         } else {
@@ -165,5 +167,6 @@ pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mu
         state.results.release(result);
     }
     services.cx.send(runner, Message::Settled(attempt));
+    deferring::on_undone(state, seq, attempt, services.cx.now);
     followers::take_back(state, attempt, services);
 }

@@ -59,7 +59,7 @@ impl Results {
         if !entry.is_available(cx) {
             return None;
         }
-        entry.is_seen = true;
+        entry.is_seen |= need == Need::Value;
         Some(match &entry.value {
             Value::Absent => unreachable!("it is available"),
             Value::Inline(bytes) => Answer::Inline(bytes.clone()),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::rule::{self, Reason};
-use crate::owner::copies::{precautions, securing};
+use crate::owner::copies::{seconds, securing};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::{exceptions, unread};
 use crate::owner::retries;
@@ -119,7 +119,7 @@ fn count(
     if let Outcome::NoRoom(full) = &outcome
         && (full.is_disk_at_fault
             || full.awaits_owners
-            || (full.size <= full.capacity && precautions::is_awaiting_copy_from(state, runner)))
+            || (full.size <= full.capacity && seconds::is_awaiting_copy_from(state, runner)))
     {
         let now = services.cx.now;
         if full.is_disk_at_fault && state.tasks.run(seq).passing_shortage_since.is_none() {

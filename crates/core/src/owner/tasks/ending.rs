@@ -2,11 +2,12 @@
 //!
 //! The first outputs to arrive are accepted, from whichever attempt, unless they would be stranded. Once a
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
-//! go through `securing` first, doubted ones through `precautions`, and an attempt that has no outputs goes to `failing`.
+//! go through `securing` first, doubted ones through `seconds`, and an attempt that has no outputs goes to `failing`.
 
 use super::{Phase, Run, followers, repeats, starting};
 use crate::context::Context;
-use crate::owner::copies::{self, doubted, hedging, precautions, replicas, securing};
+use crate::owner::copies::seconds::{self, Goal};
+use crate::owner::copies::{self, deferring, doubted, hedging, replicas, securing};
 use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::lineage::pacing::{self, FirstRun};
 use crate::owner::lineage::{self, nested_reads, verifying};
@@ -109,6 +110,7 @@ pub(in crate::owner) fn on_ended(
     if !can_be_followed {
         followers::give_up(state, ended.id, services);
     }
+    deferring::review(state, ended.id, services);
     state.attempts_outstanding -= 1;
     state.tasks.uncover(seq, &mut state.results, services);
 }
@@ -203,6 +205,9 @@ fn accept(
             || (!is_rebuild && doubted::replaces_inputs(state, seq, outputs, services)));
     let run = state.tasks.run(seq);
     (run.gives_up_recipe, run.is_doubted) = (must_keep, is_doubted);
+    if must_keep || is_doubted || outputs.iter().all(|output| output.stored_bytes() == 0) {
+        state.deferred.on_self_sufficient(attempt);
+    }
     let mut pending = u32::from(ended.awaits_leader);
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
@@ -219,7 +224,9 @@ fn accept(
             if must_keep {
                 pending += securing::secure(state, ended, result, output, services);
             } else if entry.is_doubted {
-                pending += u32::from(precautions::take(state, result, Some((seq, attempt)), services));
+                let waits = deferring::defer(state, runner, ended, services)
+                    || seconds::take(state, result, Goal::Secure(seq, attempt), services);
+                pending += u32::from(waits);
             }
         } else if let Body::Stored { checksum, .. } = output.body {
             copies::add_lasting(state, state.results.copy(result, checksum), runner, &mut services.cx);
@@ -371,7 +378,8 @@ fn settle<'a>(
     mut outputs: impl Iterator<Item = &'a Output>,
     cx: &mut Context,
 ) {
-    if outputs.any(|output| !output.inner.is_empty()) {
+    if outputs.any(|output| !output.inner.is_empty() || (output.bytes_to_copy() > 0 && runner != cx.me.node))
+    {
         cx.send(runner, Message::Settled(attempt));
     }
 }

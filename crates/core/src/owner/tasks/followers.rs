@@ -55,6 +55,11 @@ impl Followers {
         follower.map(|follower| follower.has_ended = true).is_some()
     }
 
+    /// The task and the attempt that follow this one, unless that attempt has ended.
+    pub fn pending_behind(&self, leader: AttemptId) -> Option<(TaskSeq, AttemptId)> {
+        self.undecided.get(&leader).filter(|it| !it.has_ended).map(|it| (it.task, it.attempt))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.cleared.is_empty()
     }

@@ -238,13 +238,14 @@ impl Scheduler {
         self.fleet.pass_over_as_heir(node, now)
     }
 
-    /// The nodes in the task's scope, and all the nodes, each in a ring that begins after this one.
-    pub(super) fn rings_from(
-        &self,
-        node: NodeId,
-        template: &Template,
-    ) -> (impl Iterator<Item = NodeId>, impl Iterator<Item = NodeId>) {
-        (self.fleet.scope_from(&self.claim_of(template), node), self.fleet.round_from(node))
+    /// The nodes in the task's scope, in a ring that begins after this one.
+    pub fn scope_after(&self, node: NodeId, template: &Template) -> impl Iterator<Item = NodeId> + use<'_> {
+        self.fleet.scope_from(&self.claim_of(template), node)
+    }
+
+    /// The same for all the nodes that run tasks.
+    pub fn fleet_after(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.fleet.round_from(node)
     }
 
     pub fn on_load(&mut self, node: NodeId, reported: Load) {

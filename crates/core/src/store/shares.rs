@@ -1,8 +1,11 @@
-//! The mirrors that this node has for other nodes' owners (`owner/copies/mirrors.rs`), and their share of its disk.
+//! How much of a store extra copies may take.
 //!
-//! **Mirrors leave most of the disk's free room to others**, such as tasks that write files, which cannot ask for it back.
-//! The share is of the room that would be free without them. They are taken up to a quarter of that, and dropped beyond
-//! a half. No other kind of copy is declined or dropped here.
+//! **They leave most of the disk's free room to others**, such as tasks that write files, which cannot ask for it back.
+//! A share is of the room that would be free without them.
+//!
+//! Other nodes' mirrors (`owner/copies/mirrors.rs`) are taken up to a quarter of that, and dropped beyond a half. A local
+//! owner's second copies have a quarter too, and half of shared memory. Those are never dropped here: their owner sends
+//! them to other nodes, and goes beyond the share if there is none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,19 +20,32 @@ use crate::{CopyId, Time};
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const REVIEW_DELAY_PER_MIRROR: Duration = Duration::from_micros(20);
 
+/// A quota does not show in a disk's free room. So a disk that has filled counts as no larger than it was then, for this long.
+const FILLED_SIZE_TRUSTED_FOR: Duration = Duration::from_secs(600);
+
 #[derive(Clone, Debug, Default)]
-pub(super) struct Mirrors {
-    /// With those that are on their way, and those that have gone since the last review.
+pub(super) struct Shares {
+    /// The mirrors, with those that are on their way, and those that have gone since the last review.
     sizes: BTreeMap<CopyId, u64>,
     bytes: u64,
     /// What the disk would have free without them, if it has said.
     room_bytes: Option<u64>,
     next_review: Time,
+    /// What the disk would have free without any of this store's copies, if it has said.
+    disk_bytes: Option<u64>,
+    /// What those copies took when they last filled the disk, and when that was.
+    filled: Option<(u64, Time)>,
 }
 
-impl Mirrors {
+impl Shares {
+    pub fn for_seconds(&self, memory_bytes: u64, now: Time) -> u64 {
+        let filled =
+            self.filled.filter(|&(_, at)| now - at < FILLED_SIZE_TRUSTED_FOR).map(|(bytes, _)| bytes);
+        self.disk_bytes.into_iter().chain(filled).min().map_or(u64::MAX, |disk| memory_bytes / 2 + disk / 4)
+    }
+
     /// Counts the copy as a mirror if there is room for it, and returns whether there is.
-    pub fn admit(&mut self, copy: CopyId, size: u64) -> bool {
+    pub fn admit_mirror(&mut self, copy: CopyId, size: u64) -> bool {
         if self.sizes.contains_key(&copy) {
             return true;
         }
@@ -45,12 +61,16 @@ impl Mirrors {
         let extents = self.sizes.keys().filter_map(|&id| Some(objects.copies.get(id)?.extent));
         let on_disk: u64 = extents.filter(|extent| extent.is_on_disk()).map(|extent| extent.len).sum();
         self.room_bytes = Some(free_bytes.saturating_add(on_disk));
+        self.disk_bytes = Some(free_bytes.saturating_add(objects.extents.disk_bytes()));
         self.next_review = now;
     }
 
     /// Forgets the mirrors that have gone, and drops those beyond the share. One that is being read stays, and so does
     /// one that its owner has come to rely on.
     pub fn review_if_due(&mut self, arrivals: &Arrivals, objects: &mut ObjectTable, cx: &mut Context) {
+        if objects.is_disk_full(cx.now) && objects.was_filled_lately(cx.now) {
+            self.filled = Some((objects.extents.disk_bytes(), cx.now));
+        }
         if cx.now < self.next_review {
             return;
         }

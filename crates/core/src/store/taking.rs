@@ -1,0 +1,61 @@
+//! Taking a copy because its owner has asked for one (`owner/copies/requests.rs`).
+//!
+//! The purpose decides whether there is room for the copy, and what the store then promises of it.
+
+use super::Store;
+use crate::context::Context;
+use crate::signal::Taker;
+use crate::{CopyId, CopyPurpose, Extent, JobId, Location, Message};
+
+impl Store {
+    pub fn take_copy(&mut self, purpose: CopyPurpose, location: &Location, cx: &mut Context) {
+        let Location { copy, job, size, .. } = *location;
+        let has_room = match purpose {
+            CopyPurpose::Replica => self.objects.extents.memory_bytes() + size <= self.room.budget / 4 * 3,
+            CopyPurpose::Mirror if !self.shares.admit_mirror(copy, size) => false,
+            _ => self.has(copy) || self.has_room_to_spare(size, cx),
+        };
+        if !has_room {
+            self.on_copy_fetched(purpose, copy, job, None, cx);
+        }
+        // An heir still tries, since no other may have room either. But the owner should not wait for that.
+        if (has_room || purpose == CopyPurpose::First)
+            && let Some(extent) = self.acquire(location, Taker::Asked { purpose, copy, job }, cx)
+        {
+            self.on_copy_fetched(purpose, copy, job, Some(extent), cx);
+        }
+    }
+
+    /// Keeps the copy if it has come, and answers its owner. Ends the caller's pin.
+    pub fn on_copy_fetched(
+        &mut self,
+        purpose: CopyPurpose,
+        copy: CopyId,
+        job: JobId,
+        extent: Option<Extent>,
+        cx: &mut Context,
+    ) {
+        let owner = copy.result.owner.node;
+        let is_answered = match (purpose, extent) {
+            _ if cx.roster.is_dead(owner) => false,
+            // A replica is a cached copy, and was reported as it arrived.
+            (CopyPurpose::Replica, _) => false,
+            // The owner takes this refusal to mean that the copy is not here.
+            (CopyPurpose::First, None) => !self.has(copy),
+            (_, None) => true,
+            (CopyPurpose::First, Some(extent)) => {
+                self.make_primary(copy, extent, job);
+                true
+            }
+            // A mirror becomes spare only on its owner's word, since the owner's own copy may have been damaged meanwhile.
+            (CopyPurpose::Second | CopyPurpose::Mirror, Some(extent)) => {
+                self.keep_as_second(copy, extent, job);
+                true
+            }
+        };
+        if is_answered {
+            cx.send(owner, Message::CopyTaken { purpose, copy, is_taken: extent.is_some() });
+        }
+        extent.into_iter().for_each(|extent| self.unpin(extent));
+    }
+}

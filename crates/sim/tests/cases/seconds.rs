@@ -1,0 +1,167 @@
+//! Second copies go to other machines while their owner falls behind, and the steps of a chain mostly need none.
+
+use std::time::Duration;
+
+use tenure_sim::Report;
+use tenure_sim::plan::{Fault, Manner, Nature, Part, Pick, Step, Task};
+
+use crate::script::*;
+
+const ASKED: &str = "message: take a second copy";
+
+fn doubted(task: Task) -> Task {
+    Task { nature: Nature::Doubted, ..task }
+}
+
+/// A large value then takes the driver's link about 10 s.
+fn behind_a_slow_link(nodes: usize, steps: impl IntoIterator<Item = Step>, seconds: u64) -> Script {
+    let slow = Fault::Slow { slot: 0, part: Part::Link, factor: 50_000, span: Duration::from_secs(seconds) };
+    Script::new(nodes, [sleep(1.0)].into_iter().chain(steps).collect::<Vec<_>>()).at(0.5, slow)
+}
+
+/// Slot 1 makes so many results, and a task on any node reads each. It does so again after the pause.
+fn read_twice(results: usize, size: u64, pause: f32) -> impl Iterator<Item = Step> {
+    let read = |place| {
+        [submit(Task::new([], vec![value(SMALL, &[])]), &[place], &[]), Step::Get(vec![Pick::Recent(0)])]
+    };
+    let made = (0..results).map(move |_| submit(doubted(task_on(1, [], value(size, &[]))), &[], &[]));
+    let reads = move || (0..results).flat_map(read);
+    made.chain(reads()).chain([sleep(pause)]).chain(reads()).chain((0..results).map(release))
+}
+
+fn loses_nothing(report: &Report) {
+    saw(report, "error", ..1);
+    saw(report, "task: run again", ..1);
+}
+
+#[test]
+fn an_owner_that_keeps_up_has_every_second_copy() {
+    let script = Script::new(3, read_twice(20, LARGE, 10.0).collect::<Vec<_>>());
+    (1..=3).fold(script, |script, slot| script.at(5.0, crash(slot, Manner::Plain))).check(|report| {
+        loses_nothing(report);
+        saw(report, ASKED, ..1);
+    });
+}
+
+#[test]
+fn results_do_not_wait_for_their_owners_slow_link() {
+    behind_a_slow_link(3, read_twice(20, LARGE, 0.0), 400).check(|report| {
+        loses_nothing(report);
+        saw(report, ASKED, 20..=20);
+        assert!(report.took < Duration::from_secs(3), "{:?}", report.took);
+    });
+}
+
+#[test]
+fn a_small_result_waits_for_its_owner_all_the_same() {
+    behind_a_slow_link(3, read_twice(5, 10_000, 0.0), 60).check(|report| saw(report, ASKED, ..1));
+}
+
+#[test]
+fn a_lost_copy_is_replaced_before_the_next_node_dies() {
+    let script = behind_a_slow_link(3, read_twice(20, LARGE, 12.0), 400);
+    let deaths = [(3.0, 1), (5.0, 2), (7.0, 3), (9.0, 1)];
+    deaths
+        .into_iter()
+        .fold(script, |script, (at, slot)| script.at(at, crash(slot, Manner::Plain)))
+        .check(loses_nothing);
+}
+
+#[test]
+fn the_owner_fetches_what_it_still_holds_once_its_link_is_free() {
+    let steps = [submit(doubted(leaf(1)), &[], &[]), sleep(1.0), Step::Drop(Pick::At(0))];
+    let made = (1..=10).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let look = (1..=10).map(|place| submit(task_on(1, [], value(SMALL, &[])), &[place], &[]));
+    let steps = steps.into_iter().chain(made).chain(look).chain([sleep(30.0)]).chain((1..=10).map(get));
+    let script = behind_a_slow_link(3, steps, 5);
+    (1..=3).fold(script, |script, slot| script.at(20.0, crash(slot, Manner::Plain))).check(|report| {
+        loses_nothing(report);
+        saw(report, ASKED, 5..);
+    });
+}
+
+#[test]
+fn a_drain_leaves_two_copies_on_other_machines() {
+    for (leaves, dies) in [(1, 2), (1, 3), (2, 1), (2, 3)] {
+        let drain = Fault::Drain { slot: leaves, restart_after: Duration::from_secs(100) };
+        let script = behind_a_slow_link(3, read_twice(20, LARGE, 45.0), 1000).at(3.0, drain);
+        script.at(40.0, crash(dies, Manner::Plain)).check(loses_nothing);
+    }
+}
+
+/// The driver's store and disk have room for four large values. It has all four before the other nodes join.
+#[test]
+fn an_owner_hands_its_copies_on_when_nodes_join() {
+    let made = (0..4).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let fifth = [submit(doubted(leaf(1)), &[], &[]), finish(4), release(4), sleep(20.0)];
+    let mut script = Script::new(3, made.chain(fifth).chain((0..4).map(release)).collect::<Vec<_>>());
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+    script.0.nodes[2].starts_after = Duration::from_secs(10);
+    script.0.nodes[3].starts_after = Duration::from_secs(10);
+    script.at(30.0, Fault::Reconnect(1)).check(|report| {
+        loses_nothing(report);
+        saw(report, ASKED, 3..);
+    });
+}
+
+/// Its store has room for eight of the twenty, and it has no disk. Each is dropped once it is ready.
+#[test]
+fn a_runner_starts_no_task_while_its_outputs_await_their_copies() {
+    let made = (0..20).map(|_| submit(doubted(step(0.01)), &[], &[]));
+    let steps = made.chain((0..20).flat_map(|place| [finish(place), release(place)]));
+    let mut script = behind_a_slow_link(1, steps, 300);
+    (script.0.nodes[1].store_bytes, script.0.nodes[1].disk_bytes) = (8 * LARGE, 0);
+    script.at(300.0, Fault::Reconnect(1)).check(loses_nothing);
+}
+
+/// Each step is dropped once the next has been submitted. A last task makes a small value of the end.
+fn chain(steps: usize, step: Task) -> Vec<Step> {
+    let first = submit(doubted(Task::new([sleep(0.1)], vec![value(LARGE, &[])])), &[], &[]);
+    let links = (0..steps).flat_map(|place| [submit(doubted(step.clone()), &[place], &[]), release(place)]);
+    let end = [submit(Task::new([], vec![value(SMALL, &[])]), &[steps], &[]), release(steps), get(steps + 1)];
+    [first].into_iter().chain(links).chain(end).collect()
+}
+
+fn step(seconds: f32) -> Task {
+    Task::new([sleep(seconds)], vec![value(LARGE, &[])])
+}
+
+#[test]
+fn the_steps_of_a_short_chain_are_not_copied() {
+    Script::new(2, chain(10, step(0.01))).check(|report| {
+        loses_nothing(report);
+        saw(report, "download", ..1);
+    });
+}
+
+#[test]
+fn a_long_chain_copies_a_step_now_and_then() {
+    for (seconds, copies) in [(0.001, 5..=8), (0.3, 20..=40)] {
+        Script::new(2, chain(100, step(seconds))).check(|report| {
+            loses_nothing(report);
+            saw(report, "download: done", copies.clone());
+        });
+    }
+}
+
+#[test]
+fn a_chain_that_loses_its_node_goes_on_from_its_last_copy() {
+    for (at, manner) in
+        [(0.5, Manner::Plain), (2.0, Manner::Plain), (2.0, Manner::Silent), (3.3, Manner::Silent)]
+    {
+        Script::new(1, chain(40, step(0.1))).at(at, crash(1, manner)).check(|report| {
+            saw(report, "error", ..1);
+            saw(report, "task: run again", 1..=13);
+        });
+    }
+}
+
+#[test]
+fn a_step_is_copied_after_all_if_the_next_one_fails_and_has_to_read_it_again() {
+    let next = Task::new([Step::Crash { runs: 1 }, stall(1..2, 5.0)], vec![value(SMALL, &[])]);
+    let steps = [submit(doubted(step(0.1)), &[], &[]), submit(next, &[0], &[]), release(0), get(1)];
+    Script::new(1, steps).at(3.0, crash(1, Manner::Plain)).check(|report| {
+        saw(report, "error", ..1);
+        saw(report, "task: run again", 2..=2);
+    });
+}
