@@ -1,6 +1,7 @@
 """A cluster in private namespaces, and a probe that times short calls on it."""
 
 import concurrent.futures
+import ctypes
 import json
 import os
 import shutil
@@ -12,12 +13,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import psutil
 from cluster import MIB, Cluster, program
 from network import Network
 
 import tenure
 
 GIB = 1024 * MIB
+CLONE_NEWNET = 0x40000000
 ENTER = [
     "setpriv", "--pdeathsig=KILL",
     "unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child",
@@ -62,14 +65,19 @@ def report(is_met: bool, figure: str) -> None:
 
 
 class Site:
-    """A head and nodes on hosts of their own, with this process as a driver. It ends with the sandbox."""
+    """A head and nodes on hosts of their own, with this process as a driver. It ends with the sandbox.
 
-    def __init__(self, nodes: int, cpus: int, store_bytes: int) -> None:
+    With `link_mbit` the driver has a host of its own too, behind a link of that speed.
+    """
+
+    def __init__(self, nodes: int, cpus: int, store_bytes: int, link_mbit: int = 0) -> None:
         self._network = Network()
         self.cluster = Cluster("tenure", host=self._network.hub.address).__enter__()
         self.hosts = [self._network.add_host() for _ in range(nodes)]
         for host in self.hosts:
             self.cluster.add_node(cpus, store_bytes, host=host.address, prefix=host.prefix)
+        if link_mbit:
+            self._move_behind_link(link_mbit)
         tenure.init(self.cluster.address, object_store_memory=GIB)
         self.cluster.wait_for_nodes()
 
@@ -85,6 +93,20 @@ class Site:
         lines = self.cluster.head.log.read_text().splitlines()
         head = f"address={self._network.hub.address}:"
         return sum("a node is dead" in line and head not in line for line in lines)
+
+    def received_bytes(self) -> int:
+        """What has come over the driver's link so far, on a site with `link_mbit`."""
+        return psutil.net_io_counters(pernic=True)["eth0"].bytes_recv
+
+    def _move_behind_link(self, mbit: int) -> None:
+        host = self._network.add_host()
+        namespace = Path(host.prefix[-1].removeprefix("--net="))  # /proc/PID/ns/net
+        rule = f"root tbf rate {mbit}mbit burst {max(64, mbit)}kb latency 50ms".split()
+        subprocess.run(["tc", "qdisc", "add", "dev", f"port{namespace.parts[2]}", *rule], check=True)
+        subprocess.run([*host.prefix, "tc", "qdisc", "add", "dev", "eth0", *rule], check=True)
+        with namespace.open() as file:
+            if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), CLONE_NEWNET):
+                raise OSError(ctypes.get_errno(), "cannot enter the driver's host")
 
 
 class Probe:
