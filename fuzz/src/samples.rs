@@ -277,6 +277,7 @@ fn calls() -> Vec<Vec<u8>> {
             retry_mentions: Vec::new(),
             num_returns: 1,
             deferred_from: Some(3),
+            keep: Some(true),
         }),
         encode(&Arguments {
             slots: slots.into(),

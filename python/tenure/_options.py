@@ -22,6 +22,7 @@ class TaskOptions(TypedDict, total=False):
     retry_exceptions: bool | Sequence[type[BaseException]] | None
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
     verify: bool | None
+    keep: bool | None
     backup: bool | None
     timeout: float | None
 
@@ -38,6 +39,7 @@ class Options(NamedTuple):
     retry_exceptions: tuple[type[BaseException], ...] = ()
     scheduling_strategy: str = "DEFAULT"
     verify: bool = True
+    keep: bool | None = None
     backup: bool | None = None
     timeout: float | None = None
 
@@ -155,6 +157,7 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "retry_exceptions": _exception_classes,
     "scheduling_strategy": _strategy,
     "verify": _instance_of(bool),
+    "keep": _instance_of(bool),
     "backup": _instance_of(bool),
     "timeout": _time_limit,
 }

@@ -41,6 +41,7 @@ class Setup(NamedTuple):
     log_to_driver: bool
     logging_level: int | None = None
     logging_format: str | None = None
+    keep: bool | None = None
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":

@@ -1,25 +1,27 @@
-"""Whether a result's digest is known to depend on its value alone. If not, its owner keeps a copy.
+"""Whether a result is known to come out the same in a rebuild. If not, it gets a second copy.
 
 Many objects fill a cache when they are read, and pickle it. A result may have such an object from a module,
 where another task has read it, and its rebuild would then be refused. So an object is trusted only if its
-exact type is listed here, or if its class has no code that could run on a finished instance.
+exact type is listed here, or if it has nowhere to put a cache.
+
+Native code may have state that changes the last bits of a plain number. QuantLib starts each bootstrap from
+its last solution, and Numba divides a sum by the cores. So a native library too is trusted only if listed.
 """
 
 import copyreg
 import enum
 import inspect
-import os
 import pickle
 import sys
-from abc import ABC
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType, GetSetDescriptorType, MemberDescriptorType
-from typing import Any, Generic, Protocol
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
 
 from cloudpickle import cloudpickle
 
 from tenure import _canonical, _classes
-from tenure._native import add_audit_hook, note_doubt
+from tenure._native import add_audit_hook, keep_by_default, note_native_library
 
 Parts = Callable[[Any], object]
 """Gives the objects inside one that enter its digest."""
@@ -52,25 +54,23 @@ _FAMILIES = {
 }
 """The subclasses that each of these has in its own package are trusted as those above are."""
 
-_PLAIN_BASES = {object, dict, float, int, list, str, tuple, ABC, Generic, Protocol}
-
-_CONSTRUCTION = {
-    "__new__",
-    "__init__",
-    "__post_init__",
-    "__subclasshook__",
-    "__annotate_func__",
-    "__annotate__",
+_LIBRARIES = {
+    *sys.stdlib_module_names,
+    *("tenure", "numpy", "scipy", "pandas", "pyarrow", "psutil"),
+    # These only parse, hash, compress or regroup data. Dask, pandas and requests load them if they are there.
+    *(
+        "yaml",
+        "markupsafe",
+        "msgpack",
+        "tornado",
+        "charset_normalizer",
+        "cytoolz",
+        "xxhash",
+        "lz4",
+        "zstandard",
+    ),
 }
-"""Functions that run before an instance is finished, or are about the class."""
-
-_FIELDS = {"_tuplegetter", MemberDescriptorType.__name__, GetSetDescriptorType.__name__}
-
-_GENERATED = ("__create_fn__.<locals>.", "namedtuple.<locals>.")
-"""How the names start of the methods that `dataclass` and `namedtuple` write."""
-
-_THREADS_OF_NUMBA = {f"numba.np.ufunc.{it}" for it in ("omppool", "tbbpool", "workqueue")}
-"""It imports these only once a function is parallel."""
+"""The packages whose extension modules are trusted."""
 
 
 def untrusted_type(value: object) -> str | None:
@@ -84,16 +84,22 @@ def untrusted_type(value: object) -> str | None:
     return None
 
 
-def watch_numba() -> None:
-    """It starts a thread for each core unless it is given a number, and that decides the order of a sum."""
+def watch_libraries(keep: bool | None) -> None:
+    """Prepares a worker. `keep` is its job's default for the option of that name."""
+    if keep is not None:
+        keep_by_default(keep)
+    # This event names a file only as an extension module is loaded.
+    add_audit_hook(["import"], lambda _, args: _note_extension(args[0]) if args[1] else None)
+    # The fork server may have imported some. A module that loads lazily must not be woken by this.
+    for module in [it for it in sys.modules.values() if issubclass(type(it), ModuleType)]:
+        spec = object.__getattribute__(module, "__dict__").get("__spec__")
+        if isinstance(spec, ModuleSpec) and isinstance(spec.loader, ExtensionFileLoader):
+            _note_extension(spec.name)
 
-    def note(module: str) -> None:
-        if module in _THREADS_OF_NUMBA and "NUMBA_NUM_THREADS" not in os.environ:
-            note_doubt("its worker has started Numba's threads")
 
-    add_audit_hook(["import"], lambda _, args: note(args[0]))
-    for module in _THREADS_OF_NUMBA & sys.modules.keys():  # A preloaded module has started them.
-        note(module)
+def _note_extension(module: str) -> None:
+    if module.partition(".")[0] not in _LIBRARIES:
+        note_native_library(module)
 
 
 class _Untrusted(Exception):
@@ -136,7 +142,7 @@ def _choose_parts(cls: type) -> Parts | None:
         return of_bulk
     if name in _WITH_PARTS or name in _canonical.PUBLIC_FORMS or not _FAMILIES.isdisjoint(family):
         return _canonical.form_for(cls) or _pickled_parts
-    if cls not in copyreg.dispatch_table and all(map(_is_only_data, cls.__mro__)):
+    if _is_bare_tuple(cls):
         return None
     raise _Untrusted(cls)
 
@@ -147,21 +153,18 @@ def _family_of(cls: type) -> list[str]:
     return [name for name in names if name.partition(".")[0] == names[0].partition(".")[0]]
 
 
-def _is_only_data(cls: type) -> bool:
-    """A method or a property may fill a cache, and its code is not read to find out."""
-    return cls in _PLAIN_BASES or all(
-        name in _CONSTRUCTION or not _is_given_the_instance(it) for name, it in vars(cls).items()
-    )
+def _is_bare_tuple(cls: type) -> bool:
+    """Whether it is like a named tuple, whose instances cannot change, and are pickled as their items.
 
-
-def _is_given_the_instance(attribute: Any) -> bool:
-    kind = type(attribute)
-    if kind is FunctionType:
-        function = inspect.unwrap(attribute) if attribute.__name__ == "__repr__" else attribute
-        is_generated = function.__code__.co_qualname.startswith(_GENERATED)
-        return not is_generated and function.__module__ != "dataclasses"
+    Any function may add a cache to an instance that has attributes, even if its class has no methods.
+    """
     return (
-        hasattr(kind, "__get__") and kind not in (classmethod, staticmethod) and kind.__name__ not in _FIELDS
+        issubclass(cls, tuple)
+        and not cls.__dictoffset__
+        and cls not in copyreg.dispatch_table
+        and all(
+            getattr(cls, it) is getattr(tuple, it) for it in ("__reduce_ex__", "__reduce__", "__getstate__")
+        )
     )
 
 

@@ -74,25 +74,3 @@ def test_a_late_import_finds_a_long_list_in_step_with_its_frame(site, drops):
             report(pool.submit(lambda: limits.BY_DESK[3]).result())
         """)
     assert driver.read() == 300
-
-
-@pytest.mark.parametrize("is_parallel", [True, False], ids=["parallel", "control"])
-def test_numbas_results_are_copied_only_if_it_is_parallel(site, is_parallel):
-    pytest.importorskip("numba")
-    [node] = site.add_nodes(1)
-    driver = site.start(f"""
-        import numba, numpy
-
-        def load():
-            total = numba.njit(parallel={is_parallel})(lambda it: it.sum())(numpy.ones(3))
-            return numpy.full(1 << 20, total)
-
-        tenure.wait([result := tenure.remote(load).remote()], fetch_local=False)
-        report("ready")
-        pause()
-        report(outcome(lambda: float(tenure.get(result, timeout={60 if is_parallel else 2})[0])))
-        """)
-    driver.read()
-    node.kill()
-    driver.go_on()
-    assert driver.read() == (3 if is_parallel else "timeout")

@@ -134,13 +134,3 @@ def test_a_second_copy_outlasts_a_passing_error_of_its_disk(site, monkeypatch, o
     (site.root / "failing").unlink()
     driver.go_on()
     assert driver.read() == 0, driver.output()[-400:]
-
-
-OPEN_CASES = {
-    "test_a_put_waits_for_as_long_as_second_copies_are_leaving[doubted]": "R120",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_put_waits_for_as_long_as_second_copies_are_leaving[doubted]": "the put found no room",
-}

@@ -337,6 +337,8 @@ def test_parallel_sum_of_numba_is_rebuilt_where_machines_have_different_numbers_
 
 
 def test_a_sum_that_is_divided_by_the_cores_outlives_the_last_machine_of_its_kind(site):
+    """Nothing in a plain array shows that it depends on the machine, so the program has to say so."""
+
     def add_machine(count):
         allowed = ",".join(map(str, sorted(os.sched_getaffinity(0))[:count]))
         node = site.cluster.add_node(store_bytes=256 << 20, prefix=["taskset", "-c", allowed])
@@ -345,7 +347,7 @@ def test_a_sum_that_is_divided_by_the_cores_outlives_the_last_machine_of_its_kin
 
     node = add_machine(2)
     driver = start(site, """
-        @tenure.remote
+        @tenure.remote(keep=True)
         def totals(seed):
             draws = np.random.default_rng(seed).random((200, 1000))
             return sum(it.sum(axis=1) for it in np.array_split(draws, 3 * len(os.sched_getaffinity(0)), axis=1))
@@ -548,13 +550,3 @@ def test_dask_array_that_is_filled_in_outlives_a_node(site, make):
     may_end.touch()
     node.start()
     assert driver.read() == expected, driver.output()[-500:]
-
-
-OPEN_CASES = {
-    "test_a_sum_that_is_divided_by_the_cores_outlives_the_last_machine_of_its_kind": "R14",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_sum_that_is_divided_by_the_cores_outlives_the_last_machine_of_its_kind": "NondeterministicTaskError",
-}

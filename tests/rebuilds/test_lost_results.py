@@ -298,7 +298,7 @@ def test_rebuild_whose_dtype_has_other_metadata_is_refused(site, wrap):
 
 @pytest.mark.parametrize("text", ["traceback.format_exc()", "repr(error)"], ids=["traceback", "control"])
 def test_encoded_traceback_outlives_its_node(site, text):
-    """No search finds the node's code folder in it, so it is not kept, and its rebuild is refused."""
+    """No search finds the node's code folder in it, so only `keep=True` can spare it a rebuild that differs."""
     site.write("home/job/pricing.py", f"""
         import traceback
 
@@ -311,7 +311,7 @@ def test_encoded_traceback_outlives_its_node(site, text):
     (node,) = site.add_nodes(1)
     driver = site.start("""
         import pricing
-        result = tenure.remote(pricing.price).remote()
+        result = tenure.remote(pricing.price).options(keep=True).remote()
         report([run(len, result)])
         pause()
         report([run(len, result)])
@@ -321,7 +321,7 @@ def test_encoded_traceback_outlives_its_node(site, text):
 
 @pytest.mark.parametrize("is_filled", [True, False], ids=["cache_filled", "control"])
 def test_constant_outlives_its_node_after_a_function_has_added_a_cache_to_it(site, is_filled):
-    """Its class has no methods, so it is trusted. The rebuild lacks the cache, and is refused."""
+    """Its class has no methods, yet a rebuild would lack the cache and be refused."""
     site.write("home/job/curves.py", """
         class Curve:
             def __init__(self):
@@ -346,15 +346,3 @@ def test_constant_outlives_its_node_after_a_function_has_added_a_cache_to_it(sit
         report([run(bool, result)])
         """)
     assert_outlives(driver, lambda: replace(site, node))
-
-
-OPEN_CASES = {
-    "test_constant_outlives_its_node_after_a_function_has_added_a_cache_to_it[cache_filled]": "R8",
-    "test_encoded_traceback_outlives_its_node[traceback]": "R10",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_constant_outlives_its_node_after_a_function_has_added_a_cache_to_it": "NondeterministicTaskError",
-    "test_encoded_traceback_outlives_its_node": "NondeterministicTaskError",
-}

@@ -94,7 +94,7 @@ DETERMINISTIC = {
 }
 
 KEPT = {"dataclass", "local class"}
-"""One has a method, and a task defines the other. They are not rebuilt, so the test compares digests."""
+"""They have instances of classes. They are not rebuilt, so the test compares digests."""
 
 
 def same(a, b) -> bool:
@@ -109,12 +109,14 @@ def same(a, b) -> bool:
 def test_a_deterministic_value_is_rebuilt_on_another_node_without_a_false_alarm(cluster, trace, kind):
     build = DETERMINISTIC[kind]
 
-    @tenure.remote(**ON_MODEL)
+    options = ON_MODEL | ({"keep": False} if kind == "set hashed by address" else {})  # It has instances too.
+
+    @tenure.remote(**options)
     def produce():
         trace.note("produce")
         return build()
 
-    @tenure.remote(**ON_MODEL)
+    @tenure.remote(**options)
     def pass_on(value):
         trace.note("pass on")
         return value
@@ -152,7 +154,8 @@ def test_instances_of_the_scripts_own_class_are_rebuilt_without_a_false_alarm(cl
 
     digest_there = tenure.remote(**ON_MODEL)(lambda: _native.digest(list(map(Quote, names()))))
     first = cluster.start_model()
-    handle = tenure.remote(**ON_MODEL)(lambda: trace.note("run") and list(map(Quote, names()))).remote()
+    make = tenure.remote(**ON_MODEL)(lambda: trace.note("run") and list(map(Quote, names())))
+    handle = make.options(keep=None if has_method else False).remote()
     hand_out(handle)
     first_digest = get(digest_there.remote())
     cluster.replace_model(first)

@@ -151,15 +151,3 @@ def stall_behind_a_slow_link(is_sparse):
 @sparse_or_dense
 def test_short_stall_of_a_node_runs_no_finished_task_again(sandboxed, is_sparse):
     sandboxed(stall_behind_a_slow_link, is_sparse)
-
-
-OPEN_CASES = {
-    "test_lost_node_leaves_the_driver_room_to_put[kill-sparse]": "R105",
-    "test_spare_copies_leave_room_for_the_programs_own_files[sparse]": "R105",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_lost_node_leaves_the_driver_room_to_put": "ObjectStoreFullError",
-    "test_spare_copies_leave_room_for_the_programs_own_files": "No space left on device",
-}

@@ -29,6 +29,14 @@ class Quote:
         return cls(100)
 
 
+class Tick(typing.NamedTuple):
+    price: object
+
+
+class OpenTick(Tick):
+    pass
+
+
 class Priced(typing.Protocol):
     price: float
 
@@ -93,14 +101,13 @@ def days(**options):
 
 
 TRUSTED = {
-    "frozen dataclass": lambda: Quote(np.ones(3)),
-    "protocol and default": lambda: Bond(1.0),
+    "named tuple": lambda: Tick(np.ones(3)),
     "dtypes": lambda: pd.DataFrame({"a": days(tz="UTC"), "b": pd.Categorical(list("abc"))}).dtypes,
     "importable code": lambda: [Curve, days, len, np.float64],
 }
 
 HIDING_PLACES = {
-    "dataclass": Quote,
+    "named tuple": Tick,
     "deque": lambda it: collections.deque([it]),
     "ordered dict": lambda it: collections.OrderedDict(a=it),
     "key of a counter": lambda it: collections.Counter([it]),
@@ -120,6 +127,9 @@ HIDING_PLACES = {
 }
 
 DOUBTED = {
+    "frozen dataclass": lambda: Quote(np.ones(3)),
+    "protocol and default": lambda: Bond(1.0),
+    "named tuple with attributes": lambda: OpenTick(1),
     "cached hash": lambda: CachedHash("a"),
     "inherited cache": InheritsItsCache,
     "missing keys": FillsItself,
@@ -146,7 +156,7 @@ def test_value_that_reading_may_change_is_doubted(kind):
 
 @pytest.mark.parametrize("place", HIDING_PLACES)
 def test_an_untrusted_object_is_found_inside_a_trusted_one(place):
-    assert opaque_type(HIDING_PLACES[place](Quote(1))) is None
+    assert opaque_type(HIDING_PLACES[place](Tick(1))) is None
     assert opaque_type(HIDING_PLACES[place](Curve())) == "test_trust.Curve"
 
 

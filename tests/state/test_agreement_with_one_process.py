@@ -389,7 +389,6 @@ OPEN_CASES = {
     "test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_too": "W84",
     "test_a_backup_that_loses_its_race_leaves_the_file_whole": "W9",
     "test_two_attempts_within_reach_do_not_append_to_one_file": "W70?",
-    "test_a_rebuilds_child_has_no_time_limit_though_the_owner_had_no_room_for_a_copy": "R13",
     "test_a_cluster_agrees_with_one_process_about[late_import_beside_a_long_list]": "W96",
     "test_a_cluster_agrees_with_one_process_about[late_import_after_an_option_of_a_library]": "W96",
     "test_a_cluster_agrees_with_one_process_about[enum_whose_member_has_a_lock]": "W26",

@@ -409,7 +409,10 @@ KEPT = {
         "arrow: scalar",
     ),
 } - {"scipy: factors", "scipy: knots"}
-"""Those that their owner keeps. All others rely on their recipes."""
+"""Those that their owner keeps. All others can rely on their recipes."""
+
+INSTANCES = {"python: objects in sets", "python: set of objects"}
+"""These are kept too by default, but a rebuild of them must still match."""
 
 
 def make(name, seed=0):

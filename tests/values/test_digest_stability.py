@@ -45,6 +45,7 @@ from scipy import interpolate, optimize, signal, sparse, stats
 from sklearn import gaussian_process, linear_model, model_selection, preprocessing, utils
 
 from support import corpus, marks
+from tenure._digests import dump_result
 from tenure._native import digest
 
 pytestmark = [*marks.REPRODUCTION, pytest.mark.own_process]
@@ -475,6 +476,11 @@ def make(way, name, runs):
     return WAYS[way](name), np.zeros(2000)  # Large enough to stay on its node.
 
 
+def is_trusted(way, name):
+    with contextlib.suppress(Exception):  # Some cannot be copied, and their tasks will fail.
+        return dump_result(WAYS[way](name), True).opaque_type is None
+
+
 def look_at_everything():
     for name in VALUES:
         look_at(constant(name))
@@ -494,9 +500,13 @@ DRIVER = """
             return type(error).__name__
 
     make, size = tenure.remote(values.make), tenure.remote(len)
+    is_trusted = tenure.remote(values.is_trusted)
     made = {}
     for way in values.WAYS:
-        made |= {f"{way} {name}": make.remote(way, name, RUNS) for name in values.VALUES}
+        # The worker loads Polars and scikit-learn, which would have every result kept. Here the value alone decides.
+        trusted = tenure.get([is_trusted.remote(way, name) for name in values.VALUES])
+        for name, repeats in zip(values.VALUES, trusted):
+            made[f"{way} {name}"] = make.options(keep=not repeats).remote(way, name, RUNS)
         tenure.wait(list(made.values()), num_returns=len(made), fetch_local=False)
     reads = {key: size.remote(handle) for key, handle in made.items()}
     made = {key: made[key] for key in made if error_of(reads[key]) is None}  # Some cannot be copied.
@@ -545,9 +555,7 @@ def test_result_is_readable_though_another_task_has_looked_at_its_like(fates, na
     assert not lost, f"{lost}. The digest is moved by: {moved_by(name) or 'making it again'}"
 
 
-ORDINARY = re.compile(
-    r"(numpy: (floats|arrays by name)|(pandas|polars): frame.*|arrow: table|own: dataclass.*)"
-)
+ORDINARY = re.compile(r"(numpy: (floats|arrays by name)|(pandas|polars): frame.*|arrow: table)")
 
 
 def test_ordinary_results_are_rebuilt_and_not_kept_control(fates):

@@ -14,6 +14,7 @@ import tenure
 from support import corpus
 from support.clusters import ON_MODEL
 from support.tasks import get
+from tenure._digests import dump_result
 from tenure._native import digest
 from tenure.exceptions import NondeterministicTaskError
 
@@ -186,7 +187,14 @@ def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
 
     os.environ.update(unlike_processes(1))
     first = cluster.start_model()
-    handles = {name: make.remote(name) for name in corpus.VALUES if name.startswith(library)}
+    names = [name for name in corpus.VALUES if name.startswith(library)]
+    is_trusted = tenure.remote(**ON_MODEL)(
+        lambda name: dump_result(corpus.make(name), True).opaque_type is None
+    )
+    doubted = {name for name in names if not get(is_trusted.remote(name))}
+    assert doubted == (corpus.KEPT | corpus.INSTANCES).intersection(names)
+    # The corpus loads Polars and scikit-learn, so by default all that its worker makes would be kept.
+    handles = {name: make.options(keep=None if name in corpus.KEPT else False).remote(name) for name in names}
     get([tenure.remote(**ON_MODEL)(len).remote(handle) for handle in handles.values()])
     first_digests = digests(handles)
     os.environ.update(unlike_processes(2))
@@ -198,12 +206,12 @@ def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
     assert digests(reversed(handles)) == first_digests  # For when a kept copy is lost too.
 
 
-def outcome_of_a_rebuild(cluster, make) -> str:
+def outcome_of_a_rebuild(cluster, make, keep=False) -> str:
     """`make` is told whether it is on the first node."""
     first = cluster.start_model()
     name = first.name
     task = tenure.remote(**ON_MODEL)(lambda: (make(os.environ["ACCEPTANCE_NODE"] == name), np.zeros(20_000)))
-    handle = task.remote()
+    handle = task.options(keep=keep).remote()
     get(tenure.remote(**ON_MODEL)(len).remote(handle))
     cluster.replace_model(first)
     return outcome(handle)
@@ -227,11 +235,10 @@ class Solver:
 
 
 def test_a_type_that_cannot_be_compared_outlives_its_node(cluster):
-    assert outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()}) == "read"
+    assert outcome_of_a_rebuild(cluster, lambda _: {"solver": Solver()}, keep=None) == "read"
 
 
 def test_the_error_names_a_type_that_cannot_be_compared(cluster):
-    """A first run that had one would have been kept."""
     error = outcome_of_a_rebuild(cluster, lambda is_first: {"solver": None if is_first else Solver()})
     assert "test_digests.Solver, which cannot be compared" in error
     assert "seed" not in error

@@ -27,6 +27,8 @@ pub struct Program<'a> {
     /// From this argument on, a handle's value arrives as a function that loads it, so that the task can first set up its
     /// worker. Loading a value imports the modules of its classes.
     pub deferred_from: Option<u32>,
+    /// Whether its results get second copies. `None` leaves that to the job's default, and then to the worker.
+    pub keep: Option<bool>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 //! Ids, timing, the cluster's state and the text of a child's error all differ between runs of a deterministic
 //! task. So every use of the runtime causes doubt unless it is listed here, and the owner keeps a copy of a doubted
 //! result. Doubt lasts for the worker's life, because a later task may use what an earlier one has cached.
-//! `tenure._trust` judges the values themselves.
+//! `tenure._trust` judges the values themselves, and the native libraries that the worker loads. The `keep` option
+//! overrides all of this.
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
@@ -16,6 +17,12 @@ use crate::sites;
 
 /// The first reason. A driver has one too, which nothing reads.
 static REASON: OnceLock<Box<str>> = OnceLock::new();
+
+/// The first native library that this worker has loaded, and that is not known to repeat.
+static LIBRARY: OnceLock<Box<str>> = OnceLock::new();
+
+/// The `keep` option of the job's `init`, if it gave one.
+static KEEP_OF_JOB: OnceLock<bool> = OnceLock::new();
 
 /// Whether this attribute of a `Client` tells a task nothing that could differ in another run.
 fn is_safe(attribute: &str) -> bool {
@@ -54,8 +61,26 @@ pub fn note_id(py: Python<'_>) {
     }
 }
 
-pub fn of_worker() -> Option<Box<str>> {
-    REASON.get().cloned()
+/// Doubts every result that this process returns from now on, and that a rebuild would be compared with.
+#[pyfunction]
+pub fn note_native_library(name: &str) {
+    LIBRARY.get_or_init(|| format!("its worker has loaded {name}").into());
+}
+
+/// Sets the `keep` option of the tasks that give none. A worker serves only one job.
+#[pyfunction]
+pub fn keep_by_default(keep: bool) {
+    KEEP_OF_JOB.get_or_init(|| keep);
+}
+
+/// Why a task's output needs a second copy, if it does. `of_value` is the cause that the value itself has given.
+pub fn of_output(of_value: Option<Box<str>>, keep: Option<bool>, is_verified: bool) -> Option<Box<str>> {
+    match keep.or(KEEP_OF_JOB.get().copied()) {
+        Some(true) => Some("it has keep=True".into()),
+        Some(false) => None,
+        // A library only changes the value, and an unverified task accepts any value from its rebuild.
+        None => of_value.or_else(|| REASON.get().or(LIBRARY.get().filter(|_| is_verified)).cloned()),
+    }
 }
 
 /// Each node keeps the job's code in a folder of its own, which shows in tracebacks and in `__file__`.

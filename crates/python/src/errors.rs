@@ -77,7 +77,8 @@ fn describe(py: Python<'_>, failure: &Failure) -> PyErr {
         Cause::Nondeterministic { opaque_type: None } => NondeterministicTaskError::new_err(format!(
             "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
              Make it deterministic (seed its random numbers, and let no time or address affect its value \
-             or the order of its dicts and rows), or give it verify=False to accept either."
+             or the order of its dicts and rows). Or give it keep=True, so that its results get second copies, \
+             or verify=False to accept either value."
         )),
         Cause::UnlikePlatform { made_on, ran_on } => NondeterministicTaskError::new_err(format!(
             "{subject} was run again on node {node} to replace a lost value, and returned a different one. \

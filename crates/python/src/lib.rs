@@ -61,7 +61,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<parts::Parts>()?;
+    module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
+    module.add_function(wrap_pyfunction!(doubt::note_native_library, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
     module.add_function(wrap_pyfunction!(files::checksum, module)?)?;

@@ -253,8 +253,9 @@ impl Unsent {
         if let Payload::Bytes(blob) = &self.sealed.payload { blob.len() as u64 } else { 0 }
     }
 
-    pub fn add_doubt(&mut self, doubt: Option<Box<str>>) {
-        self.sealed.doubt = self.sealed.doubt.take().or(doubt);
+    /// Decides whether a task's output is doubted, given the task's `keep` and `verify` options.
+    pub fn judge(&mut self, keep: Option<bool>, is_verified: bool) {
+        self.sealed.doubt = crate::doubt::of_output(self.sealed.doubt.take(), keep, is_verified);
     }
 
     /// The caller must post the value, and only then drop the handles.

@@ -75,6 +75,7 @@ pub struct Options<'py> {
     retry_exceptions: Bound<'py, PyTuple>,
     scheduling_strategy: String,
     verify: bool,
+    keep: Option<bool>,
     backup: Option<bool>,
     timeout: Option<f64>,
     group: Option<(u64, bool)>,
@@ -133,6 +134,7 @@ impl Template {
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
             num_returns: *num_returns,
             deferred_from: options.deferred_from,
+            keep: options.keep,
         };
         let mut template = tenure_core::Template {
             id: TemplateId(0),

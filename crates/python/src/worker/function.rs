@@ -49,7 +49,7 @@ pub struct Functions {
 
 impl Functions {
     pub fn define(&mut self, template: Arc<Template>) {
-        let Program { function, identity, time, num_returns, deferred_from, .. } = program(&template);
+        let Program { function, identity, time, num_returns, deferred_from, keep, .. } = program(&template);
         let hash = match function {
             FunctionPickle::Inline(pickle) => xxh3_128(pickle),
             FunctionPickle::LastInput { hash } => hash,
@@ -58,7 +58,8 @@ impl Functions {
         let previous = self.previous_by_key.remove(&key);
         let cached = Arc::clone(self.by_key.entry(key).or_insert(previous.unwrap_or_default()));
         let num_returns = num_returns as usize;
-        self.templates.insert(template.id, Function { template, time, deferred_from, num_returns, cached });
+        self.templates
+            .insert(template.id, Function { template, time, deferred_from, keep, num_returns, cached });
     }
 
     pub fn undefine_all(&mut self) {
@@ -76,6 +77,7 @@ pub struct Function {
     /// When it was pickled.
     pub time: u64,
     pub deferred_from: Option<u32>,
+    pub keep: Option<bool>,
     num_returns: usize,
     cached: Unpickled,
 }
