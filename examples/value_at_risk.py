@@ -13,7 +13,7 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"  # a task has one CPU; it must be set before NumPy loads
 
@@ -52,9 +52,11 @@ class Book:
     quantity: Array  # negative where the desk has sold
 
 
-@dataclass(frozen=True)
-class Paths:
-    """A batch of possible markets on one day: a row for each path, and a column for each stock."""
+class Paths(NamedTuple):
+    """A batch of possible markets on one day: a row for each path, and a column for each stock.
+
+    A named tuple of arrays is plain data, which is rebuilt if it is lost. A dataclass would be copied.
+    """
 
     price: Array
     daily_variance: Array
