@@ -63,7 +63,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Worker>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<graph::Graph>()?;
+    module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
+    module.add_function(wrap_pyfunction!(doubt::note_native_library, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::take_no_more_tasks, module)?)?;
