@@ -240,6 +240,19 @@ def test_a_set_up_that_an_import_or_another_set_up_makes_runs_once(project, one_
     assert call(lambda: once.RUNS) == [1, 1]
 
 
+def test_a_set_up_may_register_the_scripts_subclass_of_a_modules_dataclass(script, tmp_path):
+    source = """
+        import dataclasses, products
+        @dataclasses.dataclass
+        class Callable(products.Bond): strike: int = 2
+        tenure.setup(products.value.register, Callable, lambda it: it.face + it.strike)
+        print(call(products.value, Callable()))
+        """
+    products = "import dataclasses, functools\n@dataclasses.dataclass\nclass Bond: face: int = 100\n"
+    products += "@functools.singledispatch\ndef value(it): return 0"
+    assert output_of(script, tmp_path, source, products=products) == "102"
+
+
 def test_a_function_that_a_set_up_has_registered_has_the_scripts_globals_of_the_call(script, tmp_path):
     source = """
         import engine

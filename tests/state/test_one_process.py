@@ -2340,7 +2340,7 @@ NEEDED = {
     "a child does not take the set-up of its argument for done": FLAGGED,
     "a task has what the script has assigned in a library, and a module what it had at its import": send(
         "calendar.mdays", "string.digits"
-    ),
+    ).naming("late.SEEN", "middle.SEEN"),
     "a child has the changes of a module that its default argument names": send("market.CURVE"),
     "a module's functions share its globals": HISTORY
     + send("market.CURVE", "pricing.LEVEL", "pricing.NOTES", "pricing.TABLE", "pricing.IS_LOADED").naming(),

@@ -140,7 +140,11 @@ class _Pickler(_pickling.FunctionPickler):
         if type(obj) is CellType:
             return cloudpickle._make_empty_cell, (), gc.get_referents(obj) or None, None, None, _fill_cell
         if type(obj) is not FunctionType or _wrappers.is_wrapper(obj):
-            return super().reducer_override(obj)
+            reduced = super().reducer_override(obj)
+            if id(obj) in self._places and type(reduced) is tuple and reduced[5:]:
+                # Pickle names the object again for the function that sets its state, and means the copy.
+                self._places = {**self._places, id(obj): None}
+            return reduced
         reduced = self._reduce_function(obj)
         if reduced is NotImplemented or reduced[-1] is not cloudpickle._function_setstate:
             return reduced
