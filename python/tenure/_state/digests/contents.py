@@ -4,6 +4,7 @@ An immutable value that leads to nothing mutable is folded into the hash of what
 object is a node of the graph, so it matters whether two of them are one object.
 """
 
+import dataclasses
 import gc
 import logging
 import marshal
@@ -186,6 +187,10 @@ class Contents:
             return [kind, str(value)]
         if layout.is_immutable and module_of(kind) == "numpy" and hasattr(kind, "itemsize"):
             return [kind, *libraries.parts_of_scalar(value)]
+        if kind is dataclasses.Field:  # All fields share one empty dict of metadata, and their copies do not.
+            names = (it for it in vars(kind)["__slots__"] if it not in ("metadata", "_field_type"))
+            parts = (getattr(value, it, None) for it in names)
+            return [kind, repr(value._field_type), *parts, *value.metadata.items()]
         if layout.is_immutable:
             return [kind, *self._reduction(value)]
         if peek(kind, "__name__") in ("Random", "RandomState") and libraries.is_global_generator(value):

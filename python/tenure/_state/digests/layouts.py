@@ -60,7 +60,6 @@ _IMMUTABLE = {
     *("builtins.wrapper_descriptor", "builtins.getset_descriptor", "builtins.member_descriptor"),
     *("collections._tuplegetter", "_collections._tuplegetter", "decimal.Decimal", "re.Pattern"),
     *("types.GenericAlias", "types.UnionType", "dataclasses._MISSING_TYPE", "dataclasses._FIELD_BASE"),
-    "dataclasses.Field",  # A subclass shares its base's, and a copy of the subclass does not.
     *("numpy.ufunc", "numpy._ArrayFunctionDispatcher"),
     *(
         "pandas.Interval",
