@@ -52,7 +52,8 @@ These are the caller's thread times on Python 3.11, as the range of three runs. 
 visits both an instance and its dict. The last column is the other weak spot: after any change, every variable is walked again in Rust, although only the changed objects are read again.
 Keeping the digests of the variables that do not lead to a change would mend that. Neither was tried.
 
-The warning needs 100 checks in a row over 50 µs, since one slow check may be the machine's fault. It is left out if no single variable takes half of that, because then no one line would help.
+The warning needs 100 checks in a row over 50 µs, since one slow check may be the machine's fault. It also needs one variable whose size alone explains 50 µs, and that is not sent. A first version timed
+each variable instead. On a busy machine it then warned of two arrays of four numbers, and advised `constant` for one that the program changed.
 
 ## The fuzzer
 

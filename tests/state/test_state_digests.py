@@ -1,6 +1,7 @@
 """What the digests of a job's modules count as a difference, without a cluster."""
 
 import gc
+import itertools
 import os
 import pickle
 import sys
@@ -99,6 +100,10 @@ def test_two_fresh_imports_agree(source):
 
 
 READS = {
+    "a copy of an inherited field": (
+        "import dataclasses as d\n@d.dataclass\nclass A: a: int = 1\n@d.dataclass\nclass B(A): pass",
+        "import copy; f = first.B.__dataclass_fields__; f['a'] = copy.copy(f['a'])",
+    ),
     "a sparse sum": (
         "import scipy.sparse as s; X = s.csr_matrix([[1, 0], [0, 2]])",
         "first.X.sum(), first.X.has_sorted_indices",
@@ -419,11 +424,21 @@ def test_the_scan_covers_plain_objects_where_this_python_allows_it():
     assert parts.scanned_count() == (5 if sys.version_info < (3, 13) else 0)
 
 
+def test_a_busy_machine_causes_no_warning_of_a_small_variable(monkeypatch):
+    monkeypatch.setattr(slow_checks, "_has_warned", False)
+    clock = types.SimpleNamespace(perf_counter_ns=itertools.count(0, 10**9).__next__)
+    monkeypatch.setattr(digests.reader, "time", clock)
+    caller = Process(["import numpy, pandas; X = numpy.ones(4), pandas.DataFrame(numpy.eye(9))"], "/home/job")
+    caller.read(), caller.read()
+    with warnings.catch_warnings(action="error"):
+        assert not any(caller.reader.has_changed() for _ in range(2 * slow_checks.IN_A_ROW))
+
+
 def test_a_slow_check_warns_once_and_names_the_variable(monkeypatch):
     monkeypatch.setattr(slow_checks, "_has_warned", False)
     source = "import numpy; SMALL = [1]; HISTORY = numpy.zeros(1 << 20)"
     with warnings.catch_warnings(record=True, action="always") as caught:
-        for declared in {"constant": {"first.HISTORY"}}, {}, {}:
+        for declared in {"constant": {"first.HISTORY"}}, {"sent": {"first.HISTORY"}}, {}, {}:
             caller = Process([source], "/home/job", **declared)
             caller.read()
             assert not any(caller.reader.has_changed() for _ in range(2 * slow_checks.IN_A_ROW))

@@ -141,6 +141,8 @@ class Contents:
         """`None` for a node. The answer does not depend on the path by which the value was reached."""
         if ((kind := type(value)) is dict or kind is list) and not _is_of_the_interpreter(value):
             return None
+        if kind is libraries.Memory:
+            return None
         if (known := self._folded.get(id(value)) or self._remembered.get(id(value))) is None:
             if depth > _DEEPEST_FOLD:
                 raise _TooDeepError
@@ -215,6 +217,11 @@ class Contents:
         if kind is list:
             hold(obj)
             return ["list", *obj]
+        if kind is getattr(
+            sys.modules.get("numpy"), "ndarray", None
+        ):  # Each call reads it, so it comes early.
+            content.is_volatile = True
+            return ["array", *libraries.parts_of_array(obj)]
         if kind is libraries.Memory:
             base = obj.owner.base
             self.has_met_results |= type(base.obj if type(base) is memoryview else base) is Buffer

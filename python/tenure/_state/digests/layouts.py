@@ -82,6 +82,7 @@ _DEFINING_ATTRIBUTES = {
     "_struct.Struct": "format",
     "ctypes.CDLL": "_name",
     "dask.delayed.DelayedLeaf": "_obj _pure _nout",
+    "dataclasses.Field": "name type default default_factory init repr hash compare kw_only metadata",
     "joblib.memory.MemorizedFunc": "func ignore",
     "joblib.memory.Memory": "location",
     "numba.core.dispatcher.Dispatcher": "py_func",
@@ -92,7 +93,8 @@ _DEFINING_ATTRIBUTES = {
     "sqlalchemy.engine.base.Engine": "url",
     "sqlalchemy.sql.elements.BindParameter": "value",
 }
-"""An instance counts as these attributes. Its others are addresses, ids, times or compiled code."""
+"""An instance counts as these attributes. Its others are addresses, ids, times or compiled code, and its
+identity does not matter."""
 
 _READ_BY_ATTRIBUTES = {
     "__main__",

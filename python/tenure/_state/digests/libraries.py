@@ -6,6 +6,7 @@ import itertools
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from types import MappingProxyType
 from typing import Any
 
 from tenure._mapped_files import check_readable
@@ -63,6 +64,7 @@ def values_of(obj: Any, attributes: list[str]) -> dict[str, object]:
     for name in attributes:
         value = getattr(obj, name.removesuffix("()"), None)
         value = value() if value is not None and name.endswith("()") else value
+        value = tuple(value.items()) if type(value) is MappingProxyType else value
         values[name] = str(value) if peek(type(value), "__name__") == "URL" else value
     if values.get("name()") in _DAY_COUNTERS_WITH_DATES:
         raise TypeError("its name does not show its dates")
@@ -85,6 +87,13 @@ def memory_under(obj: object) -> list[Memory]:
         return []
     check_readable(obj)
     return [Memory(obj)]
+
+
+def size_in_bytes(obj: Any) -> int:
+    """Roughly, and 0 unless it is an array or a frame."""
+    if is_frame(type(obj)):
+        return int(obj.size) * 8
+    return int(obj.nbytes) if issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())) else 0
 
 
 def is_frame(kind: type) -> bool:
@@ -122,19 +131,19 @@ def _pieces_of(array: Any) -> Iterator[Any]:
             yield from _pieces_of(array[start : start + rows])
 
 
-def _parts_of_array(array: Any) -> list[object]:
+def parts_of_array(array: Any) -> list[object]:
     return [Memory(array), *_cells_of(array)]
 
 
 def _parts_of_masked_array(array: Any) -> list[object]:
     mask = sys.modules["numpy.ma"].getmaskarray(array)
-    return [*_parts_of_array(array.data), *_cells_of(mask), repr(array.fill_value), array.hardmask]
+    return [*parts_of_array(array.data), *_cells_of(mask), repr(array.fill_value), array.hardmask]
 
 
 def _parts_of_mapped_array(array: Any) -> list[object]:
     """A very large one counts by its file, whose bytes all processes that map it see."""
     if array.filename is None or array.mode == "c" or array.nbytes <= _LARGEST_MAP_BYTES:
-        return _parts_of_array(array.view(sys.modules["numpy"].ndarray))
+        return parts_of_array(array.view(sys.modules["numpy"].ndarray))
     start = array.offset + array.ctypes.data - Memory(array).owner.ctypes.data
     return [str(array.filename), start, array.dtype, array.shape, array.strides]
 
@@ -188,5 +197,5 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "numpy.ma.MaskedArray": _parts_of_masked_array,
     "numpy.ma.core.MaskedArray": _parts_of_masked_array,
     "numpy.memmap": _parts_of_mapped_array,
-    "numpy.ndarray": _parts_of_array,
+    "numpy.ndarray": parts_of_array,
 }

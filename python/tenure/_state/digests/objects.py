@@ -5,7 +5,6 @@ Each object is read once, however many variables lead to it, and again only afte
 
 import functools
 import sys
-import time
 import weakref
 from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
@@ -19,7 +18,7 @@ from tenure._state.digests.libraries import Memory
 
 Node = int
 _Signature = tuple[int, frozenset[tuple[int, int]]]
-_HOLDER_NS = 5
+_HOLDER_NS, _READING_NS, _HASHED_BYTES_PER_NS = 5, 2000, 20
 _HAS_SCAN = sys.version_info < (3, 13)
 
 
@@ -115,15 +114,12 @@ class Objects:
             self.contents.forget_values()
 
     def costs_ns(self) -> dict[Node, int]:
-        """Roughly what each object adds to the time of `has_changed`."""
+        """The least that each object adds to `has_changed`. It goes by sizes, and reads no clock."""
         costs = dict.fromkeys(self._watched, 0)
         for node, part_count in self._parts.sizes():
             costs[node] += _HOLDER_NS + (0 if type(self.objects[node]) is dict and _HAS_SCAN else part_count)
         for node, obj, _ in self._watched_volatile:
-            start_ns = time.thread_time_ns()
-            self.contents.of_node(obj, hold_nothing)
-            costs[node] += time.thread_time_ns() - start_ns
-        self.contents.forget_values()
+            costs[node] += _READING_NS + libraries.size_in_bytes(obj) // _HASHED_BYTES_PER_NS
         return costs
 
     def read_changed(self) -> None:

@@ -28,6 +28,9 @@ class Scope(NamedTuple):
             name = name.rpartition(".")[0]
         return False
 
+    def overlaps_sent(self, name: str) -> bool:
+        return any(f"{name}.".startswith(f"{it}.") or it.startswith(f"{name}.") for it in self.sent)
+
     def is_constant(self, name: str) -> bool:
         while self.constant and name and name not in self.constant:
             name = name.rpartition(".")[0]

@@ -15,7 +15,7 @@ _has_warned = False
 
 
 def warn_once(objects: Objects, variables: Mapping[Place, Node]) -> None:
-    """It says nothing if the time is spread over many variables, since no one line would help then."""
+    """Only of a variable whose size alone explains the time, and not of one that is sent and so changes."""
     global _has_warned
     if _has_warned or caches.is_in_a_worker or not variables:
         return
@@ -23,10 +23,10 @@ def warn_once(objects: Objects, variables: Mapping[Place, Node]) -> None:
     [findings] = objects.graph.survey([[*variables.values()]], [*costs])
     totals = (sum(costs[node] for node, _ in owned) for *_, owned in findings)
     cost_ns, place = max(zip(totals, variables, strict=True))
-    if cost_ns >= SLOW_NS // 2:
+    if cost_ns >= SLOW_NS and not objects.contents.scope.overlaps_sent(".".join(place)):
         _has_warned, name = True, ".".join(place)
         warnings.warn(
-            f"Each call takes about {cost_ns // 1000} microseconds to check that {name} has not changed. "
+            f"Each call takes at least {cost_ns // 1000} microseconds to check that {name} has not changed. "
             f'If it never changes, add tenure.constant("{name}"). If each process may have its own, '
             f'add tenure.local("{name}").',
             stacklevel=1,
