@@ -268,5 +268,5 @@ OPEN_CASES = {
 
 REMEDIES = {
     "test_a_module_that_only_a_graph_imports_sees_its_initializer": local("rates.RATE"),
-    "test_an_installed_packages_helper_sees_a_change_through_its_tasks_default": send("pricing.CURVE")
+    "test_an_installed_packages_helper_sees_a_change_through_its_tasks_default": send("pricing.CURVE"),
 }

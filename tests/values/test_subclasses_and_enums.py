@@ -4,8 +4,8 @@ import textwrap
 
 import pytest
 
-from support.remedies import send
 from support.marks import REPRODUCTION
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
