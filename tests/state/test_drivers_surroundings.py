@@ -756,8 +756,3 @@ def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(scr
             print("rate", pool.submit(climbs.read).result(60))
         """)
     assert "rate 1" in program.succeed()
-
-
-EXPECTED_ERRORS = {
-    "test_tasks_follow_the_driver[W232-two-modules]": "No such file or directory: 'rate'",
-}

@@ -1,4 +1,4 @@
-"""What the driver's import has made, and what an argument's code keeps, as in one process (R142, R143)."""
+"""What the driver's import has made, and what an argument's code keeps, as in one process."""
 
 import textwrap
 
