@@ -97,4 +97,5 @@ tested new workers with an old driver.
 | W256: a mock's new return value | Right. |
 | W311: a function that a module holds assigns the script's global | It raises. |
 | W5g: state inside an installed library | A limit. A test shows that loky misses it too, and that `setup` carries it. |
+| W153: a module is changed while a pool is open | Still open, by design. See the section on modules. |
 | R94, R102 and W173 | Still open. They are errors and a cost, and none gives a wrong answer. |

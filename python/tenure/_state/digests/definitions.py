@@ -17,7 +17,8 @@ BOOKKEEPING = frozenset(
         *("__builtins__", "__cached__", "__file__", "__loader__", "__package__", "__path__", "__spec__"),
         *("__annotations__", "__doc__", "__slotnames__", "__warningregistry__", "_abc_impl"),
         *("__tenure_constant__", "__tenure_local__", "__tenure_send__"),
-        "__firstlineno__",  # Python 3.13 gives it to each class, and a copy of the class lacks it.
+        # Python 3.13 gives these to each class, and a copy of the class may lack them.
+        *("__firstlineno__", "__static_attributes__"),
     }
 )
 """The names in a module or a class that the interpreter or the runtime keeps for itself."""
