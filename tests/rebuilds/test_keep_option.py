@@ -167,6 +167,7 @@ def test_quantlib_job_survives_a_killed_node(site, case):
         backwards = np.concatenate([pricing.revalue(first) for first in scenarios[::-1]][::-1])
         assert 0 < abs(backwards - expected).max() < 1e-9, "this QuantLib does not differ in the last bits"
 
+        tenure.local("pricing.market")  # The lines above have filled this cache in the driver.
         revalue = tenure.remote(pricing.revalue).options(verify={case != "control"})
         parts = [revalue.remote(first) for first in scenarios]
         tenure.wait(parts, num_returns=len(parts), fetch_local=False)
