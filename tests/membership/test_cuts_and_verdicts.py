@@ -17,6 +17,7 @@ from network import Network
 
 import tenure
 from support.marks import REPRODUCTION
+from support.remedies import local
 from support.scenes.loans import expect, finish, flag, lend, nodes_are_taken_away
 from support.scenes.other_drivers import hear, members, start_driver
 from support.scenes.written_files import open_natively, write_rows
@@ -1153,3 +1154,5 @@ EXPECTED_ERRORS = {
     "test_a_firewall_that_rejects_round_the_head_and_a_driver_repeats_no_work": "of its tasks ran again",
     "test_a_repeat_that_polls_under_a_lock_does_not_keep_the_result_back": "GetTimeoutError",
 }
+
+REMEDIES = {"test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done": local("feeds.started")}
