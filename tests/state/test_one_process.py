@@ -2319,6 +2319,10 @@ ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.E
 FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
 HISTORY = send("pricing.HISTORY")
 NEEDED = {
+    "an argument does not empty a file again if its variable says that it has": send("os.environ.HAS_REPORT"),
+    "an argument whose method sets a variable has its caller's value": send("os.environ.MODE")
+    + send("os.environ.RUN", "os.environ.WIDE").naming(),
+    "class attributes are those of the call": local("__main__.Market.rate").naming("Market.rate"),
     "the script changes the object that its cached function returns": edit(
         '@functools.cache\ndef settings(): return {"paths": 1}',
         'SETTINGS = {"paths": 1}\ndef settings(): return SETTINGS',
