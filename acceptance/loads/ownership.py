@@ -18,6 +18,7 @@ from loads.rig import MIB, PATIENCE_S, Gate, Ledger, Rig, echo, get, in_waves, n
 BATCH, KEPT_BATCHES, LENDERS, TURNS = 500, 20, 2, 5
 
 _kept: dict[Gate, deque] = {}
+__tenure_local__ = ["_kept"]
 
 
 @case(

@@ -24,6 +24,7 @@ KEEP_S = 2.0
 NODE_EVERY = 60  # borrowers
 
 _kept: deque[tuple[float, list]] = deque()
+__tenure_local__ = ["_kept"]
 _lock = threading.Lock()
 
 

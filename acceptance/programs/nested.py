@@ -12,6 +12,7 @@ from .rig import Job, Size, shape, task
 
 WINDOW_BYTES = 2 * MIB
 _remotes = {}
+__tenure_local__ = ["_remotes"]
 
 
 def _remote(runtime: str, function):
