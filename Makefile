@@ -8,7 +8,7 @@ PIP := $(BIN)/$(PIP_COMMAND)
 LOCK := requirements-dev.txt
 ZIG_VERSION := 0.17.1
 
-OTHER_PYTHONS ?= 3.12 3.13
+OTHER_PYTHONS ?= 3.12 3.13 3.14
 FIND_PYTHON := $(PYTHON) -P tests/support/pythons.py
 FOUND_PYTHONS = $(foreach it,$(OTHER_PYTHONS),$(if $(shell $(FIND_PYTHON) $(it)),$(it)))
 

@@ -99,3 +99,13 @@ Choices that were made on the way:
 Each limit has a test that pins the value which it gives. Loky gave the same values as tenure for W330, W22, W2, W5g and W153. For W21b it gave
 `[1, 1, 1]`, where tenure gives `[1, 2, 1]` and one process `[1, 2, 3]`. For W259 it agreed with one process, since it sends no assignment at all.
 W100 was not tried on loky, and none was tried on Ray.
+
+## Python 3.14
+
+The same files run on each Python, so they also showed what 3.14 needed. Its bytecode already came out in the common form. The rest was:
+
+- **Annotations are evaluated on first use.** A class has a function for that, whose closure is the class's namespace. The digests could not read it,
+  and cloudpickle drops it, which leaves a copy with no annotations and no error. The digests now pass over it, and a copy gets the evaluated annotations.
+- **An annotation may name what does not exist**, and reading it then raises. Such annotations travel as strings. Setting those on the caller's function would have
+  been shorter, but would have changed what the program itself sees once the name is defined. So a stand-in is pickled.
+- **`itertools.count` has no pickle any more.** Scripts often number things with one, so it has a reducer. The other iterators of `itertools` raise, as they do in `pickle`.

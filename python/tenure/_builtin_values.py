@@ -4,10 +4,12 @@ It names what it takes from cloudpickle, so that a newer version cannot add one 
 """
 
 import abc
+import ast
 import copyreg
 import dataclasses
 import gc
 import io
+import itertools
 import logging
 import sys
 import types
@@ -55,6 +57,14 @@ def _proxy_of(mapping: Any) -> object:
     return types.MappingProxyType(mapping)
 
 
+def _reduce_count(counter: object) -> Any:
+    """Python 3.14 no longer pickles one, and only its text shows how far it has come."""
+    try:
+        return itertools.count, ast.literal_eval(f"({repr(counter).removeprefix('count(')[:-1]},)")
+    except ValueError:
+        raise TypeError(f"cannot pickle itertools.{counter!r}") from None
+
+
 def _reduce_weak_set(members: weakref.WeakSet[object]) -> Any:
     return _weak_set_of, (list(members),)
 
@@ -74,5 +84,7 @@ _REDUCERS: dict[Any, Any] = {
     types.MappingProxyType: _reduce_proxy,
     weakref.WeakSet: _reduce_weak_set,
 }
+if sys.version_info >= (3, 14):
+    _REDUCERS[itertools.count] = _reduce_count
 
 DISPATCH_TABLE: ChainMap[Any, Any] = ChainMap(_REDUCERS, copyreg.dispatch_table)

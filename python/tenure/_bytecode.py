@@ -141,7 +141,7 @@ def _check_this_python() -> None:
     if " ".join(form).split() != _FORM_OF_THE_SAMPLE.split():
         raise RuntimeError(
             f"tenure cannot read the bytecode of Python {sys.version.split()[0]}, so it cannot tell what a "
-            "task needs. Use Python 3.11, 3.12 or 3.13."
+            "task needs. Use Python 3.11 to 3.14."
         )
 
 

@@ -36,7 +36,7 @@ print(json.dumps(found))
 CORPUS = "argparse.py asyncio/base_events.py configparser.py fractions.py logging/__init__.py tarfile.py"
 
 
-@pytest.mark.parametrize("version", ["3.12", "3.13"])
+@pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])
 def test_what_functions_read_and_write_is_the_same_on_every_python(version, tmp_path):
     paths = [Path(json.__file__).parents[1] / it for it in CORPUS.split()]
     other, own = (
@@ -58,7 +58,7 @@ def test_a_python_with_an_unknown_instruction_is_refused():
     assert "RuntimeError: tenure cannot read the bytecode of Python" in errors
 
 
-@pytest.mark.parametrize("version", ["3.12", "3.13"])
+@pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])
 def test_a_task_has_the_scripts_aliases_and_type_parameters(site):
     script = """
         from collections.abc import Callable

@@ -201,7 +201,7 @@ def test_a_set_up_that_raises_is_not_recorded(config):
 def test_a_set_up_that_cannot_be_pickled_does_not_run(config):
     with pytest.raises(TypeError) as raised:
         tenure.setup(config.load, (it for it in ()))
-    assert "setup()" in raised.value.__notes__[0] and config.paths() == 100
+    assert "setup()" in raised.value.__notes__[-1] and config.paths() == 100
 
 
 def test_a_set_up_that_raises_in_a_worker_fails_every_task_with_its_own_error(config):

@@ -1,4 +1,4 @@
-"""Programs that are right on Python 3.11, and wrong on 3.12 or 3.13.
+"""Programs that meet what later versions of Python have changed. A docstring says what went wrong there.
 
 The head, the nodes and the driver all run on the version that a case names, with this build of tenure. A case
 is skipped if that version cannot be found. Its control is the same program on 3.11, unless 3.11 lacks the
@@ -15,8 +15,8 @@ from support.scenes.other_pythons import site as site
 pytestmark = REPRODUCTION
 
 CONTROL = pytest.param("3.11", id="control")
-on_both = pytest.mark.parametrize("version", ["3.12", "3.13", CONTROL])
-on_3_13 = pytest.mark.parametrize("version", ["3.13", CONTROL])
+on_both = pytest.mark.parametrize("version", ["3.12", "3.13", "3.14", CONTROL])
+on_3_13 = pytest.mark.parametrize("version", ["3.13", "3.14", CONTROL])
 
 
 # The frames of a task's exception
@@ -438,7 +438,7 @@ def test_a_results_method_has_the_tasks_global_or_the_task_raises(site):
 # The syntax of 3.12
 
 
-@pytest.mark.parametrize("version", ["3.12", "3.13"])
+@pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])
 @pytest.mark.parametrize(
     "definition",
     [
@@ -461,7 +461,7 @@ def test_an_import_that_calls_a_generic_function_sees_the_drivers_change(site, d
     assert result_of(site, script, config="CURVE = [1.0] * 100_000", model=model) == [50, 50, 50]
 
 
-@pytest.mark.parametrize("version", ["3.12", "3.13"])
+@pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])
 @pytest.mark.parametrize("keyword", [pytest.param("type ", id="statement"), pytest.param("", id="control")])
 def test_a_function_runs_if_its_annotation_is_an_alias_of_the_scripts(site, keyword):
     """It raises `AttributeError: Can't get attribute 'Vector' on <module 'tenure._fork_server'>`."""
@@ -474,7 +474,67 @@ def test_a_function_runs_if_its_annotation_is_an_alias_of_the_scripts(site, keyw
     assert result_of(site, script) == 3
 
 
+# Annotations, which are evaluated on first use from 3.14 on
+
+
+CALLS = {"task": "run(look, Trade(5))", "executor": "tenure.Executor(1).submit(look, Trade(5)).result()"}
+
+
+@pytest.mark.parametrize("version", ["3.14"])
+@pytest.mark.parametrize("way", CALLS)
+def test_the_scripts_classes_keep_their_annotations(site, way):
+    script = f"""
+        import typing
+        class Trade:
+            size: Lots
+            def __init__(self, size: Lots): self.size = size
+        class Lots(typing.NamedTuple): count: int
+        class Row(typing.TypedDict): lots: Lots
+
+        def look(trade: Trade):
+            kinds = [(it.__name__, *it.__annotations__.items()) for it in (Trade, Lots, Row)]
+            return [kinds == [("Trade", ("size", Lots)), ("Lots", ("count", int)), ("Row", ("lots", Lots))], trade.size]
+        report({CALLS[way]})
+        """
+    assert result_of(site, script) == [True, 5]
+
+
+@pytest.mark.parametrize("version", ["3.14"])
+@pytest.mark.parametrize("way", CALLS)
+def test_annotations_may_name_what_only_the_type_checker_has(site, way):
+    model = """
+        import dataclasses
+        RATE: Decimal = 2
+        @dataclasses.dataclass
+        class Curve: points: Frame
+        CURVE = Curve([1])
+        def rate(curve: Frame = CURVE): return RATE * len(curve.points)
+        """
+    script = f"""
+        import dataclasses, model
+        @dataclasses.dataclass
+        class Trade:
+            size: Decimal
+            def price(self) -> Decimal: return self.size * model.rate()
+
+        def look(trade: Frame, *, scale: Frame = 3) -> Frame: return dataclasses.replace(trade).price() * scale
+        report([{CALLS[way]} for _ in range(2)])
+        """
+    assert result_of(site, script, model=model) == [30, 30]
+
+
 # The standard library's own changes
+
+
+@pytest.mark.parametrize("version", ["3.14", CONTROL])
+def test_a_task_goes_on_from_the_scripts_counters(site):
+    script = """
+        import itertools
+        IDS, TIMES = itertools.count(1), itertools.count(0.5, -2)
+        next(IDS), next(TIMES)
+        report(run(lambda: [next(IDS), next(IDS), next(TIMES), next(TIMES)]))
+        """
+    assert result_of(site, script) == [2, 3, -1.5, -3.5]
 
 
 @pytest.mark.parametrize("version", ["3.12"])
@@ -570,7 +630,10 @@ def test_a_modules_functions_share_its_settings_if_those_have_a_path(site):
 REMEDIES = {
     **cases(
         test_a_task_sees_the_change_behind_a_read_only_view,
-        {f"from_a_module-{it}": send("market.RATES", "market._RATES") for it in ("3.12", "3.13", "control")},
+        {
+            f"from_a_module-{it}": send("market.RATES", "market._RATES")
+            for it in ("3.12", "3.13", "3.14", "control")
+        },
     ),
     "test_a_task_sees_the_change_to_a_table_that_a_loader_fills_through_a_slice": send(
         "curves.CURVE", "curves.IS_LOADED"

@@ -13,7 +13,7 @@ from support.scenes.other_pythons import environment_of
 FUZZER = Path(support.__path__[0]) / "graph_fuzzer.py"
 
 
-@pytest.fixture(params=["this", "3.12", "3.13"])
+@pytest.fixture(params=["this", "3.12", "3.13", "3.14"])
 def python(request, tmp_path):
     return sys.executable if request.param == "this" else environment_of(request.param, tmp_path / "venv")
 

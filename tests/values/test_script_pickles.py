@@ -845,5 +845,5 @@ EXPECTED_ERRORS = {
     "test_a_task_can_use_the_scripts_model_of[msgspec]": "Unexpected keyword argument 'size'",
     "test_a_task_can_use_the_scripts_model_of[sqlalchemy]": "Could not pickle the function",
     "test_a_task_finds_the_scripts_definitions_by_name_for[W172-spawn]": "terminated abruptly",
-    "test_a_task_finds_the_scripts_definitions_by_name_for[W172]": "Can't get attribute 'Trade'",
+    "test_a_task_finds_the_scripts_definitions_by_name_for[W172]": "'Trade'",
 }

@@ -9,7 +9,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _process, _wrappers
+from tenure import _annotations, _process, _wrappers
 from tenure._state import declarations, history, modules
 from tenure._state.digests import scope
 from tenure._state.modules import ABSENT, Place
@@ -38,7 +38,7 @@ def reduce(obj: Any) -> Any:
 
 def reduce_with_module(obj: FunctionType, home: str) -> Any:
     """The function is copied, and its globals are those of the reader's `home`."""
-    state, slots = cloudpickle._function_getstate(obj)
+    state, slots = cloudpickle._function_getstate(_annotations.readable(obj))
     slots["__globals__"] = {}
     cells = obj.__closure__ and tuple(cloudpickle._make_empty_cell() for _ in obj.__closure__)
     arguments = obj.__code__, home, obj.__name__, cells

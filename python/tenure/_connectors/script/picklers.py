@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _originals, _process, _state, _wrappers
+from tenure import _annotations, _classes, _originals, _process, _state, _wrappers
 from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject
 from tenure._connectors.script.variables import ATOMS, DEFINITIONS, globals_of, is_by_value
@@ -57,7 +57,9 @@ class Recipe:
         names = {
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
         }
-        submodules = cloudpickle._function_getstate(holder)[1]["_cloudpickle_submodules"]
+        submodules = cloudpickle._function_getstate(_annotations.readable(holder))[1][
+            "_cloudpickle_submodules"
+        ]
         namespace = _state.references.module_of(holder) or _Reference(holder.__globals__)
         return worker.make_function, (
             holder.__code__,

@@ -9,7 +9,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _pickling, _quoted, _state, _wrappers
+from tenure import _annotations, _classes, _pickling, _quoted, _state, _wrappers
 from tenure._connectors.script.parcels import fingerprint
 from tenure._writable import CallPickler
 
@@ -34,7 +34,8 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
         yield from ((holder, name, value) for name, value in _wrappers.attributes_of(holder).items())
     elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in globals_of(holder))
-        yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(holder, name)))
+        readable = _annotations.readable(holder)
+        yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(readable, name)))
         yield from ((holder, name, value) for name, value in vars(holder).items())
     elif isinstance(holder, CellType):
         with contextlib.suppress(ValueError):  # It is empty.

@@ -14,6 +14,7 @@ Cached = functools._lru_cache_wrapper
 
 BOOKKEEPING = frozenset(
     {
+        *("__annotate__", "__annotate_func__", "__annotations_cache__", "__conditional_annotations__"),
         *("__builtins__", "__cached__", "__file__", "__loader__", "__package__", "__path__", "__spec__"),
         *("__annotations__", "__doc__", "__slotnames__", "__warningregistry__", "_abc_impl"),
         *("__tenure_constant__", "__tenure_local__", "__tenure_send__"),

@@ -80,6 +80,7 @@ _DEFINING_ATTRIBUTES = {
     "_ctypes.CFuncPtr": "__name__ restype",
     "_ctypes.PyCFuncPtr": "__name__ restype",
     "_struct.Struct": "format",
+    "annotationlib.ForwardRef": "__forward_arg__",
     "ctypes.CDLL": "_name",
     "dask.delayed.DelayedLeaf": "_obj _pure _nout",
     "dataclasses.Field": "name type default default_factory init repr hash compare kw_only metadata",

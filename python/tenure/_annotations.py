@@ -1,0 +1,54 @@
+"""From Python 3.14 on, annotations are evaluated when they are first read, and may name what does not exist.
+
+A program that never reads them is right even so, as when it imports a name only for the type checker. So such
+annotations travel as strings.
+"""
+
+import importlib
+import inspect
+import sys
+from collections.abc import Callable
+from types import FunctionType
+from typing import Any
+
+ARE_LAZY = sys.version_info >= (3, 14)
+
+
+def of(definition: Any) -> dict[str, Any]:
+    """Those of a function, or a class's own."""
+    try:
+        return definition.__annotations__  # type: ignore[no-any-return]
+    except Exception:
+        library = importlib.import_module("annotationlib")
+        return dict(library.get_annotations(definition, format=library.Format.STRING))
+
+
+def readable(function: FunctionType) -> FunctionType:
+    """The function, or a stand-in to pickle if reading its annotations raises."""
+    try:
+        function.__annotations__  # noqa: B018
+    except Exception:
+        copy = FunctionType(function.__code__, function.__globals__, closure=function.__closure__)
+        for name in "__defaults__", "__kwdefaults__", "__doc__", "__module__", "__name__", "__qualname__":
+            setattr(copy, name, getattr(function, name))
+        copy.__dict__, copy.__annotations__ = vars(function), of(function)
+        return copy
+    return function
+
+
+def of_class(cls: type) -> dict[str, Any]:
+    """What a copy needs in its body. Cloudpickle leaves out the function that evaluates them."""
+    return {"__annotations_cache__": of(cls)} if ARE_LAZY and vars(cls).get("__annotate_func__") else {}
+
+
+def signature_of(function: Callable[..., object]) -> inspect.Signature:
+    """A decorator may well change the signature, so what it wraps is no guide."""
+    if sys.version_info >= (3, 14):
+        lenient = importlib.import_module("annotationlib").Format.FORWARDREF
+        return inspect.signature(function, follow_wrapped=False, annotation_format=lenient)
+    return inspect.signature(function, follow_wrapped=False)
+
+
+def reduce_forward_reference(reference: Any) -> Any:
+    """A dataclass's field has one, which refers to all the globals of its module."""
+    return type(reference), (reference.__forward_arg__,)
