@@ -69,6 +69,9 @@ An object that the script has imported is compared with the caller's digest when
 
 ## What went wrong
 
+- **Watching every function's text and annotations** mended a stale docstring, and made a passing test silently wrong: a new docstring sent the function again, which restarted its tasks' count.
+  They are now watched only if some of the function's code names one, or `getattr`. A label that only a library reads can still be stale.
+- **`check/` was refused for its own counter**, `load.numbers`. It and three loads of `acceptance/` now declare their counters and caches. The frozen programs need only `tenure.toml`.
 - **A call could wait for ever.** It took a new snapshot until one was still current after its arguments were pickled. Asking a `MagicMock`'s class for `__hash__` changes the mock, and so does another thread to a counter. A snapshot that was taken during the call is now enough.
 - **Cloudpickle gives each function its own cells**, so a sent `autospec` mock differed from its original. The comparison caught that, and sent functions now share their cells.
 - **pytest's marks hold the arguments of earlier tests**, so every task of a test module was refused. Its objects now count as equal.
@@ -93,6 +96,8 @@ Leaving those out of the group needs a guess at which modules tasks load. A wron
 | A task reads a log after another has added to it | It expects that entry too, as one process has it. |
 | A variable that no code mentions | It expected errors from the ninth value on, and now expects every value. |
 | Removed from `test_patch_costs`, as costs of the old design | A list that only a docstring mentions; no copy of an unread table; no worker for unread variables; two that counted the old readings; the limit after 20 s. The second and third are the costs above. |
+| Two tests of `test_machines` whose imports rewrite a file | One expects the refusal and the kept file. The other expects the refusal, and then the right value with `local`. |
+| A value whose copy was another type than itself (`test_module_state`, two threads) | Its copy now has its type, or the comparison would refuse it. The assertion stays. |
 | New | `test_declarations`, `test_state_programs` and `test_state_matrix`. |
 
 ## The open cases of these files
