@@ -2,6 +2,31 @@
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
 
+| A task's state | |
+|---|---|
+| [task-state](task-state.md) | A worker proves that its modules equal the caller's, or the task raises. |
+| [state-digests](state-digests.md) | The digests, the exact check at each call, and their fuzzer. |
+| [script-copies](script-copies.md) | What is checked of the copies of a script's globals. |
+| [surroundings](surroundings.md) | The environment, the directory, libraries' settings, and the guard on repeated imports. |
+| [pools-and-state](pools-and-state.md) | The same rule for the Executor, joblib and Dask. |
+| [state-tests](state-tests.md), [state-independent-programs](state-independent-programs.md) | How the tests were converted, and 83 programs by a model that wrote none of the code. |
+
+| Faults | |
+|---|---|
+| [bounded-steps](bounded-steps.md) | Bound the work of each turn, so that a busy node is not declared dead. |
+| [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
+| [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
+| [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
+| [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
+| [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
+
+| Structure | |
+|---|---|
+| [core-layers](core-layers.md) | The core's layers, and one rule for running a task again. |
+| [ci](ci.md) | One queue for all tests, with the other stages beside it. |
+| [test-layout](test-layout.md) | Tests in folders by subject, each file with its own open cases. |
+| [changes-to-c2763174](changes-to-c2763174.md) | The old changelog, with every changed default. |
+
 | The protocol | |
 |---|---|
 | [holding](holding.md) | Register on a tick, ask the owner on every read, and keep outputs that contain handles. |
