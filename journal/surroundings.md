@@ -44,6 +44,8 @@ and with no reading of source. They now cover any existing database, and the fil
 
 ## What failed
 
+- Undoing every move of a repeated import. A module that moves to a new temporary folder then wrote in the caller's and read in its own. Its test had been given
+  `send`, which hid that, and a reviewer found it. Such a move now raises, and lasts once it is declared or if the node lacks the caller's directory.
 - Putting the global generators back after every repeated import, as planned. A module with `np.random.seed(42)` at its top and one task that draws had been
   right, and gave another number in each run. A reviewer's program found that. The seed now stands unless the worker has touched that generator.
 - Python 3.11.7 raised no audit event for a new thread, so a shared SQLite connection kept its authorizer and deadlocked. `Thread.start` is wrapped instead.

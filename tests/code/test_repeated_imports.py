@@ -96,6 +96,20 @@ write('default')"""
     assert driver.read() == ["1", "2"], driver.output()
 
 
+def test_a_module_that_moves_to_a_new_folder_raises_though_its_variable_is_local(site, tmp_path):
+    source = f"WORK = tempfile.mkdtemp(dir='{tmp_path}'); os.chdir(WORK)\n__tenure_local__ = ['WORK']"
+    driver = start(site, source, "import cli; report(run(lambda: cli.RATE))")
+    assert driver.read() == "error" and "moves to another directory" in driver.output()
+
+
+def test_a_module_keeps_its_new_folder_on_a_node_that_lacks_the_drivers(site):
+    source = """WORK = tempfile.mkdtemp(dir=os.path.dirname(__file__)); os.chdir(WORK)
+__tenure_local__ = ["WORK"]
+def is_there(): return os.path.samefile(".", WORK)"""
+    driver = start(site, source, "import cli; report(run(cli.is_there))")
+    assert driver.read() is True, driver.output()
+
+
 @pytest.mark.parametrize("command", ["subprocess.run('true')", ""], ids=["a command", "control"])
 def test_a_report_that_the_script_has_moved_away_from_keeps_its_rows(site, tmp_path, command):
     (tmp_path / "work").mkdir()
@@ -185,6 +199,7 @@ REMEDIES = {
     "test_a_task_reads_the_table_that_its_import_has_left_open": IN_EACH_PROCESS,
     "test_a_file_that_an_import_empties_has_the_heading_that_it_adds_once": IN_EACH_PROCESS,
     "test_a_module_that_is_the_first_to_import_tenure_reads_after_an_inner_move[moves]": send("early.RATE"),
-    "test_a_module_that_moves_to_a_new_folder_gives_each_process_its_own[relative]": send("cli.WORK"),
-    "test_a_module_that_moves_to_a_new_folder_gives_each_process_its_own[control]": local("cli.WORK"),
+    "test_a_module_that_moves_to_a_new_folder_gives_each_process_its_own": (
+        local("cli.WORK") + IN_EACH_PROCESS.naming()
+    ),
 }

@@ -3,9 +3,11 @@
 import contextlib
 import os
 import sys
+from typing import Any
 
 from tenure import _native
-from tenure._code import cache, folders, unsent
+from tenure._code import folders, unsent
+from tenure._state import declarations, refusal
 from tenure._state.surroundings.variables import importing_module, stack
 
 Place = folders.Current | str | None
@@ -17,6 +19,7 @@ _is_worker = False
 _followed: tuple[Place, str | None] | None = None
 """The caller's place, and the path at which that has left this worker."""
 _is_at_the_callers = True
+_last_move_was_absolute = False
 is_moved = False
 """Whether an earlier task has left this worker elsewhere. One that has threads outlives that task."""
 _left: list[str | None] = []
@@ -117,16 +120,29 @@ def visit(place: Place) -> None:
         _go_to(place if is_here else None)
 
 
-def keep_move_into_the_copy() -> bool:
-    """A module may move to its own folder. Its copy there stands for a directory that this node lacks."""
+def keeps_move(module: str, callers: Place) -> bool:
+    """The caller is still where this module's import took it, and the worker's import has just moved too."""
     global _followed
-    if _is_at_the_callers or not (path() or "").startswith(cache.roots()):
+    if is_current(callers):
         return False
+    if not _is_at_the_callers:
+        # A folder that the import has chosen for itself stands for the one that this node lacks.
+        if not _last_move_was_absolute:
+            return False
+    elif f"{module}.__import__" not in declarations.in_force.local:
+        refusal.refuse(
+            f"The caller has imported {module}, and a worker that imports it again moves to another "
+            f"directory, {path()}. Move in a function, and not at import. If each process is meant to have "
+            f'its own, add tenure.local("{module}.__import__").',
+            [module],
+        )
     _followed = _followed[0] if _followed else None, path()
     return True
 
 
-def _note_move(*_: object) -> None:
+def _note_move(event: str, args: tuple[Any, ...]) -> None:
+    global _last_move_was_absolute
+    _last_move_was_absolute = not isinstance(args[0], int) and os.path.isabs(args[0])
     is_the_runtimes = str(sys._getframe(1).f_globals.get("__name__")).startswith("tenure.")
     if not _left and not is_the_runtimes and importing_module(stack()) is None:
         _left.append(path())

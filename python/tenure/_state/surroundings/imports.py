@@ -252,9 +252,13 @@ def _settings_kept(name: str) -> Iterator[None]:
         ends_at_the_callers = (
             name in _received.effects and _received.effects[name].end.place == _callers_now.place
         )
-        if directory.path() != path and not (ends_at_the_callers and directory.keep_move_into_the_copy()):
-            os.fchdir(folder)
-        os.close(folder)
+        try:
+            if directory.path() != path and not (
+                ends_at_the_callers and directory.keeps_move(name, _callers_now.place)
+            ):
+                os.fchdir(folder)
+        finally:
+            os.close(folder)
         sys.argv = line
         if (after := moment.now()) is not before:
             variables.write(before.variables)
