@@ -13,7 +13,14 @@ from support.processes import Program
 from tenure._options import Options
 
 ROOT = Path(__file__).parents[2]
-PAGES = ["README.md", "docs/guide.md", "docs/state.md", "docs/api.md", "docs/coming-from-ray.md", "docs/observing.md"]
+PAGES = [
+    "README.md",
+    "docs/guide.md",
+    "docs/state.md",
+    "docs/api.md",
+    "docs/coming-from-ray.md",
+    "docs/observing.md",
+]
 LINKED = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("changes/*.md")]
 
 

@@ -169,6 +169,22 @@ def test_a_module_may_hold_an_object_whose_class_has_no_module(project, one_work
     assert call(project.load("wrapper", {"wrapper.py": source}).year) == 2020
 
 
+@pytest.mark.parametrize("path", ["'{}/report'", "os.path.join('{}', 'report')"], ids=["literal", "computed"])
+def test_a_plugin_does_not_begin_its_report_again_in_native_code(script, tmp_path, path):
+    plugin = f"import os, pyarrow, registry\nOUT = {path.format(tmp_path)}\n"
+    plugin += "with pyarrow.OSFile(OUT, 'wb') as file: file.write(b'head ')\ndel file\n"
+    plugin += "def export(): pass\nregistry.PLUGINS.append(export)"
+    source = """
+        import registry, plugin
+        with open(plugin.OUT, "a") as file: file.write("row")
+        refused = names(registry.work)
+        tenure.local("registry.PLUGINS")
+        print("plugin" in refused, call(registry.work), open(plugin.OUT).read())
+        """
+    registry = "PLUGINS = []\ndef work(): return 1"
+    assert output_of(script, tmp_path, source, plugin=plugin, registry=registry) == "True 1 head row"
+
+
 def test_the_hook_on_imports_shows_in_no_traceback_or_warning(project):
     project.write({"broken.py": "1 / 0", "old.py": "import warnings; warnings.warn('old', stacklevel=2)"})
     with pytest.raises(ZeroDivisionError) as raised:

@@ -485,7 +485,7 @@ REMEDIES = {
     ),
     "test_a_task_sees_a_change_to_a_module_that_was_loaded_by_its_path[by_path]": send("rates.RATE"),
     "test_settings_that_are_a_default_argument_have_the_drivers_change": send("risk.config.settings"),
-    "test_tasks_run_after_a_change_to_settings_whose_class_looks_up_its_attributes": send("risk.config.settings.values").naming(
-        "risk.config.settings"
-    ),
+    "test_tasks_run_after_a_change_to_settings_whose_class_looks_up_its_attributes": send(
+        "risk.config.settings.values"
+    ).naming("risk.config.settings"),
 }

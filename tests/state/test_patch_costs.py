@@ -30,10 +30,7 @@ def test_a_task_reads_the_drivers_log_after_another_has_only_added_to_it(site, f
         run({first})
         report(run(lambda: case.LOG))
         """
-    assert (
-        start(site, program, case="LOG = []\ndef note(): LOG.append(0)").read(180)
-        == [1, 2, 3, 0][: 3 + (first != "int")]
-    )
+    assert start(site, program, case="LOG = []\ndef note(): LOG.append(0)").read(180) == [1, 2, 3]
 
 
 def test_a_child_reads_its_parents_log_after_other_children_have_only_added_to_it(site):

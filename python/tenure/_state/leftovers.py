@@ -1,9 +1,11 @@
 """What earlier tasks have left in this worker must not reach a task that was promised the caller's value.
 
-That promise covers a sent variable, which is put back before each task. It also covers a module's object that
-the script has as a global: a function's own calls may build on their changes to it, as with any of its
-globals, but another function gets a fresh worker.
+That promise covers a sent variable, which is put back before each task. It also covers an object that was
+assigned to a module, and a module's object that the script has as a global. A function's own calls may build
+on their changes to those, as with any of its globals, but another function gets a fresh worker.
 """
+
+from collections.abc import Iterator
 
 from tenure._contents import PickleWatch
 from tenure._state import declarations, digests, modules, references, refusal
@@ -23,10 +25,18 @@ def clear_for(function: object, snapshot: Snapshot) -> None:
     if snapshot.values:
         _put_back_sent(snapshot, is_first=last is None)
     if function is not last:
-        for place in [it for it in references.shared if _is_promised(it, snapshot)]:
+        for place in [it for it in {*references.shared, *_assigned(snapshot)} if _is_promised(it, snapshot)]:
             wanted = snapshot.facts.digests[place[0]].variables[place[1]].digest
             if _may_have_changed(place) and last is not None:
                 _insist(place, wanted)
+
+
+def _assigned(snapshot: Snapshot) -> Iterator[Place]:
+    """Those that still have the object which was assigned. A task may have changed that in place."""
+    for place, versions in snapshot.values.items():
+        is_given = versions[-1].time != LAST and worker.receiver.has_shown(place)
+        if is_given and worker.receiver.is_untouched(place) and references.has_identity(modules.read(place)):
+            yield place
 
 
 def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:

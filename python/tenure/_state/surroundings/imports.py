@@ -100,7 +100,7 @@ def recording(name: str, *, is_job: bool) -> Iterator[None]:
         _values[name] = library_values.read(for_an_import=True)
     _thread.imports.append((name, inner))
     try:
-        with native_writes.observing(is_job) as written:
+        with native_writes.observing(name, is_job) as written:
             yield
     finally:
         _thread.imports.pop()

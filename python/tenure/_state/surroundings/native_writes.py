@@ -1,7 +1,8 @@
 """The files that a caller's import has written in native code or in a command.
 
 No hook can stop a worker's import from emptying those, so the worker refuses the import beforehand. The
-caller looks only at the files that its command line or a command names, and at those that are left open.
+caller looks only at the files that are left open, and at those that are named by its command line, by a
+command, or by the module's own strings.
 """
 
 import contextlib
@@ -11,13 +12,16 @@ import os
 import stat
 import sys
 import threading
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._code import commands, folders, writes
+from tenure._code import commands, folders, local, writes
 from tenure._native import add_audit_hook
+from tenure._state import modules
 
 _MOST_ARGUMENTS = 200
+_LONGEST_PATH = 1024
 
 _Stamp = tuple[int, int, int] | None
 
@@ -45,7 +49,7 @@ _thread = _Observed()
 
 
 @contextlib.contextmanager
-def observing(is_job: bool) -> Iterator[list[Written]]:
+def observing(name: str, is_job: bool) -> Iterator[list[Written]]:
     """The list is filled as the import ends. Installed packages are not guarded, so theirs stays empty."""
     if not is_job:
         yield []
@@ -53,16 +57,29 @@ def observing(is_job: bool) -> Iterator[list[Written]]:
     _watch()
     words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_ARGUMENTS] for it in str(word).split("="))
     before, of_python, found = _stamps_of(words), set[str](), list[Written]()
-    descriptors = _descriptors()
+    descriptors, began_ns = _descriptors(), time.time_ns()
     _thread.imports.append((before, of_python))
     try:
         yield found
     finally:
         _thread.imports.pop()
     stamps = {path: new for path, old in before.items() if _is_rewritten(old, new := _stamp_of(path))}
+    named = _stamps_of(_paths_among(modules.namespace_of(sys.modules.get(name)).copy().values()))
+    stamps |= {path: it for path, it in named.items() if path not in before and _is_newer(it, began_ns)}
     stamps |= dict.fromkeys(filter(None, map(_emptied_file, _descriptors() - descriptors)))
     for path in stamps.keys() - of_python:
         found.append(Written(path, folders.identity(os.path.dirname(path)), stamps[path]))
+
+
+def _paths_among(values: Iterable[object]) -> list[str]:
+    texts = (str(it) for it in values if type(it) is str or type(it).__name__ == "PosixPath")
+    paths = [it for it in texts if len(it) < _LONGEST_PATH and ("/" in it or "." in it) and "\n" not in it]
+    return paths[:_MOST_ARGUMENTS]
+
+
+def _is_newer(stamp: _Stamp, began_ns: int) -> bool:
+    """A file from the future has the time of another machine's clock, which shows nothing."""
+    return stamp is not None and began_ns < stamp[2] <= time.time_ns()
 
 
 def _is_rewritten(old: _Stamp, new: _Stamp) -> bool:
@@ -109,9 +126,18 @@ def _watch() -> None:
             else:
                 before.update(_stamps_of(commands.words_of(event, args)) | before)
 
+    def note_literals(event: str, args: tuple[Any, ...]) -> None:
+        code = args[0]
+        if not _thread.imports or getattr(code, "co_name", "") != "<module>":
+            return
+        if code.co_filename.startswith("/") and local.is_local(code.co_filename):
+            before = _thread.imports[-1][0]
+            before.update(_stamps_of(_paths_among(code.co_consts)) | before)
+
     def note_change(path: str, event: str) -> None:
         for _, of_python in _thread.imports:
             of_python.add(path)
 
     add_audit_hook([*commands.EVENTS, "sqlite3.connect"], note)
+    add_audit_hook(["exec"], note_literals)
     writes.watch_all(note_change)
