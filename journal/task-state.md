@@ -69,6 +69,9 @@ An object that the script has imported is compared with the caller's digest when
 
 ## What went wrong
 
+- **A review found two regressions behind tests that had been edited.** A worker imports a plugin that no task uses, and one that began its report in native code emptied it again. The guard on repeated
+  imports now also looks at the files that a module's own strings name, which refuses that program. The import's other side effects are still repeated, and the old programs are back as open cases: only a
+  guess at what tasks can reach could avoid the import. And an assigned list reached one function with another's entries, according to its worker. That now takes a fresh worker, and the old expectation is back.
 - **Watching every function's text and annotations** mended a stale docstring, and made a passing test silently wrong: a new docstring sent the function again, which restarted its tasks' count.
   They are now watched only if some of the function's code names one, or `getattr`. A label that only a library reads can still be stale.
 - **`check/` was refused for its own counter**, `load.numbers`. It and three loads of `acceptance/` now declare their counters and caches. The frozen programs need only `tenure.toml`.
@@ -91,9 +94,8 @@ Leaving those out of the group needs a guess at which modules tasks load. A wron
 | Tests that counted workers with `len(set(...))` | They would have counted `"error"` as a worker, and now reject it. |
 | Tests that expected `"has changed m.X"` | They expect the new text. A difference now refuses every task that loads the module, and not only those that read the variable. |
 | A module that opens its output with `"w"` at import | The task was right and the file kept. Now it raises, and the file is kept. |
-| Tests that a worker imports no unused plugin (`test_stand_ins`, `test_own_state`, `test_patch_costs`) | Plugins are imported with their registry. They expect that, or declare the registry `local` and still expect no import. |
+| Tests that a worker imports no unused plugin (`test_stand_ins`, `test_own_state`, `test_patch_costs`) | Plugins are imported with their registry. They expect that, or declare the registry `local` and still expect no import. Three undeclared cases stay as open ones. The one whose plugin is still being imported raises. |
 | A pool whose registry has a class of the module that is the program | Every call raises, where only those that read it did. The program still runs once. |
-| A task reads a log after another has added to it | It expects that entry too, as one process has it. |
 | A variable that no code mentions | It expected errors from the ninth value on, and now expects every value. |
 | Removed from `test_patch_costs`, as costs of the old design | A list that only a docstring mentions; no copy of an unread table; no worker for unread variables; two that counted the old readings; the limit after 20 s. The second and third are the costs above. |
 | Two tests of `test_machines` whose imports rewrite a file | One expects the refusal and the kept file. The other expects the refusal, and then the right value with `local`. |

@@ -118,8 +118,16 @@ def test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call(site
     assert "error" not in workers and len(workers) < 14
 
 
-@pytest.mark.parametrize("when", ["after", "during", "control"])
-def test_a_worker_does_not_import_a_module_for_a_registry_that_is_local(site, when):
+@pytest.mark.parametrize(
+    ("when", "declared"),
+    [
+        *((it, ["registry.ROUTES"]) for it in ("after", "during")),
+        pytest.param("after", [], marks=pytest.mark.xfail(reason="R41", raises=AssertionError, strict=True)),
+        ("control", []),
+    ],
+    ids=["after, local", "during, local", "after", "control"],
+)
+def test_a_worker_does_not_import_a_module_for_a_registry_that_no_task_reads(site, when, declared):
     registry = """
         import os
         ROUTES = {}
@@ -135,9 +143,9 @@ def test_a_worker_does_not_import_a_module_for_a_registry_that_is_local(site, wh
         if {when == "during"} and hasattr(os, "IS_DRIVER"):
             SEEN = tenure.get(tenure.remote(registry.has_started).remote(), timeout=80)
         """
-    program = """
+    program = f"""
         import os, registry
-        tenure.local("registry.ROUTES")
+        tenure.local(*{declared})
         os.IS_DRIVER = run(int) == 0
         import server
         report([server.SEEN, run(registry.has_started, timeout=80)])
