@@ -6,10 +6,7 @@ from support.marks import REPRODUCTION
 
 pytestmark = REPRODUCTION
 
-EXPECTED_ERRORS = {"test_the_error_does_not_advise_keeping_a_result_that_was_kept": "give it keep=True"}
 
-
-@pytest.mark.xfail(reason="W990")
 def test_the_error_does_not_advise_keeping_a_result_that_was_kept(site):
     nodes = site.add_nodes(2)
     driver = site.start("""
@@ -33,3 +30,4 @@ def test_the_error_does_not_advise_keeping_a_result_that_was_kept(site):
         pytest.fail(driver.output())
     advises_keeping = "give it keep=True" in driver.output()
     assert not advises_keeping
+    assert "every copy of this one" in driver.output()

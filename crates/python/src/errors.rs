@@ -68,13 +68,24 @@ fn describe(py: Python<'_>, failure: &Failure) -> PyErr {
             result.owner.node
         )),
         Cause::Freed => freed(*result),
-        Cause::Nondeterministic { opaque_type: Some(name) } => NondeterministicTaskError::new_err(format!(
-            "{subject} was run again on node {node} to replace a lost value, and the two could not be shown \
+        Cause::Nondeterministic { opaque_type: None, was_kept: true } => {
+            NondeterministicTaskError::new_err(format!(
+                "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
+             Its results are kept, but every copy of this one, or of one made from it, has been lost. That \
+             can happen when nodes fail together while the owner lacks the room or the bandwidth for a copy \
+             of its own. To rule it out, read the result and put it, or give the task verify=False to accept \
+             either value."
+            ))
+        }
+        Cause::Nondeterministic { opaque_type: Some(name), .. } => {
+            NondeterministicTaskError::new_err(format!(
+                "{subject} was run again on node {node} to replace a lost value, and the two could not be shown \
              to be equal. The value contains a {name}, which cannot be compared, because equal objects of \
              that type may pickle differently. If the task is deterministic, return that object's data \
              instead, or give the task verify=False to accept either value."
-        )),
-        Cause::Nondeterministic { opaque_type: None } => NondeterministicTaskError::new_err(format!(
+            ))
+        }
+        Cause::Nondeterministic { opaque_type: None, .. } => NondeterministicTaskError::new_err(format!(
             "{subject} was run again on node {node} to replace a lost value, and returned a different one. \
              Make it deterministic (seed its random numbers, and let no time or address affect its value \
              or the order of its dicts and rows). Or give it keep=True, so that its results get second copies, \

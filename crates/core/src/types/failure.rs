@@ -37,6 +37,8 @@ pub enum Cause {
     /// A rebuild's digest differed. If the value has this type in it, the two may have been equal even so.
     Nondeterministic {
         opaque_type: Option<Box<str>>,
+        /// Whether the result was doubted, so that it was rebuilt only because its second copy had gone too.
+        was_kept: bool,
     },
     /// A rebuild's digest differed on each kind of platform that was left, and last on `ran_on`.
     UnlikePlatform {

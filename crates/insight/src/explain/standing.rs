@@ -113,10 +113,10 @@ fn failed(evidence: &Evidence, Failure { result, task, node, cause, .. }: &Failu
         }
         Cause::OwnerLost => "was lost with its owner".into(),
         Cause::Freed => "had been freed".into(),
-        Cause::Nondeterministic { opaque_type: None } => {
+        Cause::Nondeterministic { opaque_type: None, .. } => {
             format!("gave a different value when it ran again on {node}; seed it")
         }
-        Cause::Nondeterministic { opaque_type: Some(name) } => {
+        Cause::Nondeterministic { opaque_type: Some(name), .. } => {
             format!("ran again on {node}, and could not be verified because its value contains a {name}")
         }
         Cause::UnlikePlatform { made_on, ran_on } => {

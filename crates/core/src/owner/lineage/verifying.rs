@@ -118,7 +118,10 @@ pub(in crate::owner) fn failure(
             made_on: platforms.describe(made_on).clone(),
             ran_on: platforms.describe(ran_on).clone(),
         },
-        _ => Cause::Nondeterministic { opaque_type: output.opaque_type.clone() },
+        _ => Cause::Nondeterministic {
+            opaque_type: output.opaque_type.clone(),
+            was_kept: state.results.get(result).is_some_and(|entry| entry.is_doubted),
+        },
     };
     let (result, task) = (state.results.owner.result(result), Some(task.template.name.clone()));
     // If its own tasks had to use another kind, it may match once theirs is back.
