@@ -35,17 +35,20 @@ They were on real machines: four cores for the drivers, one for the head, and tw
 | 3 | 900eaffc | 20 Mbit/s, 40 ms | In 165 s: a kill, a power cut, a pause, a one-way cut, the drivers cut off for 24 s and declared dead, and a machine destroyed. | No wrong value and no loss. One read took 36 s, with the link full of the drivers' copies on their way back to the nodes. `tenure status` timed out once on that link. |
 | Large | 9e611053 | Fast | A job with 4 million results on one node ends. | No verdict. Its 4.1 GiB were free at the first look, after about 5 s. The other job's slowest call took 0.07 s, and all 100 handles were readable. |
 | 4 | 328d3ff6 | 50 Mbit/s, 40 ms, 0.5% lost | In 105 s: a silent power cut, a node killed while the head was down, a cut between the drivers and one node, and a power cut of all four nodes. | No wrong value. **One QuantLib result was lost.** It was first read in the second in which all four nodes lost power, which is the exception `BothCopiesLost`. The link was made fast again for the last 24 reads. |
+| 5 | dd513f6f | Fast | As in run 2. | No wrong value and no loss. 7,260 reads under changing state, 8,307 of QuantLib's results, and 13 broken pools. |
 
 After runs 1 and 2, all 4,240 files whose tasks had returned were whole, and so was every other file from `tenure.output`. Of the 4,258 plain copies, 4,114 were damaged.
-Killed workers had left 15 drafts.
+Killed workers had left 15 drafts. The 2,920 of runs 4 and 5 were whole too, as were the 494 of run 3 that were not on the destroyed machine.
+
+The task with a fallback was seen to catch an `OwnerLostError` only in runs 1 and 2, and its value was right.
 
 A first trial on one machine showed wrong values. The client's own cache lacked a part of its key, and they went when that was mended.
 
 ## What was found
 
-- **W990.** The error for a kept result that has lost both copies advises `keep=True`, and does not say that there were two. `tests/rebuilds/test_both_copies_lost.py` is its expected failure.
+- **W990.** The error for a kept result that has lost both copies advised `keep=True`, and did not say that there were two. 6a01e2dc mended that, and `tests/rebuilds/test_both_copies_lost.py` tests it.
 - Reading many lost results one at a time is slow if their states differ. After all four nodes had lost power, 1,820 took about 85 s on the fast link. The likely cause is that each state starts a worker.
 
 ## What was not checked
 
-joblib and Dask, a shared file system, standby heads, machines of different kinds, and another job's silent driver. Attempts that overlap were checked only through `tenure.output`, on each machine's own disk.
+Any commit after dd513f6f, joblib and Dask, a shared file system, standby heads, machines of different kinds, and another job's silent driver. Attempts that overlap were checked only through `tenure.output`, on each machine's own disk.
