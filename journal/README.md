@@ -18,6 +18,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
+| [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
+| [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
 
 | Structure | |
@@ -105,9 +107,10 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
-| [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. The title of an open one ends in "(open)". |
+| [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
-| [progress](progress.md) | Which of those are fixed, what was checked, and what is to be done next. |
+| [progress-to-c2763174](progress-to-c2763174.md) | Where those bugs stood at c2763174, and leads that were not followed. |
+| [progress](progress.md) | What has landed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
