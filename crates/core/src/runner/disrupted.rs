@@ -66,7 +66,8 @@ pub(super) fn instead_of_fallback(slot: &mut Slot, ending: &Ending, has_stray_re
         return None;
     }
     // The error may be that of an earlier task's thread, and must not be shown as this task's. A new worker has none.
-    Some(if has_stray_reads {
+    // If the loss was only presumed, the attempt waits for the verdict. Once that has come, it has no reason to rest.
+    Some(if has_stray_reads || slot.missed.is_some() {
         Ending::Abandoned
     } else {
         Ending::Raised { summary, exception: None, retry: false }
