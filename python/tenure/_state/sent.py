@@ -171,7 +171,10 @@ def _parts_of(place: Place) -> list[Place]:
 def _is_at_its_own_name(place: Place, value: object) -> bool:
     if issubclass(type(value), Enum):
         return modules.owner_of(place)[0] is type(value)
-    return type(value) is FunctionType and history.is_as_imported(place, value)
+    if type(value) is not FunctionType or not history.is_as_imported(place, value):
+        return False
+    # A closure that pickle cannot find by its name is copied whole, which also brings its variables.
+    return not value.__closure__ or "<" not in value.__qualname__
 
 
 def _is_code(value: object) -> bool:
