@@ -168,3 +168,13 @@ def only_this_files_modules(request):
     hidden = {name: sys.modules.pop(name) for name in others}
     yield
     sys.modules.update(hidden)
+
+
+@pytest.fixture
+def only_own_module_checked(request, declarations):
+    """For a case that makes very many calls, or counts their bytes.
+
+    Collecting the whole suite imports dozens of helper modules. Each call would check them all, and each
+    function's pickle would carry their digests.
+    """
+    tenure.local(*(it for it in tenure._state.modules.job_modules() if it != request.module.__name__))

@@ -7,6 +7,8 @@ import signal
 import sys
 from pathlib import Path
 
+import pytest
+
 import tenure
 from support import MIB
 from support.looking import ask, fetch, next_line, say
@@ -220,6 +222,7 @@ def test_a_log_of_many_short_lines_is_read_in_little_memory(cluster):
     assert memory_mib(node, "VmHWM") < 200
 
 
+@pytest.mark.usefixtures("only_own_module_checked")
 def test_a_timeline_keeps_the_newest_runs_and_costs_the_head_no_more_for_more_nodes(cluster):
     nodes = cluster.start(12, cpus=1)
     for node in nodes:

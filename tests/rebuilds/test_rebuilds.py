@@ -277,6 +277,7 @@ def test_verify_false_delivers_a_rebuild_that_differs(cluster, trace):
     assert trace.count("roll") == 2
 
 
+@pytest.mark.usefixtures("only_own_module_checked")
 def test_recipes_that_were_packed_onto_the_owners_disk_are_read_back(cluster):
     chains, links, size = 1100, 5, 256 << 10  # Each value is larger than its history, so none is fetched.
 

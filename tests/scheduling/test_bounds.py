@@ -11,6 +11,8 @@ from loads.confines import CannotConfine
 
 from support.clusters import own_loopback
 
+pytestmark = pytest.mark.usefixtures("only_own_module_checked")
+
 
 def run(name: str, scale: float = 0.02) -> dict[str, float]:
     gc.collect()  # The gauges count every store in this process, and garbage may hold an earlier test's.
