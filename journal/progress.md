@@ -5,7 +5,7 @@
 | Issue | Landed | Left |
 |---|---|---|
 | 58, structure | CI in one queue. The core's layers and names. Tests by subject. A README of 5 KB, a short changelog, design pages and a glossary. `make quick`, a manylinux_2_28 wheel, Python 3.14, and the oldest joblib and Dask. One seam: the rule for running again. | `python/tenure` in packages with no cycle: only `_state`, `_connectors`, `_code` and `_api` exist. Three seams. The folders inside `owner/` still import each other. Test files that mix subjects. CI has not been run on 2 cores. |
-| 56, state | The checked rule, for tasks and all three connectors, with everything that the design marked as not built. The inference is deleted. | The two regressions below. `python/tenure` has 24,116 lines, for a goal of 16,000. Most open cases have had no real attempt. Several limits were not shown on Ray and loky. |
+| 56, state | The checked rule, for tasks and all three connectors, with everything that the design marked as not built. The inference is deleted. | The two regressions below. `python/tenure` has 24,116 lines, for a goal of 16,000. Six files still read bytecode or source for the script's globals. Most open cases have had no real attempt. Several limits were not shown on Ray and loky. |
 | 57, faults | Bounded steps, second copies on other machines with `keep=`, rules 2, 3 and 4, the cause of chaos seed 11303, R5, R13, R124, R151, and control groups. | **Rule 1, leases and the filter, is not begun**, so two attempts can still spoil a plainly written file. K13 and R24. Five kinds of step are still unbounded. The checks of "Done when". |
 
 No stored format exists yet.
@@ -50,6 +50,7 @@ The issue on state forbids the first two.
 | `a_long_history_is_cut`, `recipes_that_were_packed` | Their driver is pytest, which has 67 helper modules once it has collected everything. Those cost 189 µs a call and 49 KB a function. | The tests declare those modules local. No limit changed. |
 | `a_set_up_that_has_begun_a_report`, two cases | `send` of a module's closure left out its variables, and the check refused it. | It is sent whole. |
 
+- The second whole run, at 62a74200, failed one test on all four Pythons. A late mend to the guard on imports read the `__name__` of a value's class, which ran a metaclass's code.
 - A postponed interrupt was sometimes lost, also at c2763174: its thread got the GIL just as the task entered `sleep`. It is now sent until it is handled.
 - Not run since the core changed: the model checks, the planted bugs, the fuzzers, the soak, the audit, and most of `check/`. `check/PROMISES.md` still lists the old promises about state.
 

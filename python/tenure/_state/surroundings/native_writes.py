@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
+from pathlib import PosixPath
 from typing import Any, NamedTuple
 
 from tenure._code import commands, folders, local, writes
@@ -72,7 +73,7 @@ def observing(name: str, is_job: bool) -> Iterator[list[Written]]:
 
 
 def _paths_among(values: Iterable[object]) -> list[str]:
-    texts = (str(it) for it in values if type(it) is str or type(it).__name__ == "PosixPath")
+    texts = (str(it) for it in values if type(it) is str or type(it) is PosixPath)
     paths = [it for it in texts if len(it) < _LONGEST_PATH and ("/" in it or "." in it) and "\n" not in it]
     return paths[:_MOST_ARGUMENTS]
 
