@@ -1,0 +1,59 @@
+"""Folders and buckets behave alike."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support.s3 import S3Server
+
+CHECKS = """
+import sys
+from concurrent.futures import ThreadPoolExecutor
+import pytest
+from tenure._storage import open_address
+
+storage, neighbour = open_address(sys.argv[1] + "/a [b]*"), open_address(sys.argv[1] + "/a b")
+neighbour.write("x/y/file", b"")
+assert storage.names() == []
+with pytest.raises(FileNotFoundError):
+    storage.read("absent")
+storage.write("x/y/file", b"old")
+storage.write("x/y/file", b"012", memoryview(b"3456"))
+storage.write("x/y2", b"")
+assert storage.read("x/y/file") == b"0123456" and storage.read("x/y2") == b""
+assert storage.under("x").read("y/file", 2, 3) == b"234" and storage.read("x/y/file", 5, 9) == b"56"
+assert (storage.names(), storage.names("x"), storage.names("x/y2")) == (["x"], ["y", "y2"], [])
+
+def create(number):
+    try:
+        storage.create("first", b"%d" % number)
+    except FileExistsError:
+        return None
+    return b"%d" % number
+
+assert list(filter(None, ThreadPoolExecutor(8).map(create, range(8)))) == [storage.read("first")]
+for path in "x/y", "x/y", "first":
+    storage.remove(path)
+assert (storage.names(), storage.names("x"), neighbour.names("x/y")) == (["x"], ["y2"], ["file"])
+"""
+
+
+def test_a_folder_keeps_files(tmp_path):
+    subprocess.run([sys.executable, "-c", CHECKS, tmp_path], check=True)
+
+
+def test_a_bucket_keeps_files(tmp_path):
+    with S3Server(tmp_path) as s3:
+        subprocess.run(
+            [sys.executable, "-c", CHECKS, s3.address], check=True, env=os.environ | s3.environment
+        )
+
+
+@pytest.mark.parametrize("address", ["", "s3://", "ftp://host/folder"])
+def test_any_other_address_is_refused(address):
+    from tenure._storage import open_address
+
+    with pytest.raises(ValueError, match="neither the path of a folder nor"):
+        open_address(address)
