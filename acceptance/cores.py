@@ -25,7 +25,7 @@ def cpu_seconds() -> Counter:
     me, seconds = psutil.Process(), Counter()
     for process in [me, *me.children(recursive=True)]:
         try:
-            kind = "driver" if process == me else "workers" if "tenure._fork_server" in process.cmdline() else "nodes"
+            kind = "driver" if process == me else "workers" if "tenure._worker.fork_server" in process.cmdline() else "nodes"
             times = process.cpu_times()
         except psutil.Error:
             continue

@@ -19,9 +19,9 @@ FAILS = "\n\ndef {}(*args, **options):\n    raise RuntimeError('broken on purpos
 
 # The text that is added to each of the package's files.
 BREAKAGES = {
-    "init": {"_session.py": FAILS.format("init")},
-    "tasks": {"_loaded.py": FAILS.format("begin")},
-    "everything": {"_session.py": FAILS.format("init"), "__main__.py": FAILS.format("main")},
+    "init": {"_api/session.py": FAILS.format("init")},
+    "tasks": {"_functions/loaded.py": FAILS.format("begin")},
+    "everything": {"_api/session.py": FAILS.format("init"), "__main__.py": FAILS.format("main")},
 }
 
 

@@ -6,11 +6,12 @@ import signal
 import sys
 from typing import NoReturn
 
-from tenure import _native, _signals
+from tenure import _native
+from tenure._interpreter import signals
 
 
 def main() -> None:
-    _signals.reset_inherited()
+    signals.reset_inherited()
     if sys.argv[1:2] == ["up"]:
         _keep_descriptors_from_children()
     if os.getpid() == 1 and sys.argv[1:2] == ["node"]:

@@ -3,7 +3,7 @@ from concurrent.futures import Future
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
 
-from tenure._options import Options
+from tenure._api.options import Options
 
 __all__ = [
     "LEAVES_COMMANDS",

@@ -10,7 +10,7 @@ import pytest
 
 import tenure
 from support.processes import Program
-from tenure._options import Options
+from tenure._api.options import Options
 
 ROOT = Path(__file__).parents[2]
 PAGES = [

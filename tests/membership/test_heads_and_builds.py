@@ -20,7 +20,7 @@ pytestmark = REPRODUCTION
 
 @pytest.mark.parametrize(
     ("edited", "is_refused"),
-    [("_setup.py", True), ("_code/sources.py", True), (".#_setup.py", False), (None, False)],
+    [("exceptions.py", True), ("_code/sources.py", True), (".#exceptions.py", False), (None, False)],
 )
 def test_a_driver_is_refused_if_any_module_of_its_build_differs(site, tmp_path, edited, is_refused):
     """The pinned messages do not describe what Python pickles, and the protocol's number is the same."""

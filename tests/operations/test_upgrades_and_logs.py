@@ -23,7 +23,7 @@ pytestmark = REPRODUCTION
 
 # Upgrades
 
-NEEDS_THE_ADDITION = "\nfrom tenure._process import NEW_IN_THIS_BUILD\n"
+NEEDS_THE_ADDITION = "\nfrom tenure._interpreter.singletons import NEW_IN_THIS_BUILD\n"
 
 
 @pytest.mark.parametrize("is_upgraded", [True, False], ids=["upgraded", "control"])

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenure import _platform
+from tenure._api import platform as _platform
 
 CASES = {
     "none": ("0::/unit", {"unit/cpu.max": "max 100000"}, []),

@@ -15,7 +15,7 @@ from numpy._core import _multiarray_umath as umath
 import tenure
 from support.tasks import digest, digest_of, get
 from support.trace import eventually, this_node
-from tenure import _platform
+from tenure._api import platform as _platform
 from tenure.exceptions import NondeterministicTaskError
 
 HIDDEN = [name for name in umath.__cpu_dispatch__ if umath.__cpu_features__[name]]
@@ -201,7 +201,7 @@ def test_another_version_of_a_library_is_another_platform(cluster, tmp_path):
 
 
 def test_describing_a_platform_does_not_load_numpy():
-    script = "import sys, tenure._platform as it; it.describe(); sys.exit('numpy' in sys.modules)"
+    script = "import sys, tenure._api.platform as it; it.describe(); sys.exit('numpy' in sys.modules)"
     subprocess.run([sys.executable, "-c", script], check=True)
 
 

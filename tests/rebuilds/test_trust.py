@@ -16,8 +16,8 @@ import pytest
 import tenure
 from support.clusters import ON_MODEL
 from support.tasks import echo, get
-from tenure._digests import dump_result
 from tenure._native import digest
+from tenure._values.digests import dump_result
 
 
 @dataclasses.dataclass(frozen=True, slots=True, order=True)

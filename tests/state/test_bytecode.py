@@ -15,7 +15,9 @@ pytestmark = REPRODUCTION
 
 READ = """
 import json, sys, types
-from tenure import _arguments, _bytecode, _originals
+from tenure._script_globals import arguments as _arguments
+from tenure._interpreter import bytecode as _bytecode
+from tenure._values import originals as _originals
 
 def functions_in(code):
     for inner in (it for it in code.co_consts if type(it) is types.CodeType):
@@ -51,7 +53,7 @@ def test_a_python_with_an_unknown_instruction_is_refused():
     program = """if 1:
         import dis
         dis.opname[dis.opmap["STORE_SUBSCR"]] = dis._all_opname[dis.opmap["STORE_SUBSCR"]] = "STORE_ITEM"
-        from tenure import _bytecode
+        from tenure._interpreter import bytecode as _bytecode
         _bytecode.uses_in((lambda: 1).__code__)
         """
     errors = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr

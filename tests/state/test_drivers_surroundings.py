@@ -232,7 +232,7 @@ PROGRAMS = {
     ),
     "one that is local is not sent": (
         """
-        from tenure import _sending
+        from tenure._functions import sending as _sending
         call(int), tenure.local("os.environ.PASSWORD")
         os.environ["PASSWORD"] = "only for the driver"
         import early
@@ -344,7 +344,7 @@ seen.append(call(late) == late())
     "a secret that the driver inherits and deletes is not sent": (
         """
         import early
-        from tenure import _sending
+        from tenure._functions import sending as _sending
         secret = os.environb.pop(b"ACCEPTANCE_NODE")
         seen.append(b"C%c%s" % (len(secret), secret) in _sending.dump_function(_sending.Sending(read))[0])
         """,

@@ -464,7 +464,7 @@ def test_an_import_that_calls_a_generic_function_sees_the_drivers_change(site, d
 @pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])
 @pytest.mark.parametrize("keyword", [pytest.param("type ", id="statement"), pytest.param("", id="control")])
 def test_a_function_runs_if_its_annotation_is_an_alias_of_the_scripts(site, keyword):
-    """It raises `AttributeError: Can't get attribute 'Vector' on <module 'tenure._fork_server'>`."""
+    """It raises `AttributeError: Can't get attribute 'Vector' on <module 'tenure._worker.fork_server'>`."""
     script = f"""
         {keyword}Vector = list[float]
         def total(values: Vector) -> float:

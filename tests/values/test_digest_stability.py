@@ -45,8 +45,8 @@ from scipy import interpolate, optimize, signal, sparse, stats
 from sklearn import gaussian_process, linear_model, model_selection, preprocessing, utils
 
 from support import corpus, marks
-from tenure._digests import dump_result
 from tenure._native import digest
+from tenure._values.digests import dump_result
 
 pytestmark = [*marks.REPRODUCTION, pytest.mark.own_process]
 

@@ -14,8 +14,8 @@ import tenure
 from support import corpus
 from support.clusters import ON_MODEL
 from support.tasks import get
-from tenure._digests import dump_result
 from tenure._native import digest
+from tenure._values.digests import dump_result
 from tenure.exceptions import NondeterministicTaskError
 
 # Prints the digests of values that are equal in every process, although they pickle differently.
@@ -330,7 +330,7 @@ def test_tables_still_find_none_once_its_hash_is_fixed(script):
     """A node's `sitecustomize` may have made any of these before its fork server begins."""
     program = script("""
         import collections, functools, typing
-        from tenure import _none_hash
+        from tenure._interpreter import none_hash as _none_hash
 
         def keys(): return [None, *((number, None) for number in range(99)), frozenset([frozenset([None])])]
         def is_missing(value): return value in {None, ""}

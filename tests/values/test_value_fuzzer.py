@@ -25,7 +25,12 @@ from scipy import sparse, stats
 import tenure
 from support.scenes.stores import permissions
 from support.tasks import get
-from tenure import _builtin_values, _columns, _digests, _native, _pickling, _task_errors
+from tenure import _native
+from tenure._values import builtin_values as _builtin_values
+from tenure._values import columns as _columns
+from tenure._values import digests as _digests
+from tenure._values import pickling as _pickling
+from tenure._values import task_errors as _task_errors
 
 PICKLERS = {
     "value": _pickling.dump_value,

@@ -136,7 +136,8 @@ fn start_once_routed(
 /// Only that they exist. Importing them is left to the fork server, so that the node joins at once.
 fn check_modules(interpreter: &Path, modules: &[String]) -> Result<()> {
     if !modules.is_empty() {
-        let check = Command::new(interpreter).args(["-P", "-m", "tenure._preload"]).args(modules).output()?;
+        let check =
+            Command::new(interpreter).args(["-P", "-m", "tenure._worker.preload"]).args(modules).output()?;
         let why = String::from_utf8_lossy(&check.stderr);
         ensure!(check.status.success(), "{}; install it there, or take it out of --preload", why.trim());
     }

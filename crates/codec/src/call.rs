@@ -15,7 +15,7 @@ pub struct Program<'a> {
     pub function: FunctionPickle<'a>,
     /// Tells apart functions that have equal pickles, but each its own closure and globals.
     pub identity: u64,
-    /// When it was pickled, by `tenure._classes.now`.
+    /// When it was pickled, by `tenure._values.classes.now`.
     pub time: u64,
     /// The pickled tuple of the exception classes to retry, if there are any.
     #[serde(borrow, with = "serde_bytes")]

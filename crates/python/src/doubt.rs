@@ -3,7 +3,7 @@
 //! Ids, timing, the cluster's state and the text of a child's error all differ between runs of a deterministic
 //! task. So every use of the runtime causes doubt unless it is listed here, and the owner keeps a copy of a doubted
 //! result. Doubt lasts for the worker's life, because a later task may use what an earlier one has cached.
-//! `tenure._trust` judges the values themselves, and the native libraries that the worker loads. The `keep` option
+//! `tenure._values.trust` judges the values themselves, and the native libraries that the worker loads. The `keep` option
 //! overrides all of this.
 
 use std::ffi::OsStr;

@@ -159,7 +159,7 @@ pub fn interpreter(py: Python<'_>) -> PyResult<PathBuf> {
 }
 
 pub fn platform(py: Python<'_>) -> PyResult<Platform> {
-    py.import("tenure._platform")?.call_method0("describe")?.extract().map(Platform)
+    py.import("tenure._api.platform")?.call_method0("describe")?.extract().map(Platform)
 }
 
 fn credentials(py: Python<'_>) -> PyResult<Credentials> {

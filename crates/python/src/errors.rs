@@ -228,7 +228,7 @@ pub fn unpicklable(py: Python<'_>, what: &str, error: PyErr) -> PyErr {
 pub fn raised(failure: &Failure, report: &Bound<'_, PyAny>) -> PyErr {
     let task = failure.task.as_deref().unwrap_or("<unknown>");
     let origin = (report, task, failure.result.to_string(), failure.node.to_string());
-    let module = report.py().import("tenure._task_errors");
+    let module = report.py().import("tenure._values.task_errors");
     let error = module.and_then(|module| module.call_method1("unpack", origin));
     note_if_disruptive(report.py(), failure, error.map_or_else(|error| error, PyErr::from_value))
 }

@@ -88,7 +88,7 @@ impl ObjectRef {
 
     /// A `concurrent.futures.Future` of the value. Cancelling it does not cancel the task.
     fn future<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        slf.py().import("tenure._futures")?.call_method1("future", (slf,))
+        slf.py().import("tenure._api.futures")?.call_method1("future", (slf,))
     }
 
     fn _check_usable(&self) -> PyResult<()> {
@@ -96,7 +96,7 @@ impl ObjectRef {
     }
 
     fn __await__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
-        slf.py().import("tenure._futures")?.call_method1("awaited", (slf,))
+        slf.py().import("tenure._api.futures")?.call_method1("awaited", (slf,))
     }
 
     fn __repr__(&self, py: Python<'_>) -> String {
@@ -124,7 +124,7 @@ impl ObjectRef {
 
     /// Any pickler but the runtime's own gets a name, which keeps nothing alive.
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
-        let client = py.import("tenure._session")?.getattr("current")?;
+        let client = py.import("tenure._api.session")?.getattr("current")?;
         if let Ok(client) = client.cast::<Client>()
             && client.get().session.channel.is_open()
         {
@@ -137,7 +137,7 @@ impl ObjectRef {
 /// Unpickles a handle that was pickled outside the runtime.
 #[pyfunction]
 pub fn load_name<'py>(py: Python<'py>, name: &[u8]) -> PyResult<Bound<'py, PyAny>> {
-    py.import("tenure._session")?.call_method0("client")?.call_method1("load_name", (name,))
+    py.import("tenure._api.session")?.call_method0("client")?.call_method1("load_name", (name,))
 }
 
 /// The inverse of `ObjectRef.binary`.

@@ -64,7 +64,7 @@ impl Code {
     }
 }
 
-/// `tenure._options.Options`, which has been checked.
+/// `tenure._api.options.Options`, which has been checked.
 #[derive(FromPyObject)]
 pub struct Options<'py> {
     num_returns: u32,

@@ -188,9 +188,9 @@ def _describe_change(name: str) -> str:
 def _report(text: str) -> bytes:
     """Prints what happened, and returns it as the summary of an exception."""
     print(f"tenure: {text}", file=sys.stderr)
-    from tenure import _task_errors  # It is slow to import, and drivers import this module too.
+    from tenure._values import task_errors  # It is slow to import, and drivers import this module too.
 
-    return _task_errors.pack(OSError(text))[0]
+    return task_errors.pack(OSError(text))[0]
 
 
 def _with_retries(action: Callable[[], T]) -> T:

@@ -65,15 +65,15 @@ def _import_variables(
     `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions. A
     constant that differs from the node's shows that, whatever the cause. `loaded` has those, by module.
     """
-    from tenure import _preload  # These modules need this one.
     from tenure._state import modules
     from tenure._state.surroundings import preloading
+    from tenure._worker import preload  # These modules need this one.
 
     imported = sys.modules.copy().keys() & loaded
     if not all(it in sys.modules for it in preloaded) or any(map(modules.is_job, imported)):
         return None
     for module in imported:
-        own = _preload.constants_of(module)
+        own = preload.constants_of(module)
         if any(own.get(name, it) != it for name, it in loaded[module].items()):
             return None
     return preloading.variables_at_imports(imported)

@@ -30,13 +30,13 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from zipimport import zipimporter
 
-from tenure import _main_module
 from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
 from tenure._code.package_data import PackageData
 from tenure._code.parcels import Archive, exceeds
+from tenure._code.runtime_env import RuntimeEnv
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
+from tenure._interpreter import main_module
 from tenure._native import Client, file_checksum
-from tenure._runtime_env import RuntimeEnv
 
 _MODULE_LIMIT_BYTES = 64 << 20
 _NOT_IN_WORKING_DIR = (
@@ -305,7 +305,7 @@ def _is_scripts_own(module: object) -> bool:
         return False
     values = (it for name, it in vars(module).copy().items() if name[:1] != "_")
     has_data = any(not callable(it) and type(it) is not ModuleType for it in values)
-    return has_data and any(it is module for it in _main_module.script_globals().copy().values())
+    return has_data and any(it is module for it in main_module.script_globals().copy().values())
 
 
 def _check_size(files: dict[str, str]) -> None:

@@ -8,7 +8,7 @@ that is given to every call does not fill the memory.
 from weakref import WeakValueDictionary
 
 from tenure import _native
-from tenure._writable import Deferred
+from tenure._values.writable import Deferred
 
 _CHUNK_BYTES = 256 << 10
 

@@ -18,14 +18,14 @@ from dask.local import nested_get
 from dask.order import order
 from dask.utils import key_split
 
-from tenure import _results, _session
+from tenure._api import results, session
+from tenure._api.options import TaskOptions
+from tenure._api.remote import RemoteFunction, remote
 from tenure._connectors import dask_operations, executor, pool_worker
 from tenure._connectors.pool import Pool, as_raised, await_workers
 from tenure._connectors.script.parcels import State
 from tenure._native import Completions, ObjectRef
-from tenure._options import TaskOptions
-from tenure._remote import RemoteFunction, remote
-from tenure._writable import guarded, writable
+from tenure._values.writable import guarded, writable
 from tenure.exceptions import TaskError, TenureError
 
 if dask.config.get("dataframe.shuffle.method", None) is None:
@@ -51,21 +51,21 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     task = _run.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
     initializer = options.get("initializer") or dask.config.get("multiprocessing.initializer", None)
     pool = Pool("fork", initializer)
-    unfinished = _session.client().completions(False)
+    unfinished = session.client().completions(False)
     with_threads: set[int] = set()
     check_finished = functools.partial(_check_finished, unfinished, with_threads)
     try:
         outputs = _submit(nodes, wanted, task, pool, unfinished, check_finished)
         check_finished(None)
-        values = writable(_results.get(list(outputs.values())))
+        values = writable(results.get(list(outputs.values())))
         pool.end()
         if pool.group is not None:
-            await_workers(_session.client(), pool.group[0], with_threads)
+            await_workers(session.client(), pool.group[0], with_threads)
         return nested_get(keys, dict(zip(outputs, values, strict=True)))
     except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
             for receipt in unfinished.remaining():
-                _results.cancel(receipt)
+                results.cancel(receipt)
         if not isinstance(error, TaskError):
             raise
         failure = as_raised(error)
@@ -125,7 +125,7 @@ def _submit(
         if isinstance(node, Alias):
             handles[key] = handles[node.target]
         elif isinstance(node, DataNode):
-            handles[key] = _results.put(guarded(node.value))
+            handles[key] = results.put(guarded(node.value))
         else:
             reducer = dask_operations.Reducer()
             handles[key], receipt = pool.pack(node, reducer).submit(
@@ -142,7 +142,7 @@ def _submit(
 
 def _check_finished(unfinished: Completions, with_threads: set[int], timeout: float | None) -> None:
     while (receipt := unfinished.take(timeout)) is not None:
-        if (node := _results.get(receipt)) is not None:
+        if (node := results.get(receipt)) is not None:
             with_threads.add(node)
 
 

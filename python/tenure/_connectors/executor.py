@@ -21,15 +21,17 @@ from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
-from tenure import _futures, _session, _task_errors
+from tenure._api import futures as _futures
+from tenure._api import session
+from tenure._api.options import TaskOptions
+from tenure._api.remote import remote
 from tenure._connectors import lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Pool, as_raised, await_workers, count_cpus
 from tenure._connectors.script.parcels import State
 from tenure._native import ObjectRef
-from tenure._options import TaskOptions
-from tenure._remote import remote
-from tenure._writable import Writable
+from tenure._values import task_errors
+from tenure._values.writable import Writable
 from tenure.exceptions import (
     ObjectStoreFullError,
     OutOfMemoryError,
@@ -88,7 +90,7 @@ class Executor(concurrent.futures.Executor):
         if max_workers == 1:  # A backup attempt would run in another worker.
             self._task = self._task.options(backup=False)
         self._name = options.get("name")
-        self._client = _session.client()
+        self._client = session.client()
         self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
         self._pool = Pool("fork of one" if max_workers == 1 else "fork", initializer, initargs, is_fork=True)
         self._lock = threading.Lock()
@@ -226,7 +228,7 @@ class Executor(concurrent.futures.Executor):
             self._thread.start(self._step, self._has_work)
 
     def _note_lost(self, future: CallFuture[Any], reason: BaseException) -> None:
-        if _session.current is self._client:  # Otherwise the program has cancelled its calls.
+        if session.current is self._client:  # Otherwise the program has cancelled its calls.
             lost_calls.note_lost(future, reason)
 
     # The rest runs on the executor's own thread.
@@ -297,8 +299,8 @@ class Executor(concurrent.futures.Executor):
             self._unfinished_on.clear()
             return BrokenProcessPool(self._broken) if is_refused else error
         if not has_crashed:
-            unknown = _Report(None, _task_errors.node_of(error))
-            self._note(vars(_task_errors.as_raised(error)).pop(_task_errors.ATTACHED, unknown))
+            unknown = _Report(None, task_errors.node_of(error))
+            self._note(vars(task_errors.as_raised(error)).pop(task_errors.ATTACHED, unknown))
         if self._only_worker is not None and isinstance(error, StateError):
             self._only_worker.note_refusal(as_raised(error))
         return self._as_raised(error)
@@ -345,7 +347,7 @@ def _after_a_context(context: object, initializer: Any, initargs: Any = ()) -> t
 
 def _attach(report: _Report, error: BaseException) -> None:
     cause = vars(error).get("cause") if isinstance(error, TaskError) else None
-    vars(error if cause is None else cause)[_task_errors.ATTACHED] = report
+    vars(error if cause is None else cause)[task_errors.ATTACHED] = report
 
 
 def _flattened(chunks: Any) -> Iterator[Any]:
@@ -366,7 +368,7 @@ def node_if_unfinished() -> int | None:
 
 
 def _own_node() -> int | None:
-    return int(_session.client().node_id, 16) if pool_worker.has_this_worker() else None
+    return int(session.client().node_id, 16) if pool_worker.has_this_worker() else None
 
 
 # The end of the process

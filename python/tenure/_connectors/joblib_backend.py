@@ -13,13 +13,13 @@ from typing import Any
 import joblib
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
+from tenure._api.options import Options
+from tenure._api.results import cancel, get, put
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
 from tenure._native import ObjectRef
-from tenure._options import Options
-from tenure._results import cancel, get, put
-from tenure._writable import read_only, writes_to_shared_memory
+from tenure._values.writable import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20

@@ -10,7 +10,7 @@ import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tenure._results import put
+from tenure._api.results import put
 
 _LOST = (
     "This executor's only worker was lost, and with it whatever earlier calls had left there. Make a new "

@@ -18,19 +18,21 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
-from tenure import _native, _session, _state, _task_errors, _waiting
-from tenure._cluster import cluster_resources
+from tenure import _native, _state
+from tenure._api import session, waiting
+from tenure._api.cluster import cluster_resources
+from tenure._api.options import Options
+from tenure._api.remote import RemoteFunction
+from tenure._api.results import put
 from tenure._connectors import backlog, late_changes
 from tenure._connectors.pool_worker import ExitError, Inheritance, Start
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._native import Client, ObjectRef
-from tenure._options import Options
-from tenure._remote import RemoteFunction
-from tenure._results import put
 from tenure._state import surroundings
-from tenure._writable import CallPickler, Deferred, Reducer
+from tenure._values import task_errors
+from tenure._values.writable import CallPickler, Deferred, Reducer
 from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError
 
 _HEAD_PATIENCE_S = 10.0
@@ -141,13 +143,13 @@ class Pool:
 def await_workers(client: Client, group: int, nodes: set[int]) -> None:
     """Until a pool that has ended has no worker on those nodes."""
     # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
-    with _waiting.blocked(client, lambda: not nodes):
+    with waiting.blocked(client, lambda: not nodes):
         client.await_group(group, list(nodes))
         nodes.clear()
 
 
 def _end_group(group: int) -> None:
-    if (client := _session.current) is not None:
+    if (client := session.current) is not None:
         client.end_group(group)
 
 
@@ -206,7 +208,7 @@ _cpus: dict[str, int] = {}
 
 def count_cpus() -> int:
     """The cluster's. Only the head knows, and a pool must not fail because that is restarting."""
-    job, deadline = _session.client().job_id, time.monotonic() + _HEAD_PATIENCE_S
+    job, deadline = session.client().job_id, time.monotonic() + _HEAD_PATIENCE_S
     while True:
         try:
             _cpus[job] = int(cluster_resources().get("CPU", 0))
@@ -220,7 +222,7 @@ def count_cpus() -> int:
 def as_raised(error: BaseException) -> BaseException:
     """What the caller of a standard pool would get."""
     if not isinstance(error, ExitError):
-        return _task_errors.as_raised(error)
+        return task_errors.as_raised(error)
     plain = SystemExit(*error.args)
     request: SystemExit = vars(error).get("request", plain)
     request.code = plain.code  # Its pickle may have left that out.

@@ -10,12 +10,15 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple, TypeVar
 
-from tenure import _classes, _globals, _session, _state, _wrappers
+from tenure import _state
+from tenure._api import session
 from tenure._code import pins
 from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
+from tenure._script_globals import namespaces
 from tenure._state.surroundings import Kind, Surroundings, imports
-from tenure._writable import GuardingPickler, Writable, WritablePickler
+from tenure._values import classes, wrappers
+from tenure._values.writable import GuardingPickler, Writable, WritablePickler
 
 _T = TypeVar("_T")
 
@@ -67,7 +70,7 @@ def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterat
         if state is not None:
             worker.current.update(state)
             worker.current.share_with_modules(state)
-            _globals.of_the_running_task = worker.current.main_globals
+            namespaces.of_the_running_task = worker.current.main_globals
         loaded = [load()]
         _state.check()
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
@@ -83,7 +86,7 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
     if _start is None or _start.pool != start.pool or _inheritance is None:
         _start, _inheritance, inheritance = start._replace(load=None), None, start.load()
         _become_a_child_process()
-        pins.follow_driver(_session.client())
+        pins.follow_driver(session.client())
         if is_only_worker():
             _state.refusal.report_here()
             worker.current.is_only_worker = True
@@ -109,7 +112,7 @@ def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> N
     if not is_fork:
         imports.show_later_changes()
     if initializer is not None:
-        _globals.of_the_running_task = worker.current.main_globals
+        namespaces.of_the_running_task = worker.current.main_globals
         with _as_initializer():
             initializer.value()
 
@@ -166,7 +169,7 @@ class _ResultPickler(WritablePickler):
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = super().reducer_override(obj)
-        return reduced[:2] if isinstance(obj, type) and _classes.is_kept(obj) else reduced
+        return reduced[:2] if isinstance(obj, type) and classes.is_kept(obj) else reduced
 
 
 class _BatchPickler(_ResultPickler, GuardingPickler):
@@ -177,7 +180,7 @@ class _ReturnPickler(_ResultPickler):
     """Sends the script's named functions back as references, which only the pool's own process can load."""
 
     def reducer_override(self, obj: Any) -> Any:
-        is_function = isinstance(obj, FunctionType | _wrappers.Cached)
+        is_function = isinstance(obj, FunctionType | wrappers.Cached)
         is_named = is_function and "<" not in getattr(obj, "__qualname__", "<")
         if is_named and (key := self._keys.get(id(obj))) is not None:
             return caller.find_function, (key,)

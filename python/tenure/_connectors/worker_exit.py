@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from tenure import _session
+from tenure._api import session
 
 _JOIN_POLL_S = 0.1
 _PROCESS_POOLS = (
@@ -75,4 +75,4 @@ def finish() -> None:
             getattr(module, "_python_exit", int)()
         util._exit_function()
     threading._shutdown()  # type: ignore[attr-defined]
-    _session.finish_executors()
+    session.finish_executors()

@@ -8,11 +8,11 @@ import enum
 import functools
 from typing import Any, NamedTuple
 
-from tenure._globals import are_equal
-from tenure._pickling import failure_to_pickle
 from tenure._script_globals.data import is_of_the_job
+from tenure._script_globals.namespaces import are_equal
 from tenure._state import declarations, refusal
 from tenure._state.digests.libraries import is_frame
+from tenure._values.pickling import failure_to_pickle
 
 _HOOKS = "__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"
 

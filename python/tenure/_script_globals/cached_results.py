@@ -8,13 +8,13 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from tenure import _classes
 from tenure._state import declarations, modules, refusal
 from tenure._state.digests import Scope, Variable, describe, digest_of
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.contents import Contents
 from tenure._state.digests.descriptions import outline_of
 from tenure._state.digests.objects import Objects
+from tenure._values import classes
 
 _SCOPE = Scope(modules.is_job, names_the_script=True)
 
@@ -24,7 +24,7 @@ class Results:
 
     def __init__(self, cached: Any) -> None:
         self._cache = Cache(cached, frozenset())
-        is_compared = _classes.running is None and not declarations.is_local(_name_of(cached))
+        is_compared = classes.running is None and not declarations.is_local(_name_of(cached))
         self._objects = Objects(Contents(_SCOPE), watches=True) if is_compared else None
         self._version: object = None
         self.digests = self._read()
@@ -83,7 +83,7 @@ def _call_and_compare(
     [(key, _)] = Cache(scratch, frozenset()).entries()
     if (expected := callers.get(digest_of(key, _SCOPE).digest)) is not None:
         own = digest_of(result, _SCOPE)
-        if own.digest != expected.digest and _classes.running is not None:
+        if own.digest != expected.digest and classes.running is not None:
             refusal.refuse(
                 f"The script's function {name.removeprefix('__main__.')} has a cached result that "
                 f"{describe(expected, own)}. A task starts with an empty cache, so keep a result that you "

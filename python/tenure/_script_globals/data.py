@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from itertools import compress, filterfalse
 from typing import Any
 
-from tenure import _classes, _globals
+from tenure._script_globals import namespaces
+from tenure._values import classes
 
 _ATOMS = frozenset({type(None), bool, bytes, complex, float, int, str})
 _CONTAINERS = dict, frozenset, list, set, tuple, collections.deque, types.SimpleNamespace
@@ -20,7 +21,7 @@ def objects_in(values: Iterable[object]) -> dict[int, Any]:
     level = list(values)
     while not _ATOMS.issuperset(map(type, level)):
         samples = dict(zip(map(type, level), level, strict=True))
-        kinds = {kind for kind, it in samples.items() if kind not in _ATOMS and not _globals.is_code(it)}
+        kinds = {kind for kind, it in samples.items() if kind not in _ATOMS and not namespaces.is_code(it)}
         level = list(compress(level, map(kinds.__contains__, map(type, level))))
         by_id = dict(zip(map(id, level), level, strict=True))
         level = list(map(by_id.get, filterfalse(found.__contains__, by_id)))
@@ -37,7 +38,7 @@ def with_identity(objects: dict[int, Any]) -> dict[int, Any]:
 
 
 def is_of_the_job(kind: type) -> bool:
-    return kind.__module__ == "__main__" or _classes.is_of_the_job(str(kind.__module__))
+    return kind.__module__ == "__main__" or classes.is_of_the_job(str(kind.__module__))
 
 
 def _is_open(kind: type) -> bool:

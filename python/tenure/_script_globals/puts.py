@@ -2,7 +2,7 @@
 
 The value has them as they were at the `put`. **A task has them as they are at the call, or the call raises.**
 A variable that has changed travels with the task's function, whose globals the value's code then shares
-(`_arguments`). The call raises if that variable cannot be pickled, or if it would be parted from the value's
+(`arguments`). The call raises if that variable cannot be pickled, or if it would be parted from the value's
 own objects, so that `self in DESKS` would be false.
 """
 
@@ -17,13 +17,14 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes, _globals, _pickling
-from tenure._main_module import script_globals
+from tenure._interpreter.main_module import script_globals
 from tenure._native import ObjectRef
-from tenure._script_globals import versions
+from tenure._script_globals import namespaces, versions
 from tenure._script_globals.data import objects_in, with_identity
 from tenure._script_globals.versions import Version
 from tenure._state import declarations
+from tenure._values import classes as _classes
+from tenure._values import pickling
 from tenure.exceptions import StateError
 
 Given = frozenset[str | type]
@@ -67,11 +68,11 @@ _instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
     noted: _Noted = []
-    token = _pickling.on_definition.set(functools.partial(_note, noted) if _classes.running is None else None)
+    token = pickling.on_definition.set(functools.partial(_note, noted) if _classes.running is None else None)
     try:
         handle = store(value)
     finally:
-        _pickling.on_definition.reset(token)
+        pickling.on_definition.reset(token)
     records = records_in([value]) if by_handle else frozenset()
     if any(found for _, found in noted):
         records |= {_record(value, noted)}
@@ -98,7 +99,7 @@ def _is_of_the_script(cls: type) -> bool:
     return cls.__module__ == "__main__" and "<" not in cls.__qualname__ and not issubclass(cls, enum.Enum)
 
 
-def _is_variable(namespace: _globals.Namespace, name: str) -> bool:
+def _is_variable(namespace: namespaces.Namespace, name: str) -> bool:
     if name not in namespace:
         return name not in vars(builtins)
     return name[:2] != "__" and not issubclass(type(namespace[name]), ModuleType)
@@ -219,7 +220,7 @@ def _check_global(change: _Change, is_sent: bool) -> None:
     has_its_object = any(record in _instances.get(it, _NO_INSTANCE)[1] for it in _objects_of(version))
     if key in record.used and (has_its_object or _is_shared(version, record)):
         _refuse(change.name, "It shares an object with the value, and a new copy of it would not")
-    if not is_sent and (failure := _pickling.failure_to_pickle(value)):
+    if not is_sent and (failure := pickling.failure_to_pickle(value)):
         _refuse(change.name, f"It can no longer be pickled ({failure})")
 
 
@@ -227,7 +228,7 @@ def _check_attribute(change: _Change) -> None:
     """One that the methods use may be the flag of a set-up, which a task would skip if it were sent."""
     if change.key in change.record.used:
         _refuse(change.name, "The value has its own copy of the class")
-    if failure := _pickling.failure_to_pickle(change.version.cls):
+    if failure := pickling.failure_to_pickle(change.version.cls):
         _refuse(change.name, f"Its class can no longer be pickled ({failure})")
 
 
@@ -270,22 +271,22 @@ def _refuse(name: str, why: str) -> NoReturn:
 
 
 def that_can_travel(given: Given) -> Given:
-    values = {it: _globals.of_the_caller().get(it) if isinstance(it, str) else it for it in given}
-    return Given(key for key, it in values.items() if not _pickling.failure_to_pickle(it))
+    values = {it: namespaces.of_the_caller().get(it) if isinstance(it, str) else it for it in given}
+    return Given(key for key, it in values.items() if not pickling.failure_to_pickle(it))
 
 
 def function_that_mentions(given: Given) -> Any:
     names = sorted(it for it in given if isinstance(it, str) and it.isidentifier())
-    function = eval(f"lambda *_: [{', '.join(names)}]", _globals.of_the_caller())
+    function = eval(f"lambda *_: [{', '.join(names)}]", namespaces.of_the_caller())
     function.__defaults__ = *names, *sorted((it for it in given if isinstance(it, type)), key=repr)
     return function
 
 
 def note_given(function: FunctionType) -> None:
     """A worker is loading what `function_that_mentions` has made."""
-    function.__globals__[_globals.GIVEN] = Given(function.__defaults__ or ())
+    function.__globals__[namespaces.GIVEN] = Given(function.__defaults__ or ())
 
 
 def given_to_the_running_task() -> Given:
     """It passes them all on to its children, since only the driver knows which handle needs which."""
-    return _globals.of_the_running_task.get(_globals.GIVEN, _NOTHING)  # type: ignore[no-any-return]
+    return namespaces.of_the_running_task.get(namespaces.GIVEN, _NOTHING)  # type: ignore[no-any-return]

@@ -7,9 +7,9 @@ from types import FunctionType
 from typing import Any
 
 from tenure._code import sender
-from tenure._contents import PickleWatch
 from tenure._native import ObjectRef
-from tenure._watch import let_go_soon
+from tenure._script_globals.contents import PickleWatch
+from tenure._script_globals.watch import let_go_soon
 
 _FIRST_ENTRIES = 100
 _DATA = object()

@@ -8,7 +8,7 @@ the values that are `sent`, as the `declarations` and the `history` of assignmen
 **A guess may cause an error or an import. It never decides a value**, since the comparison comes after it.
 """
 
-from tenure import _globals
+from tenure._script_globals import namespaces
 from tenure._state import declarations, modules, references, refusal, subclasses
 from tenure._state.caller import current, end_task, forget, setup
 from tenure._state.declarations import constant, local, send
@@ -27,13 +27,13 @@ outcome_of = worker.outcome_of
 def check() -> None:
     """A worker's last step before a task's code runs. It raises if a module differs."""
     worker.check()
-    _globals.of_held_functions.start_task()
+    namespaces.of_held_functions.start_task()
 
 
 def confirm() -> None:
     """Its first step after that. It raises if the task's result must not count."""
     worker.check()
-    _globals.of_held_functions.confirm()
+    namespaces.of_held_functions.confirm()
 
 
 __all__ = [

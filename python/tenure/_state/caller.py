@@ -7,7 +7,7 @@ from collections.abc import Callable, Container
 from types import ModuleType
 from typing import ParamSpec, TypeVar
 
-from tenure import _expiry
+from tenure._interpreter import expiry
 from tenure._native import checksum
 from tenure._state import copies, declarations, digests, history, modules, proof, references, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
@@ -137,7 +137,7 @@ def _take() -> Snapshot:
             snapshot = last.snapshot
         _taken = _Taken(snapshot, stamp)
         if given is EMPTY and (reader.holds_results or snapshot.handles):
-            _expiry.expire_soon(_taken)
+            expiry.expire_soon(_taken)
         return snapshot
 
 

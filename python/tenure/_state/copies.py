@@ -14,11 +14,12 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _globals, _pickling, _process, _quoted, _wrappers
+from tenure._interpreter import singletons
 from tenure._native import ObjectRef, checksum, unpickle
-from tenure._script_globals import slices
+from tenure._script_globals import namespaces, quoted, slices
 from tenure._state import history, references
 from tenure._state.modules import Place
+from tenure._values import pickling, wrappers
 
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes, tuple})
@@ -27,7 +28,7 @@ COMMON = ""
 """In place of a module's name, it refers to an item of `Copy.common`."""
 
 Finder = Callable[[str, str], object]
-ScriptGlobals = dict[str, _globals.Namespace]
+ScriptGlobals = dict[str, namespaces.Namespace]
 """The names that a value's script functions mention, each with the namespace that has it."""
 
 
@@ -74,7 +75,7 @@ def dump_alias(value: object, home: Place) -> Copy:
         spare = dump_with_globals(value, {id(value): None}, open_file=references.SmallFile)[0]
     except Exception:
         spare = None
-    alias = dump(_globals.Loads(_load_alias, home, spare))
+    alias = dump(namespaces.Loads(_load_alias, home, spare))
     return alias._replace(has_script_code=spare is not None and spare.has_script_code)
 
 
@@ -88,7 +89,7 @@ def _load_alias(home: Place, spare: Copy | None) -> object:
     return spare.load(find)
 
 
-@_pickling.despite_threads
+@pickling.despite_threads
 def dump_with_globals(
     value: object,
     places: Mapping[int, Place | None],
@@ -99,15 +100,15 @@ def dump_with_globals(
     for _ in range(2):  # Only the first pickle shows whether some of its arrays share memory.
         pickler = _Pickler(file := open_file(), places)
         pickler.to_copy, pickler.views = id(value) if is_copied and id(value) in places else None, views
-        handles = tuple(_pickling.dump(pickler, value))
+        handles = tuple(pickling.dump(pickler, value))
         if views or not (views := slices.in_a_sent_value(value, pickler.arrays)):
             break
-    data = pickle.dumps(_globals.Loads(_load_nested, file.getvalue()), protocol=5)
+    data = pickle.dumps(namespaces.Loads(_load_nested, file.getvalue()), protocol=5)
     key = checksum(data) + "".join(it.hex() for it in handles)
     return Copy(data, handles, key, pickler.has_script_code), pickler.script_globals
 
 
-class _Pickler(_pickling.FunctionPickler):
+class _Pickler(pickling.FunctionPickler):
     skips_new = keeps_views = guards_maps = True
 
     def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
@@ -135,11 +136,11 @@ class _Pickler(_pickling.FunctionPickler):
             self.arrays.append(obj)
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
-        if (reduced := _process.reduce(obj)) is not None:
+        if (reduced := singletons.reduce(obj)) is not None:
             return reduced
         if type(obj) is CellType:
             return cloudpickle._make_empty_cell, (), gc.get_referents(obj) or None, None, None, _fill_cell
-        if type(obj) is not FunctionType or _wrappers.is_wrapper(obj):
+        if type(obj) is not FunctionType or wrappers.is_wrapper(obj):
             reduced = super().reducer_override(obj)
             if id(obj) in self._places and type(reduced) is tuple and reduced[5:]:
                 # Pickle names the object again for the function that sets its state, and means the copy.
@@ -153,7 +154,7 @@ class _Pickler(_pickling.FunctionPickler):
         return make, (*arguments[:-1], obj.__closure__), (attributes, slots | {"__closure__": None}), *rest
 
     def _reduce_function(self, obj: FunctionType) -> Any:
-        if _globals.is_of_the_script(obj):
+        if namespaces.is_of_the_script(obj):
             return self._reduce_scripts(obj)
         # After `rates.rate = wraps(rates.rate)(other)`, the name leads to another function in a worker.
         if (cloudpickle._whichmodule(obj, obj.__qualname__), obj.__qualname__) not in history.assigned:
@@ -163,23 +164,23 @@ class _Pickler(_pickling.FunctionPickler):
         return self._dynamic_function_reduce(obj)
 
     def _reduce_scripts(self, obj: FunctionType) -> Any:
-        _quoted.note(obj)
+        quoted.note(obj)
         reduced = self._dynamic_function_reduce(obj)
         self.has_script_code = True
         make, (code, _, *others), (attributes, slots), *rest = reduced
         self.script_globals.update(dict.fromkeys(slots["__globals__"], obj.__globals__))
-        slots["__globals__"] = _globals.to_send(slots["__globals__"], _globals.Later)
-        return make, (code, _globals.of_held_functions, *others), (attributes, slots), *rest
+        slots["__globals__"] = namespaces.to_send(slots["__globals__"], namespaces.Later)
+        return make, (code, namespaces.of_held_functions, *others), (attributes, slots), *rest
 
 
 def _fill_cell(cell: CellType, contents: list[object]) -> None:
     cell.cell_contents = contents[0]
 
 
-@_pickling.despite_threads
+@pickling.despite_threads
 def parts_of(value: object) -> dict[int, object]:
     """By `id`, the objects with an identity that a copy of this variable's value would duplicate."""
-    _pickling.dump(pickler := _PartsPickler(io.BytesIO(), {id(value): None}), value)
+    pickling.dump(pickler := _PartsPickler(io.BytesIO(), {id(value): None}), value)
     return pickler.parts
 
 

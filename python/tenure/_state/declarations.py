@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import NamedTuple
 
-from tenure._main_module import script_globals
+from tenure._interpreter.main_module import script_globals
 from tenure._state import digests, modules
 
 _FILE = "tenure.toml"

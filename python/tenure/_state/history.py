@@ -18,7 +18,7 @@ from cloudpickle import cloudpickle
 
 from tenure._state import modules
 from tenure._state.modules import ABSENT, Place
-from tenure._wrappers import Cached
+from tenure._values.wrappers import Cached
 
 LAST = 1 << 62
 """A time after every import. Nobody knows when a value was changed in place, so no import sees the change."""

@@ -7,7 +7,7 @@ on their changes to those, as with any of its globals, but another function gets
 
 from collections.abc import Iterator
 
-from tenure._contents import PickleWatch
+from tenure._script_globals.contents import PickleWatch
 from tenure._state import declarations, digests, modules, references, refusal
 from tenure._state.history import LAST
 from tenure._state.modules import Place

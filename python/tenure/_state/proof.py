@@ -10,7 +10,7 @@ import sys
 import threading
 from types import TracebackType
 
-from tenure import _globals
+from tenure._script_globals import namespaces
 from tenure._state import declarations, digests, history, modules, received, refusal
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
@@ -150,9 +150,9 @@ class Worker:
 
     def _begin(self, snapshot: Snapshot) -> None:
         if handles := snapshot.handles:
-            from tenure import _session  # That module needs this one.
+            from tenure._api import session  # That module needs this one.
 
-            _session.client().note_group_handles(handles)
+            session.client().note_group_handles(handles)
         if not snapshot.set_ups:
             self.receiver.replace(snapshot.values)
             return
@@ -163,8 +163,8 @@ class Worker:
             self._latest = history.LAST
             self.receiver.replace(snapshot.values)
             for name, copy in snapshot.later_globals.items():
-                _globals.of_held_functions.pop(name, None)
-                _globals.of_held_functions.update({} if copy is None else {name: copy.load()})
+                namespaces.of_held_functions.pop(name, None)
+                namespaces.of_held_functions.update({} if copy is None else {name: copy.load()})
             unless_finished.pop_all()
 
     def _repeat(self, set_up: SetUp) -> None:

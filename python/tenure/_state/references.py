@@ -9,10 +9,11 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _annotations, _process, _wrappers
+from tenure._interpreter import lazy_annotations, singletons
 from tenure._state import declarations, history, modules
 from tenure._state.digests import scope
 from tenure._state.modules import ABSENT, Place
+from tenure._values import wrappers
 
 _MOST_SPARE_BYTES = 8 << 10
 
@@ -29,7 +30,7 @@ def reduce(obj: Any) -> Any:
         return obj.__reduce__()
     if type(obj) is not FunctionType or (home := module_of(obj)) is None:
         return None
-    if cloudpickle._should_pickle_by_reference(obj) or _wrappers.is_wrapper(obj):
+    if cloudpickle._should_pickle_by_reference(obj) or wrappers.is_wrapper(obj):
         return None
     if (place := place_of_decorated(obj)) is not None:
         return _decorated, (*place, _spare_copy(obj))
@@ -38,7 +39,7 @@ def reduce(obj: Any) -> Any:
 
 def reduce_with_module(obj: FunctionType, home: str) -> Any:
     """The function is copied, and its globals are those of the reader's `home`."""
-    state, slots = cloudpickle._function_getstate(_annotations.readable(obj))
+    state, slots = cloudpickle._function_getstate(lazy_annotations.readable(obj))
     slots["__globals__"] = {}
     cells = obj.__closure__ and tuple(cloudpickle._make_empty_cell() for _ in obj.__closure__)
     arguments = obj.__code__, home, obj.__name__, cells
@@ -76,12 +77,12 @@ class SmallFile(io.BytesIO):
 
 def _spare_copy(function: FunctionType) -> bytes | None:
     """For a worker that cannot import the module, as when that needs a package which only the driver has."""
-    from tenure import _pickling  # That module needs this one.
+    from tenure._values import pickling  # That module needs this one.
 
-    pickler = _pickling._PicklerWithoutGenerators(file := SmallFile(), protocol=5)
+    pickler = pickling._PicklerWithoutGenerators(file := SmallFile(), protocol=5)
     pickler.refers_to_modules = False
     try:
-        return None if _pickling.dump(pickler, function) else file.getvalue()
+        return None if pickling.dump(pickler, function) else file.getvalue()
     except Exception:
         return None
 
@@ -97,12 +98,12 @@ def _decorated(module: str, path: str, spare_copy: bytes | None) -> object:
 
 
 def _is_remote(value: object) -> bool:
-    return scope.module_of(type(value)) == "tenure._remote"
+    return scope.module_of(type(value)) == "tenure._api.remote"
 
 
 def is_definition(value: object) -> bool:
     kinds = ModuleType, FunctionType, BuiltinFunctionType, type, property, classmethod, staticmethod
-    return issubclass(type(value), kinds) or type(value) is _wrappers.Cached or _is_remote(value)
+    return issubclass(type(value), kinds) or type(value) is wrappers.Cached or _is_remote(value)
 
 
 def has_identity(value: object) -> bool:
@@ -110,7 +111,7 @@ def has_identity(value: object) -> bool:
     hash_ = modules.special_method(type(value), "__hash__")
     if value is None or (hash_ is not None and hash_ is not vars(object)["__hash__"]) or is_definition(value):
         return False
-    return scope.module_of(type(value)) not in ("__future__", "logging", "typing") and not _process.reduce(
+    return scope.module_of(type(value)) not in ("__future__", "logging", "typing") and not singletons.reduce(
         value
     )
 

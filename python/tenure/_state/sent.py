@@ -7,7 +7,7 @@ from enum import Enum
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
-from tenure._contents import PickleWatch
+from tenure._script_globals.contents import PickleWatch
 from tenure._state import common_parts, copies, declarations, digests, filling, history, modules, references
 from tenure._state.history import LAST
 from tenure._state.modules import ABSENT, Place

@@ -4,8 +4,8 @@ import sys
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure._contents import PickleWatch
 from tenure._native import checksum
+from tenure._script_globals.contents import PickleWatch
 from tenure._state import copies, history, modules, references, surroundings
 from tenure._state.modules import Place
 from tenure._state.sent import Values

@@ -7,7 +7,7 @@ import functools
 from collections.abc import Iterable
 from types import CodeType, FunctionType
 
-from tenure._main_module import script_globals
+from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum
 from tenure._state import modules
 

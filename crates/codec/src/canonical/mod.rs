@@ -2,7 +2,7 @@
 //!
 //! It runs the pickle's opcodes without calling anything, and hashes the graph of objects that they build.
 //! Everything in the pickle counts, the order of a dict included, with three exceptions: the order of a set,
-//! whether equal objects are one or several, and what the pickler has wrapped in `tenure._digests.uncompared`.
+//! whether equal objects are one or several, and what the pickler has wrapped in `tenure._values.digests.uncompared`.
 
 mod graph;
 
@@ -49,7 +49,7 @@ mod op {
 /// The function whose argument is left out of the digest.
 static UNCOMPARED: LazyLock<Object> = LazyLock::new(|| {
     let text = |text: &str| Object::Hashed(xxh3_64_with_seed(text.as_bytes(), op::SHORT_BINUNICODE.into()));
-    let name = [text("tenure._digests"), text("uncompared")];
+    let name = [text("tenure._values.digests"), text("uncompared")];
     Graph::default().immutable(op::STACK_GLOBAL, Order::Significant(op::STACK_GLOBAL), &name)
 });
 

@@ -2,7 +2,7 @@
 //!
 //! A worker's channel is a Unix stream of frames: [`Request`](tenure_core::Request)s one way and
 //! [`Reply`](tenure_core::Reply)s the other. The *fork server* is a warm interpreter that the node starts
-//! as `<interpreter> -P -m tenure._fork_server`, and that calls [`serve_forks`] to fork workers on demand.
+//! as `<interpreter> -P -m tenure._worker.fork_server`, and that calls [`serve_forks`] to fork workers on demand.
 //!
 //! A worker gets [`INTERRUPT_SIGNAL`] once an `Interrupt` is on its channel, and exits when the channel ends.
 

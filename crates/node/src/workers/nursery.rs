@@ -203,7 +203,7 @@ impl ForkServer {
         QueuedStderr::start()?.copy_from(output)?;
         let process = Command::new(&launch.interpreter)
             // `-P` keeps files in the working directory from shadowing modules.
-            .args(["-P", "-m", "tenure._fork_server"])
+            .args(["-P", "-m", "tenure._worker.fork_server"])
             // For the commands that tasks run.
             .env("TENURE_ADDRESS", launch.pass.heads.to_string())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)

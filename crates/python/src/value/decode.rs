@@ -15,7 +15,7 @@ use super::{Source, plain};
 use crate::errors;
 use crate::handle::{Mention, ObjectRef};
 
-/// What `_pickling.py` writes after a pickle's last opcode, where neither `pickle` nor the digest reads.
+/// What `tenure._values.pickling` writes after a pickle's last opcode, where neither `pickle` nor the digest reads.
 const WANTS_PRIVATE_MEMORY: &[u8] = b"private";
 
 thread_local! {

@@ -23,12 +23,14 @@ pub struct Pickled {
 impl Pickled {
     pub fn value(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        Self::from_parts(DUMP.import(value.py(), "tenure._pickling", "dump_value")?.call1((value,))?)
+        Self::from_parts(DUMP.import(value.py(), "tenure._values.pickling", "dump_value")?.call1((value,))?)
     }
 
     /// It leaves no buffers out.
     pub fn function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
-        Self::from_parts(function.py().import("tenure._sending")?.call_method1("dump_function", (function,))?)
+        Self::from_parts(
+            function.py().import("tenure._functions.sending")?.call_method1("dump_function", (function,))?,
+        )
     }
 
     /// A pickle with no buffers, whose handles travel apart from it.
@@ -94,13 +96,13 @@ impl Encoded {
         let py = value.py();
         if let Some(mut encoded) = Self::without_pickle(value) {
             if matches!(&encoded.body, Body::Array(buffer) if !buffer.is_c_contiguous()) {
-                let digest = py.import("tenure._digests")?.call_method1("array_digester", (value,))?;
+                let digest = py.import("tenure._values.digests")?.call_method1("array_digester", (value,))?;
                 encoded.comparison = Comparison::Canonical(digest.unbind());
             }
             return Ok(encoded);
         }
         let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) = DUMP
-            .import(py, "tenure._digests", "dump_result")?
+            .import(py, "tenure._values.digests", "dump_result")?
             .call1((value, finds_opaque_type))?
             .extract()?;
         Ok(Self {

@@ -1,4 +1,4 @@
-//! The hashing that `tenure._digests` needs for values that are compared in a canonical form.
+//! The hashing that `tenure._values.digests` needs for values that are compared in a canonical form.
 
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::PyValueError;
@@ -23,7 +23,7 @@ pub fn digest_array(value: &Bound<'_, PyAny>) -> PyResult<Option<u64>> {
     let header = Header { mentions: Vec::new(), form: Form::Array { dtype, shape, is_fortran: false } };
     let header = postcard::to_stdvec(&header).expect("a Vec takes any header");
     let hasher = Layout::new(&header).then_buffers([&[][..]]).hasher();
-    let pieces = value.py().import("tenure._canonical")?.call_method1("c_order_pieces", (value,))?;
+    let pieces = value.py().import("tenure._values.canonical")?.call_method1("c_order_pieces", (value,))?;
     finish(hasher, &pieces).map(Some)
 }
 

@@ -23,7 +23,7 @@ type Key = (u64, u128);
 
 type Unpickled = Arc<Mutex<Option<Kept>>>;
 
-/// A `tenure._loaded.Loaded` that serves more than one task.
+/// A `tenure._functions.loaded.Loaded` that serves more than one task.
 struct Kept {
     loaded: Py<PyAny>,
     first_task: TaskId,
@@ -83,7 +83,7 @@ pub struct Function {
 }
 
 impl Function {
-    /// Returns a `tenure._loaded.Loaded`. Takes the function's pickle from the inputs, if it is one of them.
+    /// Returns a `tenure._functions.loaded.Loaded`. Takes the function's pickle from the inputs, if it is one of them.
     pub fn load<'py>(
         &mut self,
         py: Python<'py>,
@@ -156,7 +156,7 @@ fn load_with<'py>(
     py: Python<'py>,
     unpickle: impl FnOnce() -> PyResult<Bound<'py, PyAny>>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    let loaded = py.import("tenure._loaded")?.call_method0("Loaded")?;
+    let loaded = py.import("tenure._functions.loaded")?.call_method0("Loaded")?;
     loaded.call_method1("finish_loading", (unpickle()?,))?;
     Ok(loaded)
 }

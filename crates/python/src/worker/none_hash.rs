@@ -1,4 +1,4 @@
-//! The two steps of `tenure._none_hash` that Python code cannot take. They are only for Python 3.11.
+//! The two steps of `tenure._interpreter.none_hash` that Python code cannot take. They are only for Python 3.11.
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;

@@ -9,13 +9,15 @@ from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakValueDictionary
 
-from tenure import _classes, _pickling, _process, _state, _wrappers
+from tenure import _state
+from tenure._api.results import put
 from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import ATOMS, may_read, names_in, variables_of
-from tenure._results import put
-from tenure._writable import SMALL_BYTES
+from tenure._interpreter import singletons
+from tenure._values import classes, pickling, wrappers
+from tenure._values.writable import SMALL_BYTES
 
 _OF_ENUMS = (enum.EnumType, enum.Enum)
 
@@ -39,13 +41,13 @@ class Piece:
         self.slices: list[int] = []
         """The positions of those slices."""
         self.is_stale = False
-        sent = _process.to_send(value)
+        sent = singletons.to_send(value)
         self.is_constant = type(value) in ATOMS or (
-            isinstance(sent, (*CONSTANTS, Recipe, _process.Own)) and not _is_bound(value)
+            isinstance(sent, (*CONSTANTS, Recipe, singletons.Own)) and not _is_bound(value)
         )
         # The list is filled while the value is pickled, and is pickled after it.
         pickler = functools.partial(PiecePickler, script, self)
-        data, buffers, handles = _pickling.dump_value((sent, self.objects), pickler)
+        data, buffers, handles = pickling.dump_value((sent, self.objects), pickler)
         self.fingerprint = None if self.is_constant else fingerprint(value, self.of_modules)
         pickled: object = data, [bytes(buffer) for buffer in buffers]
         if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
@@ -152,7 +154,7 @@ class Script:
     def is_kept(self, function: FunctionType) -> bool:
         """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
         holders = function, *(function.__closure__ or ())
-        if _wrappers.is_wrapper(function) or any(id(holder) in self._holders for holder in holders):
+        if wrappers.is_wrapper(function) or any(id(holder) in self._holders for holder in holders):
             return True
         first, *rest = function.__qualname__.split(".")
         found = function.__globals__.get(first)
@@ -161,7 +163,7 @@ class Script:
     def recipe_for(self, holder: object) -> Piece:
         if id(holder) not in self._holders:
             self._holders[id(holder)] = holder, Piece(self, next(self._numbers), Recipe(holder))
-            if isinstance(holder, FunctionType | _wrappers.Cached):
+            if isinstance(holder, FunctionType | wrappers.Cached):
                 functions[id(holder)] = holder
         return self._holders[id(holder)][1]
 
@@ -254,7 +256,7 @@ class _Walk:
             # An enum is made with its members, whose values are data.
             is_code = piece.is_constant and not any(isinstance(it, _OF_ENUMS) for it in (holder, value))
             variable = id(holder), name, piece.number, assignments
-            is_early = isinstance(holder, enum.Enum) and _classes.is_made_of_attributes(type(holder))
+            is_early = isinstance(holder, enum.Enum) and classes.is_made_of_attributes(type(holder))
             listed = self._constants if is_code else self._members if is_early else self._state.variables
             listed.append(variable)
 

@@ -7,8 +7,9 @@ other's place, so that the module and the calls share one function, with its cac
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _state, _wrappers
+from tenure import _state
 from tenure._state import modules
+from tenure._values import wrappers
 
 
 class Held(NamedTuple):
@@ -49,5 +50,5 @@ def _entries_of(value: Any) -> dict[int | str, Any]:
 
 
 def _is_scripts(value: Any) -> bool:
-    is_function = type(value) is FunctionType or type(value) is _wrappers.Cached
+    is_function = type(value) is FunctionType or type(value) is wrappers.Cached
     return is_function and value.__module__ == "__main__"

@@ -6,9 +6,10 @@ from collections.abc import Container
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _checksums, _native, _pickling, _state, _wrappers
+from tenure import _native, _state
 from tenure._connectors.script.held_functions import Held
 from tenure._native import ObjectRef
+from tenure._values import checksums, pickling, wrappers
 
 
 class Parcel(NamedTuple):
@@ -73,7 +74,7 @@ def digest_at(snapshot: _state.Snapshot, module: str, path: str) -> int | None:
     return None if variable is None else variable.digest
 
 
-class _FingerprintPickler(_pickling.ValuePickler):
+class _FingerprintPickler(pickling.ValuePickler):
     keeps_views = True
 
     def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
@@ -82,15 +83,15 @@ class _FingerprintPickler(_pickling.ValuePickler):
         super().__init__(*args, **kwargs)
 
     def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, type | FunctionType | _wrappers.Cached):
+        if isinstance(obj, type | FunctionType | wrappers.Cached):
             return id, (id(obj),)
-        reduced = _wrappers.reduce(obj) or super().reducer_override(obj)
+        reduced = wrappers.reduce(obj) or super().reducer_override(obj)
         if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
-            return _checksums.without_caches(obj, obj.__reduce_ex__(5))
+            return checksums.without_caches(obj, obj.__reduce_ex__(5))
         return reduced
 
 
 def fingerprint(value: object, left_out: Container[int] = ()) -> object:
     """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
-    data, buffers, handles = _pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
+    data, buffers, handles = pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
     return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]

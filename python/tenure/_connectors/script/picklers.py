@@ -11,11 +11,13 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _annotations, _classes, _originals, _process, _state, _wrappers
+from tenure import _state
 from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject
 from tenure._connectors.script.variables import ATOMS, DEFINITIONS, globals_of, is_by_value
-from tenure._writable import CallPickler, has_shared_memory, read_only, writes_to_shared_memory
+from tenure._interpreter import lazy_annotations, singletons
+from tenure._values import classes, originals, wrappers
+from tenure._values.writable import CallPickler, has_shared_memory, read_only, writes_to_shared_memory
 
 if TYPE_CHECKING:
     from tenure._connectors.script.caller import Piece, Script
@@ -44,20 +46,20 @@ class Recipe:
     def __reduce__(self) -> tuple[Any, ...]:
         holder = self._holder
         if isinstance(holder, enum.Enum):
-            return _classes.member_of, (type(holder), holder._name_)
+            return classes.member_of, (type(holder), holder._name_)
         if isinstance(holder, dict):
             return worker.make_namespace, ({it: holder[it] for it in _MODULE_ATTRIBUTES if it in holder},)
         if isinstance(holder, CellType):
             return worker.make_cell, ()
         if isinstance(holder, type):
-            return worker.make_class, _classes.reduce(holder, False)[:2]
-        if _wrappers.is_wrapper(holder):
-            return _wrappers.recipe_for(holder)
+            return worker.make_class, classes.reduce(holder, False)[:2]
+        if wrappers.is_wrapper(holder):
+            return wrappers.recipe_for(holder)
         cells = tuple(map(_Reference, holder.__closure__ or ()))
         names = {
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")
         }
-        submodules = cloudpickle._function_getstate(_annotations.readable(holder))[1][
+        submodules = cloudpickle._function_getstate(lazy_annotations.readable(holder))[1][
             "_cloudpickle_submodules"
         ]
         namespace = _state.references.module_of(holder) or _Reference(holder.__globals__)
@@ -84,7 +86,7 @@ class _HolderPickler(CallPickler):
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _goes_by_name(obj):
-            return _classes.member_of, (type(obj), obj._name_)
+            return classes.member_of, (type(obj), obj._name_)
         if isinstance(obj, DEFINITIONS) and is_by_value(obj):
             return self._refer_to(obj)
         return super().reducer_override(obj)
@@ -98,7 +100,7 @@ def _goes_by_name(member: enum.Enum) -> bool:
     """Its value is a variable of its own, or an object that the class's piece must not need another for."""
     kind = type(member)
     is_named = type(member._value_) not in ATOMS and kind.__members__.get(member._name_) is member
-    return _classes.is_made_of_attributes(kind) or (is_named and kind.__module__ == "__main__")
+    return classes.is_made_of_attributes(kind) or (is_named and kind.__module__ == "__main__")
 
 
 class Mentions(NamedTuple):
@@ -139,7 +141,7 @@ class PiecePickler(_HolderPickler):
         self.modules = piece.modules
 
     def reducer_override(self, obj: Any) -> Any:
-        if (of_the_process := _process.reduce(obj)) is not None:
+        if (of_the_process := singletons.reduce(obj)) is not None:
             return of_the_process
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         if pandas is not None and isinstance(obj, pandas.DataFrame | pandas.Series):
@@ -194,7 +196,7 @@ class PiecePickler(_HolderPickler):
     def persistent_id(self, obj: object) -> tuple[int, int] | ModulesObject | str | None:
         """Unlike `reducer_override`, this is shown dicts, lists and floats too."""
         if type(obj) is float and obj != obj:
-            return _originals.home_of_nan(obj)
+            return originals.home_of_nan(obj)
         piece, key = self._piece, id(obj)
         if type(obj) in ATOMS or key in piece.positions or obj is piece.objects or not _has_identity(obj):
             return None

@@ -9,11 +9,14 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _annotations, _classes, _pickling, _quoted, _state, _wrappers
+from tenure import _state
 from tenure._connectors.script.parcels import fingerprint
-from tenure._writable import CallPickler
+from tenure._interpreter import lazy_annotations
+from tenure._script_globals import quoted
+from tenure._values import classes, pickling, wrappers
+from tenure._values.writable import CallPickler
 
-DEFINITIONS = (type, FunctionType, _wrappers.Cached)
+DEFINITIONS = (type, FunctionType, wrappers.Cached)
 ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
@@ -30,11 +33,11 @@ _WAYS_TO_A_MODULE = {"__import__", "import_module", "modules"}
 
 def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     """Those that code can reach through it. A namespace leads to none, since most of its names are unused."""
-    if _wrappers.is_wrapper(holder):
-        yield from ((holder, name, value) for name, value in _wrappers.attributes_of(holder).items())
+    if wrappers.is_wrapper(holder):
+        yield from ((holder, name, value) for name, value in wrappers.attributes_of(holder).items())
     elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in globals_of(holder))
-        readable = _annotations.readable(holder)
+        readable = lazy_annotations.readable(holder)
         yield from ((holder, name, value) for name in _FUNCTION_SLOTS if (value := getattr(readable, name)))
         yield from ((holder, name, value) for name, value in vars(holder).items())
     elif isinstance(holder, CellType):
@@ -43,7 +46,7 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     elif isinstance(holder, type):
         if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
             yield from _variables_of_members(holder)
-        attributes = _classes.reduce(holder, False)[2][1]
+        attributes = classes.reduce(holder, False)[2][1]
         # Constants, special methods and private helpers sort before the methods that may lead to an instance.
         yield from (
             (holder, name, attributes[name]) for name in sorted(attributes) if name != "__slotnames__"
@@ -52,8 +55,8 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
 
 def _variables_of_members(cls: type[enum.Enum]) -> Iterator[tuple[object, str, object]]:
     """A member is a holder only if it has more than what it is made from."""
-    for name, content in _classes.contents_of(cls).items():
-        own = _classes.own_attributes(member := _classes.member_of(cls, name))
+    for name, content in classes.contents_of(cls).items():
+        own = classes.own_attributes(member := classes.member_of(cls, name))
         if content is member._value_ or content == member._value_:
             del own["_value_"]
         yield from ((member, key, it) for key, it in own.items() if _can_be_pickled(it))
@@ -72,7 +75,7 @@ def globals_of(function: FunctionType) -> list[str]:
     """Those to send with it. A closure of a job's module has the globals of the worker's own module."""
     if _state.references.module_of(function) is not None:
         return []
-    _quoted.note(function)
+    quoted.note(function)
     namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
     if namespace.get("__name__") == "__main__" and _looks_names_up(function.__code__):
         others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]
@@ -108,16 +111,16 @@ def _looks_names_up(code: CodeType) -> bool:
 def _can_be_sent(value: object) -> bool:
     """A script has much that no call could use, such as the pool itself."""
     with contextlib.suppress(Exception):
-        _pickling.dump_value(value, CallPickler)
+        pickling.dump_value(value, CallPickler)
         return True
     return False
 
 
 def is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
-        reduced = _classes.reduce(obj, False)
-        return isinstance(reduced, tuple) and len(reduced) > 2 and not _classes.is_of_a_module(obj)
+        reduced = classes.reduce(obj, False)
+        return isinstance(reduced, tuple) and len(reduced) > 2 and not classes.is_of_a_module(obj)
     if isinstance(obj, FunctionType):
         is_by_name = cloudpickle._should_pickle_by_reference(obj) or _state.references.place_of_decorated(obj)
         return not is_by_name
-    return _wrappers.is_wrapper(obj)
+    return wrappers.is_wrapper(obj)

@@ -17,11 +17,13 @@ from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 from weakref import WeakValueDictionary
 
-from tenure import _classes, _main_module, _native, _state
+from tenure import _native, _state
+from tenure._api.results import get
 from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
+from tenure._interpreter import main_module
 from tenure._native import ObjectRef
-from tenure._results import get
+from tenure._values import classes
 from tenure.exceptions import StateError
 
 _MISSING: Any = object()
@@ -97,7 +99,7 @@ class Copy:
             for variable in state.variables:
                 self._update_variable(*variable)
             for key in state.holders.keys() - self._filled:
-                _classes.reorder(self.holder(key), state.orders.get(key, []))
+                classes.reorder(self.holder(key), state.orders.get(key, []))
                 self._filled.add(key)
             return None if wanted is None else self._piece(wanted)
         finally:
@@ -220,11 +222,11 @@ def _read(holder: Any, name: str) -> object:
 
 def _write(holder: Any, name: str, value: object) -> None:
     if isinstance(holder, enum.Enum):
-        _classes.set_member(holder, {name: value})
+        classes.set_member(holder, {name: value})
     elif isinstance(holder, dict):
         holder[name] = value
     elif isinstance(holder, type):
-        _classes.assign(holder, name, value)
+        classes.assign(holder, name, value)
     else:
         setattr(holder, name, value)
 
@@ -279,7 +281,7 @@ def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) 
 class _Main(ModuleType):
     def __getattr__(self, name: str) -> object:
         """`pickle` looks up the class of an argument here, which no code need have mentioned."""
-        return _main_module.finder_of(current.definitions)(name)
+        return main_module.finder_of(current.definitions)(name)
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Picklers know a module only by its exact type."""
@@ -302,7 +304,7 @@ def make_cell() -> CellType:
 
 
 def make_class(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
-    return _classes.keep(make(*arguments))
+    return classes.keep(make(*arguments))
 
 
 def make_function(

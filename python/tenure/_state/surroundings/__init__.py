@@ -15,7 +15,6 @@ from importlib.machinery import ModuleSpec
 from types import TracebackType
 from typing import Literal, NamedTuple
 
-from tenure import _classes
 from tenure._code import folders, pins, unsent
 from tenure._native import checksum
 from tenure._state import declarations, refusal
@@ -34,6 +33,7 @@ from tenure._state.surroundings import (
     variables,
 )
 from tenure._state.surroundings.moment import Moment
+from tenure._values import classes
 
 Kind = Literal["task", "fork", "fork of one", "spawn"]
 """Whose rules apply. A pool's workers inherit what those of the process pool that it stands for would."""
@@ -273,7 +273,7 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
     if sent.pins.reloaded:
         _refuse_if_any(list(_old_code(sent)))
     if sent.origins.setters:
-        of_arguments = _classes.running.functions.values() if _classes.running else ()
+        of_arguments = classes.running.functions.values() if classes.running else ()
         names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}
         _refuse_if_any(list(variables.findings(names)))
     if directory.is_moved:

@@ -12,9 +12,9 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _classes
 from tenure._state import modules
 from tenure._state.surroundings.variables import importing_module, stack
+from tenure._values import classes
 
 Name = tuple[str | None, str]
 """A module and a qualified name, or `None` and the id of a class that is pickled by value."""
@@ -53,7 +53,7 @@ def of_this_process() -> Pairs:
 def name_of(cls: type) -> Name:
     if cloudpickle._should_pickle_by_reference(cls):
         return cls.__module__, cls.__qualname__
-    _classes.identify(cls, None)
+    classes.identify(cls, None)
     return None, cloudpickle._get_or_create_tracker_id(cls)
 
 
@@ -62,7 +62,7 @@ def name_of(cls: type) -> Name:
 
 def repeat(pairs: Pairs) -> None:
     if pairs and not _received:
-        _classes.after_making.append(register_those_present)
+        classes.after_making.append(register_those_present)
     _waiting.update(set(pairs) - _received.keys())
     _received.update(dict.fromkeys(pairs))
     register_those_present()
@@ -78,7 +78,7 @@ def register_those_present() -> None:
 
 def _find(name: Name) -> Any:
     if name[0] is None:
-        return _classes._BY_ID.get(name[1])
+        return classes._BY_ID.get(name[1])
     found: Any = sys.modules.get(name[0])
     for part in name[1].split("."):
         found = getattr(found, "__dict__", {}).get(part)

@@ -12,7 +12,7 @@ import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tenure._main_module import script_globals
+from tenure._interpreter.main_module import script_globals
 from tenure._state import modules
 
 

@@ -9,7 +9,7 @@ import functools
 import sys
 from typing import Any
 
-from tenure import _classes
+from tenure._values import classes
 
 loading: list["Copy"] = []
 """Those that the task's function is being loaded with, and then those of its arguments or a pool's call."""
@@ -48,7 +48,7 @@ def _global_generator() -> Any:
 
 
 def _load(generator: object) -> object:
-    if _classes.running is not None:
+    if classes.running is not None:
         loading.append(Copy(generator))
     return generator
 

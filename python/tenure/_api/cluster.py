@@ -1,0 +1,75 @@
+"""What a process can ask about its cluster and its own place in it. Names and keys are Ray's."""
+
+from collections import Counter
+from typing import Any
+
+from tenure._api import session
+from tenure._native import Client
+
+
+def nodes() -> list[dict[str, Any]]:
+    """Every node that runs tasks or once did, with `NodeID`, `Alive`, `Resources` and its address."""
+    return [
+        {
+            "NodeID": node["id"],
+            "Alive": node["alive"],
+            "alive": node["alive"],
+            "NodeName": node["host"],
+            "NodeManagerAddress": node["host"],
+            "NodeManagerHostname": node["hostname"],
+            "NodeManagerPort": node["port"],
+            "Resources": node["resources"] if node["alive"] else {},
+        }
+        for node in session.client().nodes()
+    ]
+
+
+def cluster_resources() -> dict[str, float]:
+    """What the live nodes offer in all."""
+    return _total("resources")
+
+
+def available_resources() -> dict[str, float]:
+    """What was not in use at each live node's last heartbeat."""
+    return _total("available")
+
+
+def _total(key: str) -> dict[str, float]:
+    total: Counter[str] = Counter()
+    for node in session.client().nodes():
+        if node["alive"]:
+            total.update(node[key])
+    return dict(+total)
+
+
+class RuntimeContext:
+    """Where this process is, and what it is running."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    def get_job_id(self) -> str:
+        return self._client.job_id
+
+    def get_node_id(self) -> str:
+        return self._client.node_id
+
+    def get_worker_id(self) -> str:
+        return self._client.worker_id
+
+    def get_task_id(self) -> str | None:
+        """The `hex()` of the running task's first result, or `None` outside a task."""
+        return self._client.task_id
+
+    def get_task_name(self) -> str | None:
+        task = self._client.running_task()
+        return None if task is None else task[1]
+
+    def get_assigned_resources(self) -> dict[str, float]:
+        task = self._client.running_task()
+        return {} if task is None else task[2]
+
+
+def get_runtime_context() -> RuntimeContext:
+    """Where this process is, and what it is running."""
+    return RuntimeContext(session.client())

@@ -1,0 +1,169 @@
+"""A task's options, and the checks that turn a mistake in them into an error at the call."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from numbers import Integral, Real
+from typing import Any, Literal, NamedTuple, TypedDict
+
+from tenure._interpreter import unsupported
+
+_MOST_CPUS = 2**16
+_LONGEST_TIMEOUT_S = 49 * 24 * 3600
+
+
+class TaskOptions(TypedDict, total=False):
+    """What `remote` and `options` accept, besides `num_returns`. `None` stands for the default."""
+
+    num_cpus: float | None
+    memory: float | None
+    resources: Mapping[str, float] | None
+    name: str | None
+    max_retries: int | None
+    retry_exceptions: bool | Sequence[type[BaseException]] | None
+    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
+    verify: bool | None
+    keep: bool | None
+    backup: bool | None
+    timeout: float | None
+
+
+class Options(NamedTuple):
+    """Options that have been checked, in a form that can be hashed."""
+
+    num_returns: int = 1
+    num_cpus: float = 1.0
+    memory: float = 0.0
+    resources: tuple[tuple[str, float], ...] = ()
+    name: str | None = None
+    max_retries: int = 3
+    retry_exceptions: tuple[type[BaseException], ...] = ()
+    scheduling_strategy: str = "DEFAULT"
+    verify: bool = True
+    keep: bool | None = None
+    backup: bool | None = None
+    timeout: float | None = None
+
+    @property
+    def group(self) -> tuple[int, bool] | None:
+        """The id of the workers that run it, and whether they keep state. See `GroupedOptions`."""
+        return None
+
+    @property
+    def home(self) -> int | None:
+        """The node that it waits for, as long as that lives."""
+        return None
+
+    @property
+    def deferred_from(self) -> int | None:
+        """From this argument on, a handle arrives as a function that loads its value."""
+        return None
+
+    def updated(self, changes: Mapping[str, object]) -> "Options":
+        checked = {}
+        for option, value in changes.items():
+            if option not in _CHECKS:
+                why = unsupported.OPTIONS.get(option) or f"The options are: {', '.join(self._fields)}."
+                raise ValueError(f"Unknown option {option!r}. {why}")
+            checked[option] = (
+                self._field_defaults[option] if value is None else _CHECKS[option](option, value)
+            )
+        return self._replace(**checked)
+
+
+def check_amount(option: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, Real):
+        raise TypeError(f"{option} must be a number, not {value!r}.")
+    amount = float(value)
+    if not 0 <= amount < math.inf:
+        raise ValueError(f"{option} must be finite and at least 0, not {value!r}.")
+    return amount
+
+
+def _cpus(option: str, value: object) -> float:
+    if (amount := check_amount(option, value)) > _MOST_CPUS:
+        raise ValueError(f"{option} must be at most {_MOST_CPUS}, which no node can exceed, not {value!r}.")
+    return amount
+
+
+def check_resources(option: str, value: object) -> tuple[tuple[str, float], ...]:
+    if not isinstance(value, Mapping) or not all(isinstance(name, str) for name in value):
+        raise TypeError(f"{option} must be a dict from names to amounts, not {value!r}.")
+    for name, own_option in (("CPU", "num_cpus"), ("memory", "memory")):
+        if name in value:
+            raise ValueError(f"{option} may not name {name!r}. Use the {own_option} option.")
+    return tuple(
+        sorted((name, check_amount(f"{option}[{name!r}]", amount)) for name, amount in value.items())
+    )
+
+
+def _whole_number(least: int, most: int) -> Callable[[str, object], int]:
+    def check(option: str, value: object) -> int:
+        if isinstance(value, bool) or not isinstance(value, Integral):
+            raise TypeError(f"{option} must be a whole number, not {value!r}.")
+        if not least <= int(value) <= most:
+            raise ValueError(f"{option} must be from {least} to {most}, not {value!r}.")
+        return int(value)
+
+    return check
+
+
+def _instance_of(kind: type) -> Callable[[str, object], object]:
+    def check(option: str, value: object) -> object:
+        if not isinstance(value, kind):
+            raise TypeError(f"{option} must be a {kind.__name__}, not {value!r}.")
+        return value
+
+    return check
+
+
+def _exception_classes(option: str, value: object) -> tuple[type[BaseException], ...]:
+    if isinstance(value, bool):
+        return (Exception,) if value else ()
+    if isinstance(value, list | tuple) and all(
+        isinstance(kind, type) and issubclass(kind, BaseException) for kind in value
+    ):
+        return tuple(value)
+    raise TypeError(f"{option} must be True, False or a list of exception classes, not {value!r}.")
+
+
+def _num_returns(option: str, value: object) -> int:
+    if value in ("dynamic", "streaming"):
+        raise ValueError(f"{option} cannot be {value!r}: {unsupported.GENERATORS}")
+    return _whole_number(0, 1_000_000)(option, value)
+
+
+def _time_limit(option: str, value: object) -> float | None:
+    if value == math.inf:
+        return None
+    seconds = check_amount(option, value)
+    if not 0 < seconds <= _LONGEST_TIMEOUT_S:
+        raise ValueError(f"{option} must be over 0 and at most {_LONGEST_TIMEOUT_S} seconds, not {value!r}.")
+    return seconds
+
+
+def _strategy(option: str, value: object) -> object:
+    if value not in ("DEFAULT", "SPREAD"):
+        raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}. {unsupported.GROUPS}')
+    return value
+
+
+_CHECKS: dict[str, Callable[[str, object], Any]] = {
+    "num_returns": _num_returns,
+    "num_cpus": _cpus,
+    "memory": check_amount,
+    "resources": check_resources,
+    "name": _instance_of(str),
+    "max_retries": _whole_number(-1, 2**32 - 1),  # -1 is no limit
+    "retry_exceptions": _exception_classes,
+    "scheduling_strategy": _strategy,
+    "verify": _instance_of(bool),
+    "keep": _instance_of(bool),
+    "backup": _instance_of(bool),
+    "timeout": _time_limit,
+}
+
+
+class GroupedOptions(Options):
+    """Those of a call that needs workers of its own."""
+
+    group: tuple[int, bool] | None = None

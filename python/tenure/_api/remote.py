@@ -1,0 +1,339 @@
+"""`remote`, and the functions that it makes.
+
+A function is pickled at its first call, and each set of options makes one template of it. It is pickled
+again when the caller has changed what it was pickled with (`_script_globals.watch`, `_state`). A worker
+also does that for each task that calls it, or a child would get the globals that an earlier task on that
+worker had.
+"""
+
+import builtins
+import functools
+import inspect
+import os
+import weakref
+from collections.abc import Callable
+from types import FunctionType, ModuleType
+from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
+
+from cloudpickle import cloudpickle
+
+from tenure._api import session as _session
+from tenure._api.options import GroupedOptions, Options, TaskOptions
+from tenure._code import sender
+from tenure._functions import loaded
+from tenure._functions.sending import Sending, numbers
+from tenure._interpreter import expiry, lazy_annotations, unsupported
+from tenure._native import Client, Code, ObjectRef, Template
+from tenure._script_globals import keys, puts
+from tenure._script_globals.watch import Watch
+from tenure._state import caller, history, references
+from tenure._values import classes
+from tenure._values.digests import Uncompared
+
+R = TypeVar("R")
+Handles_co = TypeVar("Handles_co", covariant=True)
+
+# A program that gives every call its own name must not fill memory with templates.
+_CONSTANTS = {type(None), bool, int, float, str}
+_TEMPLATES_PER_FUNCTION = 256
+
+
+class _Pickled(NamedTuple):
+    code: Code
+    sending: Sending
+    templates: dict[Options, Template]
+
+
+class _Function:
+    """What is worth remembering of a callable, shared by all its sets of options."""
+
+    def __init__(self, function: Callable[..., object], identity: int) -> None:
+        self.function = function
+        self._identity = identity
+        """Keeps a worker from giving one closure to two functions that have equal pickles."""
+        self.given = puts.Given()
+        """The variables that the script has changed since it `put` a value that mentions them."""
+        self._inherited, self._own = self.given, puts.Brought()
+        self.accepted_shapes: set[object] = set()
+        self._pickled_in: object = None
+        self._pickled: _Pickled | None = None
+        self.sending: Sending | None = None
+        """What it was last pickled with, or `None` if that may have changed."""
+        self.expires = False
+        """Whether its pickle is good only until the running task ends."""
+        self._is_in_use = False
+        self._users: dict[int, weakref.ref[RemoteFunction[Any]]] = {}
+        """Those that have a template with handles."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Function, (self.function, Uncompared(self._identity))
+
+    @property
+    def name(self) -> str:
+        function = self.function.func if isinstance(self.function, functools.partial) else self.function
+        return getattr(function, "__name__", type(function).__name__)
+
+    def check_call(self, shape: object, args: tuple[object, ...], kwargs: dict[str, object]) -> None:
+        try:
+            signature = lazy_annotations.signature_of(self.function)
+        except (TypeError, ValueError):
+            pass  # Some built-in functions do not publish one.
+        else:
+            try:
+                signature.bind(*args, **kwargs)
+            except TypeError as error:
+                raise TypeError(f"{self.name}{signature} cannot be called like this: {error}") from None
+        self.accepted_shapes.add(shape)
+
+    def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
+        # What an earlier session pickled may contain its handles.
+        if self._pickled_in != (session := client.session_key):
+            self._pickled_in, self._pickled = session, None
+        code, sending, templates = self._pickle_if_needed()
+        if (template := templates.get(options)) is not None:
+            return template, sending
+        if options.num_returns <= 1 and inspect.isgeneratorfunction(self.function):
+            raise TypeError(f"{self.name} yields, and {unsupported.GENERATORS}")
+        if len(templates) >= _TEMPLATES_PER_FUNCTION:
+            templates.clear()
+        template = client.define(code, options.name or self.name, _with_group(options, sending))
+        if not _is_kept_by_a_worker(template):
+            templates[options] = template
+        elif classes.running is not None:
+            templates[options] = template
+            loaded.at_end.append(templates.clear)
+        return template, sending
+
+    def has_variables_for(self, arguments: tuple[object, ...], sending: Sending) -> bool:
+        """If not, it is to be pickled again with those that its `put` values need."""
+        now = puts.Brought(sending.names, sending.classes)
+        if not sending.given:
+            self._own = now
+        if not (records := puts.records_in(arguments, sending.handles)):
+            return True
+        if (call := puts.Call(records, arguments)).key in sending.checked:
+            return True
+        if (given := call.to_give(sending.given, self._own, now)) != sending.given:
+            self.given, self.sending = given, None
+            return False
+        sending.checked.add(call.key)
+        return True
+
+    def look_for_changes(self) -> None:
+        if classes.running is not None and self._inherited != puts.given_to_the_running_task():
+            self.given = self._inherited = puts.given_to_the_running_task()
+            self.sending = None
+        if (sending := self.sending) is None:
+            return
+        if sending.watch.has_changed():
+            # Even if the new value equals the old, since tasks may have changed their copies of that.
+            self._drop_pickle()
+        elif sending.is_outdated:
+            self.sending = None
+
+    def _end_with_task(self) -> None:
+        if (sending := self.sending) is not None:
+            sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+        if (known := self._pickled) is not None and known.code.has_handles:
+            expiry.expire_soon(self)
+
+    def note_user(self, user: "RemoteFunction[Any]") -> None:
+        """It has taken a template. If that has handles, the program may drop them and never call again."""
+        if (known := self._pickled) is None or known.code.has_handles:
+            self._users[id(user)], self._is_in_use = weakref.ref(user), True
+            expiry.expire_soon(self)
+
+    def expire(self) -> bool:
+        """Takes its users' templates away. Unless one comes back for it, the pickle goes the next time.
+
+        One whose handles are all still the function's own stays, or its tasks would lose their state.
+        """
+        was_in_use, self._is_in_use = self._is_in_use, False
+        for key in list(self._users):
+            if (reference := self._users.pop(key, None)) and (user := reference()) is not None:
+                user._template = None
+        if not was_in_use and (known := self._pickled) is not None and known.code.has_handles:
+            if known.sending is self.sending and known.sending.has_only_live_handles():
+                return classes.running is None  # A timer that went on would hide that a task hangs.
+            self._drop_pickle()
+        return was_in_use
+
+    def _drop_pickle(self) -> None:
+        self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
+
+    def _pickle_if_needed(self) -> _Pickled:
+        if (known := self._pickled) is None or known.sending is not self.sending:
+            self.given = puts.that_can_travel(self.given | self._inherited)
+            sending = Sending(self.function, self.given)
+            code = Code(sending, self.name, self._identity, classes.now())
+            if sending.may_be_reset:
+                # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
+                identity = int.from_bytes(os.urandom(8))
+                known, code = None, Code(sending, self.name, identity, classes.now())
+            if known is not None and code.has_pickle_of(known.code):
+                known = known._replace(sending=sending)
+            else:
+                known = _Pickled(code, sending, {})
+            self._pickled, self.sending = known, sending
+            self.expires = classes.running is not None and (
+                sending.may_be_reset or bool(self.given) or _has_state(self.function, set())
+            )
+            if self.expires:
+                loaded.at_end.append(self._end_with_task)
+        return known
+
+
+def _with_group(options: Options, sending: Sending) -> Options:
+    if not (group := sending.group):
+        return options
+    grouped = GroupedOptions(*options)
+    grouped.group = group, False
+    return grouped
+
+
+def _has_state(value: object, seen: set[int]) -> bool:
+    """False if it leads only to code and constant defaults. Pickling those again would slow a small task."""
+    if issubclass(type(value), ModuleType):
+        return not cloudpickle._should_pickle_by_reference(value)
+    if id(value) in seen:
+        return False
+    seen.add(id(value))
+    if type(value) is RemoteFunction:
+        return _has_state(value._function.function, seen)
+    if type(value) is not FunctionType:
+        return True
+    if references.place_of_decorated(value):
+        return False
+    if value.__closure__ or value.__kwdefaults__ or vars(value):
+        return True
+    if not _CONSTANTS.issuperset(map(type, value.__defaults__ or ())):
+        return True
+    namespace, names = value.__globals__, cloudpickle._extract_code_globals(value.__code__)
+    return any(
+        _has_state(namespace[name], seen) if name in namespace else name not in vars(builtins)
+        for name in names
+    )
+
+
+def _is_kept_by_a_worker(template: Template) -> bool:
+    """Such a template must not outlast the task. No program could drop it, and its node could never drain."""
+    return template.is_stored and loaded.is_worker
+
+
+class RemoteFunction(Generic[Handles_co]):
+    """A function that runs as a task. The type parameter is what `remote` returns."""
+
+    _template: tuple[Template, Sending] | None = None
+
+    def __init__(self, function: _Function, options: Options) -> None:
+        self._function = function
+        self._options = options
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Handles_co:
+        """Submits a task, and returns at once with a handle for each of its results.
+
+        An argument that is itself a handle arrives as its value. One inside an argument stays a handle.
+        """
+        shape = (len(args), *kwargs) if kwargs else len(args)
+        if shape not in self._function.accepted_shapes:
+            self._function.check_call(shape, args, kwargs)
+        client = _session.current or _session.client()
+        if (code := sender.current) is not None:
+            code.note_call()
+        handles: Handles_co = NotImplemented
+        new_from: int | None = None
+        while handles is NotImplemented:
+            self._function.look_for_changes()
+            known = self._template
+            if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
+                known = self._function.template(client, self._options)
+                self._template = None if _is_kept_by_a_worker(known[0]) else known
+                self._function.note_user(self)
+                if self._function.expires and classes.running is not None:
+                    loaded.at_end.append(functools.partial(setattr, self, "_template", None))
+            if known[1].keys or (caller.reader.keys and known[1].has_state):
+                keys.check(known[1].keys, (*args, *kwargs.values()))
+            if not puts.by_handle or self._function.has_variables_for((*args, *kwargs.values()), known[1]):
+                check = known[1].is_current
+                check = check if new_from is None else functools.partial(check, new_from)
+                handles = client.submit(known[0], args, kwargs, check)
+                if handles is NotImplemented and new_from is None:
+                    new_from = next(numbers)
+        return handles
+
+    @overload
+    def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...
+    @overload
+    def options(
+        self, *, num_returns: int | None, **options: Unpack[TaskOptions]
+    ) -> "RemoteFunction[Any]": ...
+    def options(self, **options: object) -> "RemoteFunction[Any]":
+        """The same function with some options changed. This one is left as it is."""
+        return RemoteFunction(self._function, self._options.updated(options))
+
+    def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
+        name = self._function.name
+        raise TypeError(f"A remote function cannot be called directly. Use {name}.remote(...).")
+
+    if not TYPE_CHECKING:
+
+        def bind(self, /, *args, **kwargs):
+            raise NotImplementedError(unsupported.GRAPHS)
+
+    def __getstate__(self) -> dict[str, object]:
+        return {name: value for name, value in vars(self).items() if name != "_template"}
+
+    def __repr__(self) -> str:
+        return f"<remote function {self._function.name}>"
+
+
+class _Decorator(Protocol):
+    def __call__(self, function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
+
+
+@overload
+def remote(function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
+@overload
+def remote(**options: Unpack[TaskOptions]) -> _Decorator: ...
+@overload
+def remote(
+    *, num_returns: int | None, **options: Unpack[TaskOptions]
+) -> Callable[[Callable[..., object]], RemoteFunction[Any]]: ...
+def remote(function: Callable[..., object] | None = None, /, **options: object) -> object:
+    """Makes a remote function of any picklable callable: `remote(f)`, or `remote(**options)(f)`.
+
+    Options:
+        num_returns: How many results the task has (1). With 0, `remote` returns `None`.
+        num_cpus: The CPUs that it takes while it runs (1). Fractions and 0 are allowed.
+        memory: The bytes of memory to set aside for it.
+        resources: How much it takes of other resources that nodes offer, by name.
+        name: What to call it in errors and output.
+        max_retries: How often it may run again after its worker dies under it (3). -1 is no limit.
+        retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
+        scheduling_strategy: `"SPREAD"` deals its calls out over the nodes.
+        verify: Whether a rebuilt result must equal the one that was handed out (`True`).
+        keep: With `True` each result has a second copy before it is ready. With `False` you vouch that a
+            rebuild gives the same value. By default, results that might be rebuilt differently are kept.
+        backup: With `True`, a second attempt races one that runs far longer than is usual for it. By
+            default only an attempt that hangs is stopped and started again, and with `False` none is.
+        timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.
+    """
+    checked = Options().updated(options)
+    return functools.partial(_wrap, options=checked) if function is None else _wrap(function, checked)
+
+
+def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
+    if isinstance(function, RemoteFunction):
+        raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
+    if inspect.isclass(function) and function.__module__ != "builtins":
+        raise TypeError(f"{function.__name__} is a class, and {unsupported.ACTORS}")
+    if not callable(function):
+        raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
+    if inspect.iscoroutinefunction(function):
+        raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
+    history.note_task(function)
+    wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function, int.from_bytes(os.urandom(8))), options)
+    for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
+        if hasattr(function, attribute):
+            setattr(wrapper, attribute, getattr(function, attribute))
+    return wrapper

@@ -1,0 +1,231 @@
+"""This process's one connection to a cluster: `init`, `shutdown`, and the client in between."""
+
+import atexit
+import logging
+import os
+import sys
+import threading
+from collections.abc import Mapping, Sequence
+
+from tenure import _state
+from tenure._api import task_output
+from tenure._api.options import Options, check_amount, check_resources
+from tenure._code import imports, packages, sender
+from tenure._code.job_setup import Setup
+from tenure._code.runtime_env import RuntimeEnv
+from tenure._connectors import joblib_hook
+from tenure._interpreter import main_module, unsupported
+from tenure._native import Client
+from tenure._state import surroundings
+
+_HARMLESS_RAY_OPTIONS = {
+    "dashboard_host",
+    "dashboard_port",
+    "include_dashboard",
+    "logging_config",
+    "namespace",
+}
+
+current: Client | None = None
+"""In a forked child this is still the parent's client, which refuses every call and says why."""
+
+_notices: task_output.Notices | None = None  # Only a driver has it.
+_lock = threading.RLock()
+_forking = threading.local()
+
+
+def init(
+    address: str | None = None,
+    *,
+    num_cpus: float | None = None,
+    object_store_memory: int | None = None,
+    resources: Mapping[str, float] | None = None,
+    runtime_env: Mapping[str, object] | None = None,
+    ignore_reinit_error: bool = False,
+    log_to_driver: bool = True,
+    configure_logging: bool = True,
+    logging_level: int | str | None = None,
+    logging_format: str | None = None,
+    weight: float = 1.0,
+    check: Sequence[str] = (),
+    keep: bool | None = None,
+    **ignored: object,
+) -> None:
+    """Joins a cluster as a driver, or starts one on this machine that ends with this process.
+
+    Args:
+        address: The head's `host:port`, or several separated by commas. The default, and the meaning of
+            `"auto"`, is `TENURE_ADDRESS`. With neither, or with `"local"`, a cluster is started.
+        num_cpus: The CPUs of a cluster that is started here. The default is all that this process may use.
+        object_store_memory: The bytes of shared memory for this process's own store.
+        resources: Other resources that a cluster started here offers, by name.
+        runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers. Local
+            modules reach them without it.
+        ignore_reinit_error: Do nothing if there is a session already, rather than raise.
+        log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
+        configure_logging: Whether the next two apply.
+        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
+        logging_format: The format of what they log, as for `logging.basicConfig`.
+        weight: This job's share of a busy cluster, relative to other jobs.
+        check: Installed packages to compare between callers and workers, as the job's own modules are.
+        keep: The default of this job's tasks for the option of that name. See `remote`.
+        ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
+
+    Raises:
+        ClusterConnectionError: The cluster is unreachable, or has another secret or version.
+    """
+    global current, _notices
+    if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
+        why = unsupported.INIT_OPTIONS.get(unknown[0], "")
+        raise TypeError(f"init() has no option {', '.join(map(repr, unknown))}. {why}".rstrip())
+    with _lock:
+        if is_initialized():
+            if ignore_reinit_error:
+                return
+            raise RuntimeError(
+                "tenure.init() has been called already. Call tenure.shutdown() first, or pass "
+                "ignore_reinit_error=True."
+            )
+        check_threads()
+        _state.declarations.check(check)
+        address = _resolve(address)
+        if address is not None and (num_cpus is not None or resources is not None):
+            raise ValueError(
+                f"num_cpus and resources describe a new local cluster, but this driver is joining {address}. "
+                "Give them to `tenure node` instead."
+            )
+        env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        installed = packages.Inventory.of_this_process()
+        setup = Setup.of_this_process(env, installed, bool(log_to_driver))
+        setup = setup._replace(keep=Options().updated({"keep": keep}).keep)
+        if configure_logging:
+            logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
+            setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
+        main_module.note_start_of_driver()
+        surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
+        driver = Client.start_driver(
+            address=address,
+            port=_port(),
+            cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
+            resources=() if resources is None else check_resources("resources", resources),
+            store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
+            weight=_positive("weight", weight),
+            setup=setup.encode(),
+        )
+        sender.current = sender.Sender(driver, env, installed)
+        current, _notices = driver, task_output.Notices(driver)
+    joblib_hook.introduce()
+
+
+def shutdown() -> None:
+    """Leaves the cluster. Pending tasks are cancelled and handles become unusable, but views stay valid."""
+    global current, _notices
+    with _lock:
+        if current is None or _notices is None:
+            return
+        leaving, notices, current, _notices = current, _notices, None, None
+        code, sender.current = sender.current, None
+        _state.forget()
+        try:
+            leaving.close()
+        finally:  # Ctrl-C ends its wait for repeated tasks.
+            if code is not None:
+                code.stop()
+            notices.finish()
+
+
+def finish_executors() -> None:
+    """The last step before this process leaves. Their module is imported only by programs that have any."""
+    if (executors := sys.modules.get("tenure._connectors.executor")) is not None:
+        executors.finish_calls()
+
+
+def is_initialized() -> bool:
+    """Whether this process is a driver or a worker now."""
+    return current is not None and current.is_open
+
+
+def client() -> Client:
+    """The current client, after `init()` if nobody has called it."""
+    if (existing := current) is not None:
+        return existing
+    with _lock:
+        if current is None:
+            init()
+        assert current is not None
+        return current
+
+
+def check_threads() -> None:
+    """Tenure's threads wait in native code, where a green thread would stop all the others for good."""
+    gevent, eventlet = sys.modules.get("gevent.monkey"), sys.modules.get("eventlet.patcher")
+    if (gevent and gevent.is_module_patched("threading")) or (
+        eventlet and eventlet.is_monkey_patched("thread")
+    ):
+        raise RuntimeError(
+            "Tenure needs real threads, and this process has replaced them with green ones. "
+            "Pass thread=False to gevent's patch_all() or eventlet's monkey_patch()."
+        )
+
+
+def _resolve(address: str | None) -> str | None:
+    if address is not None and not isinstance(address, str):
+        raise TypeError(f"address must be a string such as 'host:7411', not {address!r}.")
+    if address is not None and address.startswith("ray://"):
+        raise ValueError(unsupported.CLIENT)
+    if address in (None, "auto"):
+        configured = os.environ.get("TENURE_ADDRESS") or None
+        if address == "auto" and configured is None:
+            raise ValueError("address='auto' needs TENURE_ADDRESS. Set it to what `tenure up` printed.")
+        address = configured
+    return None if address == "local" else address
+
+
+def _port() -> int:
+    port = os.environ.get("TENURE_PORT") or "0"
+    if not (port.isdecimal() and int(port) < 1 << 16):
+        raise ValueError(f"TENURE_PORT must be a port number, not {port!r}.")
+    return int(port)
+
+
+def _log_level(level: int | str | None) -> int | None:
+    number = logging.getLevelNamesMapping().get(level.upper(), level) if isinstance(level, str) else level
+    if number is not None and not isinstance(number, int):
+        raise ValueError(f"logging_level must be a level such as logging.INFO or 'info', not {level!r}.")
+    return number
+
+
+def _store_bytes(value: object) -> int:
+    return int(_positive("object_store_memory", value))
+
+
+def _positive(option: str, value: object) -> float:
+    if (amount := check_amount(option, value)) == 0:
+        raise ValueError(f"{option} must be more than 0.")
+    return amount
+
+
+def _before_fork() -> None:
+    _forking.pipe = None if current is None else current.expect_heir()
+    _forking.has_store = is_initialized()
+
+
+def _after_fork_in_parent() -> None:
+    if (pipe := vars(_forking).pop("pipe", None)) is not None:
+        os.close(pipe)
+
+
+def _after_fork_in_child() -> None:
+    global _lock
+    _lock = threading.RLock()  # Whichever thread held it did not come along.
+    # Not in a grandchild, whose parent may have closed the store's descriptors and used their numbers again.
+    if current is not None and vars(_forking).pop("has_store", False):
+        current.leave_store()
+
+
+os.register_at_fork(
+    before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
+)
+atexit.register(shutdown)
+atexit.register(finish_executors)
+imports.start_recording()

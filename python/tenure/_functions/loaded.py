@@ -1,0 +1,184 @@
+"""A function that a worker has loaded, and the steps by which each task gets the state that was sent with it.
+
+The script's classes are shared by all of a worker's functions. So each function keeps its own class
+attributes, and puts them in place for its tasks. Native code takes the steps in this order: `begin`,
+`Loaded.__init__`, `receive` and `finish_loading` if need be, `enter`, the loading of the call's own
+arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confirm` if it returned, and `end`.
+"""
+
+from collections.abc import Callable, Iterator
+from types import CodeType, FunctionType
+
+from tenure import _state
+from tenure._code.unsent import missing, old_checkouts
+from tenure._script_globals import arguments
+from tenure._script_globals import namespaces as _namespaces
+from tenure._state import leftovers, surroundings
+from tenure._state.surroundings import Surroundings, torch_generator
+from tenure._values import classes
+
+
+class Loaded:
+    _function: Callable[..., object]
+
+    def __init__(self) -> None:
+        self._classes: dict[type, classes.Attributes] = {}
+        self._bases: dict[type, tuple[type, ...]] = {}
+        self._as_sent: dict[type, str] = {}
+        self._time = 0
+        self._token = object()
+        """Stands for it without keeping its globals alive."""
+        self._in_use: list[type] = []
+        """The classes that have this function's attributes, and not those of an argument."""
+        self._script: arguments.Script | None = None
+        self._missed: dict[str, str] = {}
+        """The driver's files that its tasks went on without. Later ones may use what those have cached."""
+        self._generators: list[torch_generator.Copy] = []
+        self._ignored_seeds: set[int] = set()
+        self._code: set[CodeType] = set()
+        """That of the script's functions."""
+        self._functions: list[FunctionType] = []
+        self._received: tuple[Surroundings, _state.Snapshot] | None = None
+        """A pool's function has none, since each of its calls brings its own."""
+        _namespaces.loading, torch_generator.loading, _loading[:] = [], [], []
+
+    def finish_loading(self, function: Callable[..., object]) -> None:
+        assert classes.running is not None and _namespaces.loading is not None
+        self._function, self._received = function, _loading.pop() if _loading else None
+        if self._received is not None:
+            self._received[0].after_imports()
+        self._generators, torch_generator.loading = torch_generator.loading, []
+        self._classes = {cls: dict(vars(cls)) for cls in classes.running.settled}
+        self._bases = {cls: cls.__bases__ for cls in self._classes}
+        self._as_sent = classes.running.origins.copy()
+        functions, _namespaces.loading = _namespaces.loading, None
+        self._script = arguments.Script.of(functions)
+        self._functions, self._code = functions, {it.__code__ for it in functions}
+
+    def is_stale(self) -> bool:
+        return any(map(classes.is_replaced, self._classes))
+
+    def enter(self, time: int) -> None:
+        """`time` is that of the function's pickle."""
+        global _entered
+        assert classes.running is not None
+        if self._received is not None:
+            _state.enter(self._received[1])
+            _state.finish_loading_function()
+            leftovers.clear_for(self._token, self._received[1])
+        classes.running.settled.clear()
+        classes.running.bodies.clear()
+        classes.running.origins.clear()
+        classes.running.time = self._time = time
+        _entered, self._in_use = self, []
+        _namespaces.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
+        for cls, attributes in self._classes.items():
+            classes.restore(cls, attributes)
+            classes.set_bases(cls, self._bases[cls])
+        if self._script is not None:
+            self._script.enter()
+
+    def before_inputs(self) -> None:
+        if self._script is not None:
+            self._script.is_loading_arguments = False
+        if self._classes and (task := classes.running) is not None:
+            task.settled = dict.fromkeys(self._classes, self._time) | task.settled
+            task.of_the_function, task.origins = self._as_sent, task.origins | self._as_sent
+
+    def start(self) -> Callable[..., object]:
+        task = classes.running
+        assert task is not None
+        task.has_started = True
+        if self._received is not None:
+            _state.check()
+            surroundings.start_task(self._received[0], self._key(), self._names_of_functions)
+        if self._script is not None:
+            self._script.unite(task.settled)
+        bodies, task.bodies = task.bodies, []
+        if self._script is not None and task.settled:
+            self._script.prefer_own_methods(bodies)
+            self._script.share((it for it in task.settled if task.settled[it] != self._time), self._code)
+        if self._classes:
+            self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
+        for generator in self._generators:
+            generator.note_start()
+        return old_checkouts.with_paths_checked(self._function)
+
+    def _key(self) -> object:
+        """The same for every pickle of one function."""
+        function = getattr(self._function, "func", self._function)
+        return getattr(function, "__code__", type(function))
+
+    def _names_of_functions(self) -> set[str]:
+        return {it.co_qualname for it in self._code}
+
+    def confirm(self) -> None:
+        """Raises if the task's result must not count."""
+        _state.confirm()
+        for generator in self._generators:
+            generator.confirm(self._ignored_seeds)
+        torch_generator.confirm_others(self._ignored_seeds)
+        if self._script is not None and (task := classes.running) is not None and task.settled:
+            self._script.confirm((it for it in task.settled if task.settled[it] != self._time), self._code)
+        if missing.missed or self._missed:
+            self._missed.update(missing.missed)
+            missing.check_missed(self._missed)
+
+    def leave(self) -> None:
+        """The function's later tasks see what this one did to its classes, as they do with its globals."""
+        for cls in self._in_use:
+            self._classes[cls], self._bases[cls] = dict(vars(cls)), cls.__bases__
+        if self._script is not None:
+            self._script.leave()
+
+
+_entered: Loaded | None = None
+
+is_worker = False
+
+at_end: list[Callable[[], object]] = []
+"""What to call when the running task ends."""
+
+
+_loading: list[tuple[Surroundings, _state.Snapshot]] = []
+
+
+def receive(around: Surroundings, snapshot: _state.Snapshot) -> None:
+    """The first step in the pickle of a task's function."""
+    _loading[:] = [(around, snapshot)]
+    if not snapshot.set_ups:  # Each has the surroundings of its own time.
+        around.before_imports()
+    _state.enter(snapshot)
+    around.before_imports()
+
+
+def code_of_running_task() -> set[CodeType]:
+    return set() if _entered is None else _entered._code
+
+
+def definitions() -> Iterator[type | FunctionType]:
+    """The functions and classes that the running task has loaded."""
+    if (loaded := _entered) is not None and (task := classes.running) is not None:
+        namespaces = {id(it.__globals__): it.__globals__ for it in loaded._functions}
+        values = (it for namespace in namespaces.values() for it in namespace.copy().values())
+        yield from (it for it in values if issubclass(type(it), type | FunctionType))
+        yield from [*loaded._functions, *task.functions.values()]
+        yield from [*loaded._classes, *task.settled]
+
+
+def begin(lineage: int) -> None:
+    global is_worker
+    is_worker, classes.running = True, classes.Task(lineage)
+    surroundings.begin_task()
+
+
+def end() -> None:
+    global _entered
+    loaded, _entered, _namespaces.loading, classes.running = _entered, None, None, None
+    _namespaces.of_the_running_task = {}
+    if loaded is not None:
+        loaded.leave()
+    surroundings.end_task()
+    _state.end_task()
+    while at_end:
+        at_end.pop()()

@@ -1,0 +1,1 @@
+"""What every other package needs to know about this process and its Python."""

@@ -1,0 +1,1 @@
+"""The fork server of a node, and the life of each worker that it starts."""

@@ -1,0 +1,225 @@
+"""A worker's life, from the fork to its exit. The loop over tasks is in Rust."""
+
+import _thread
+import contextlib
+import faulthandler
+import functools
+import logging
+import os
+import signal
+import stat
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any, NoReturn
+
+from tenure import _fencing
+from tenure._api import session, task_output
+from tenure._code.job_setup import Setup
+from tenure._connectors import joblib_hook, pool_worker, worker_exit
+from tenure._functions import loaded
+from tenure._interpreter import main_module, signals
+from tenure._native import LEAVES_COMMANDS, Newborn, Worker
+from tenure._state import surroundings
+from tenure._values import digests, trust  # noqa: F401 (the pickler is loaded before the fork)
+from tenure._worker.preload import LoadedFiles, Preloaded
+
+INTERRUPT = signal.SIGSTKFLT
+"""What the node sends to interrupt a task. It is not SIGINT, which libraries such as Polars take over."""
+
+SURVIVED_SIGNALS = (signal.SIGINT, INTERRUPT)
+"""A terminal's Ctrl-C is for the node or the driver."""
+
+_WORKING_THREADS = {"tenure-executor", "tenure-futures"}
+"""Those of the runtime's threads that exist only while a task's calls or futures are pending."""
+
+_DISCARD = "import posix\nwhile posix.read(0, 1 << 16): pass"
+
+_IMPORT_POLL_S = 0.01
+
+
+def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
+    """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced."""
+    setup = Setup.decode(newborn.setup)
+    is_usable = not setup.env_vars and "numpy" not in setup.replaced_modules and not loaded.have_changed()
+    if is_usable and (preloaded is None or preloaded.suits(setup, newborn.want)):
+        return
+    if preloaded is not None:
+        preloaded.restore_environment()
+    for number in SURVIVED_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
+    descriptors = map(str, newborn.bequeath())
+    os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
+
+
+def run(newborn: Newborn) -> NoReturn:
+    code = 1
+    # A dying worker cannot forward its output. Its first stderr is a file that the node forwards afterwards.
+    crash_log = os.fdopen(os.dup(2), "w", buffering=1)
+    faulthandler.enable(crash_log, all_threads=False)
+    try:
+        setup = Setup.decode(newborn.setup)
+        worker = newborn.start()
+        files = setup.apply(worker.client)
+        _prepare(worker, setup)
+        must_finish = worker.serve(_has_work, pool_worker.has_this_worker, files)
+        if pool_worker.has_this_worker():
+            worker_exit.finish()
+        elif must_finish:
+            # As in a script, threads come first: finalizers close the pools and queues that they use.
+            worker_exit.finish_threads()
+            worker_exit.finish()
+        code = LEAVES_COMMANDS if pool_worker.has_this_worker() and _hand_over_commands() else 0
+    except SystemExit as request:
+        code = request.code if isinstance(request.code, int) else int(request.code is not None)
+        if not isinstance(request.code, int | None):
+            print(request.code, file=sys.stderr)
+    except BaseException:
+        traceback.print_exc(file=crash_log)
+    finally:
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(Exception):
+                stream.flush()
+        # An orderly exit would wait for the user's threads, while the node waits for this task.
+        os._exit(code & 0xFF)
+
+
+def _prepare(worker: Worker, setup: Setup) -> None:
+    session.current = worker.client
+    surroundings.note_start_of_worker(setup.folder, setup.working_dir is not None)
+    joblib_hook.introduce()
+    main_module.install(loaded.definitions)
+    worker.forward_descriptors(setup.log_to_driver)
+    task_output.forward_streams(worker.client)
+    if setup.logging_level is not None or setup.logging_format is not None:
+        log_format = setup.logging_format or logging.BASIC_FORMAT
+        logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
+    _trace_descent_of_threads()
+    signals.die_of_shutdown()
+    _fencing.install(worker.await_lease)
+    trust.watch_libraries(setup.keep)
+    # `random` reseeds itself after a fork, but NumPy does not.
+    if (numpy_random := sys.modules.get("numpy.random")) is not None:
+        numpy_random.seed()
+    _handle_interrupts(worker)
+
+
+def _handle_interrupts(worker: Worker) -> None:
+    """Python discards one that is raised in a finalizer. The task would run on, so it is raised again."""
+    report_discarded = sys.unraisablehook
+    interrupted = discarded = None  # Each is the latest turn that was.
+    handled = 0
+
+    def interrupt_soon(thread: int, handled_so_far: int) -> None:
+        """Sends the signal until it is handled, since Python misses one that comes just before a call blocks.
+
+        That is common here: this thread often gets the GIL because the other has released it to block.
+        """
+        time.sleep(_IMPORT_POLL_S)
+        while handled == handled_so_far:
+            signal.pthread_kill(thread, INTERRUPT)
+            time.sleep(_IMPORT_POLL_S)
+
+    def interrupt(number: int, frame: FrameType | None) -> None:
+        nonlocal interrupted, discarded, handled
+        handled += 1
+        turn = Worker.turn_of_thread()
+        if _is_importing(frame) or (frame is not None and frame.f_code is on_discarded.__code__):
+            # A module that is left half imported would fail the tasks that come after this one.
+            _thread.start_new_thread(interrupt_soon, (threading.get_ident(), handled))
+        elif worker.take_interrupt() or (turn is not None and turn == discarded and _is_running(worker)):
+            interrupted, discarded = turn, None
+            raise KeyboardInterrupt
+
+    def on_discarded(unraisable: Any) -> None:
+        nonlocal discarded
+        is_ours = unraisable.exc_type is KeyboardInterrupt and interrupted is not None
+        if is_ours and interrupted == Worker.turn_of_thread():
+            discarded = interrupted
+            _thread.start_new_thread(interrupt_soon, (main, handled))
+        else:
+            report_discarded(unraisable)
+
+    main, sys.unraisablehook = threading.get_ident(), on_discarded
+    signal.signal(INTERRUPT, interrupt)
+
+
+def _is_running(worker: Worker) -> bool:
+    return worker.client.is_open and worker.client.running_task() is not None
+
+
+def _trace_descent_of_threads() -> None:
+    """A new thread works for the same task as the one that starts it. Python keeps no record of which."""
+    start = threading.Thread.start
+
+    @functools.wraps(start)
+    def start_for_this_task(thread: threading.Thread) -> None:
+        turn, run = Worker.turn_of_thread(), thread.run
+
+        def run_for_this_task() -> None:
+            vars(thread).pop(
+                "run", None
+            )  # It refers to the thread, which only the collector could then free.
+            Worker.set_turn_of_thread(turn)
+            run()
+
+        vars(thread)["run"] = run_for_this_task
+        start(thread)
+
+    threading.Thread.start = start_for_this_task  # type: ignore[method-assign,assignment]
+
+
+def _is_importing(frame: FrameType | None) -> bool:
+    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
+        frame = frame.f_back
+    return frame is not None
+
+
+def _has_work(has_declined: bool, has_handles: bool) -> bool:
+    """A worker with threads is not retired, unless it is a pool's own. That waits for them as it exits.
+    An open pool's only worker never is, since another might be unable to go on from it.
+
+    One that has declined a task or has handles is retired early, so its tasks' futures and processes keep it
+    too. Daemon threads do not keep the first kind, or each cancel could leave a process behind.
+    """
+    if pool_worker.has_this_worker():
+        return pool_worker.is_only_worker()
+    threads = [it for it in threading.enumerate() if it is not threading.main_thread()]
+    if any(not it.name.startswith("tenure-") and not (has_declined and it.daemon) for it in threads):
+        return True
+    is_early = has_declined or has_handles
+    return is_early and (any(it.name in _WORKING_THREADS for it in threads) or any(_live_processes()))
+
+
+def _live_processes() -> Iterator[int]:
+    """Its children, and the rest of its process group, which the node kills when the worker has exited.
+
+    It reaps none, since a task may yet ask how one has ended. The two helpers of `multiprocessing` only wait
+    for this process to exit, and the fork server's children are in the group.
+    """
+    pid = os.getpid()
+    tracker, server = (sys.modules.get(f"multiprocessing.{it}") for it in ("resource_tracker", "forkserver"))
+    idle = (pid, tracker and tracker._resource_tracker._pid, server and server._forkserver._forkserver_pid)
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, ValueError), open(f"/proc/{process}/stat", "rb") as status:
+            state, parent, group, *_ = status.read().rpartition(b")")[2].split()
+            if int(process) not in idle and pid in (int(parent), int(group)) and state != b"Z":
+                yield int(process)
+
+
+def _hand_over_commands() -> bool:
+    """Whether calls have left processes. They go on without this worker, as they do after a standard pool."""
+    if not any(_live_processes()):
+        return False
+    for stream in (1, 2):  # A write to a pipe that nobody reads would kill them.
+        with contextlib.suppress(OSError):
+            if stat.S_ISFIFO(os.fstat(stream).st_mode):
+                actions = [(os.POSIX_SPAWN_OPEN, 0, f"/proc/self/fd/{stream}", os.O_RDONLY, 0)]
+                actions += [(os.POSIX_SPAWN_OPEN, it, os.devnull, os.O_WRONLY, 0) for it in (1, 2)]
+                os.posix_spawn(
+                    sys.executable, [sys.executable, "-ISc", _DISCARD], os.environ, file_actions=actions
+                )
+    return True
