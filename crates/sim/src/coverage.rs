@@ -3,7 +3,7 @@
 use std::fmt;
 
 use rustc_hash::FxHashMap;
-use tenure_core::{CopyPurpose, Message, Outcome, Stop};
+use tenure_core::{CopyPurpose, Message, Outcome, ResultKind, Stop};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Coverage(FxHashMap<&'static str, u64>);
@@ -30,7 +30,12 @@ impl Coverage {
             Message::Stop { how: Stop::EvenIfRunning, .. } => "message: a race has ended",
             Message::Hurry { .. } => "message: hurry",
             Message::Promote { .. } => "message: promote",
-            Message::Copied(copy) | Message::Free(copy) if copy.result.seq.0 >= 1 << 63 => {
+            Message::Copied(copy) | Message::Free(copy)
+                if matches!(
+                    copy.result.seq.kind(),
+                    ResultKind::InputSnapshot | ResultKind::SpilledLineage
+                ) =>
+            {
                 "message: of a stand-in"
             }
             Message::ProbeAck(_) => "message: indirect probe answered",

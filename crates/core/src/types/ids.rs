@@ -127,7 +127,41 @@ pub struct ResultId {
     pub seq: Seq,
 }
 
+/// What a result is for. The top two bits of its number say which, so each kind is numbered on its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ResultKind {
+    /// A task's output or a `put` value. These are the only numbers that a process chooses.
+    Output,
+    /// What a task raised. It has the same place among the exceptions as the task has among the outputs.
+    Exception,
+    /// The owner's own copy of an input that it has borrowed.
+    InputSnapshot,
+    /// A pack of recipes that the owner has moved to disk.
+    SpilledLineage,
+}
+
+impl ResultKind {
+    const INDEX_BITS: u32 = 62;
+
+    /// How many numbers each kind has.
+    pub const CAPACITY: u64 = 1 << Self::INDEX_BITS;
+
+    /// The number of the `index`th result of this kind.
+    pub const fn nth(self, index: u64) -> Seq {
+        Seq((self as u64) << Self::INDEX_BITS | index)
+    }
+}
+
 impl Seq {
+    pub const fn kind(self) -> ResultKind {
+        match self.0 >> ResultKind::INDEX_BITS {
+            0 => ResultKind::Output,
+            1 => ResultKind::Exception,
+            2 => ResultKind::InputSnapshot,
+            _ => ResultKind::SpilledLineage,
+        }
+    }
+
     /// The number that comes `index` after this one.
     pub fn nth(self, index: usize) -> Self {
         Self(self.0 + index as u64)
@@ -182,9 +216,9 @@ impl TaskId {
         self.owner.result(self.seq.output(index))
     }
 
-    /// The name of the exception that it raises. No process chooses so high a number.
+    /// The name of the exception that it raises.
     pub fn exception(self) -> ResultId {
-        self.owner.result(Seq(self.seq.first_output().0 | 1 << 62))
+        self.owner.result(ResultKind::Exception.nth(self.seq.first_output().0))
     }
 }
 

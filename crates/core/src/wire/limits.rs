@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use crate::{
     Advice, Answer, Attempt, Body, DISK_BYTES, DemandReport, FromHead, Horizon, Incarnation, Input, Load,
-    Location, Member, Message, Need, Outcome, Output, Resources, RosterUpdate, TaskId, Template, UNIT,
+    Location, Member, Message, Need, Outcome, Output, Resources, ResultKind, RosterUpdate, TaskId, Template,
+    UNIT,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -159,7 +160,7 @@ impl Resources {
 
 impl Attempt {
     fn check_limits(&self) -> Result<(), Violation> {
-        require(self.task.seq.first_output().0 < 1 << 63, "a task's number out of range")?;
+        require(self.task.seq.first_output().kind() == ResultKind::Output, "a task's number out of range")?;
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
         let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
         require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;

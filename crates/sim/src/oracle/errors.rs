@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, DISK_REST, DORMANCY};
-use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, StoreFull, Time};
+use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, ResultKind, StoreFull, Time};
 
 use super::audit::AFTERMATH;
 use super::{Call, Exemption, Fate, Oracle, Read};
@@ -28,9 +28,6 @@ const REBUILD_RETRIES: u32 = 8;
 /// A task under which files change is run again at least this often, whatever its `max_retries`.
 const FILE_RETRIES: u32 = 5;
 
-/// Packs of recipes are numbered from here.
-const FIRST_PACK: u64 = 3 << 62;
-
 /// It takes this many workers that die as they start for a task to be given up.
 const FEWEST_FALSE_STARTS: usize = 12;
 
@@ -40,8 +37,8 @@ impl Oracle {
         if !self.results.contains_key(&failure.result) {
             // The owner's own copy of a borrowed input has a name that no process knows. So has a pack.
             let owner = failure.result.owner;
-            let damage = |it: ResultId| match failure.result.seq.0 {
-                FIRST_PACK.. => {
+            let damage = |it: ResultId| match failure.result.seq.kind() {
+                ResultKind::SpilledLineage => {
                     (it.owner == owner && self.has_lost_its_history(it)).then_some(Exemption::RecipesDamaged)
                 }
                 _ => self.has_rotted_with(it, owner).then_some(Exemption::OnlyCopyDamaged),

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, VERDICT_AFTER};
-use tenure_core::{INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, Seq, TaskId, Time, UNIT};
+use tenure_core::{
+    INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, ResultKind, TaskId, Time, UNIT,
+};
 
 use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
@@ -57,9 +59,6 @@ const OVERLOAD_LINGERS: Duration = Duration::from_secs(12);
 
 /// With no head, a job pauses for at most this long before it tries another node.
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
-
-/// An owner numbers from here its own copies of the inputs that it has borrowed.
-const FIRST_INPUT_SNAPSHOT: Seq = Seq(1 << 63);
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -333,7 +332,7 @@ impl Oracle {
             result == call.id.exception()
                 // A step of a chain that has run may wait for the second copy of a later step's output.
                 || (call.runs.get() > 0 && self.lineage_of(result).contains(&call.id.first_output()))
-                || (borrows_input && result.owner == call.id.owner && result.seq >= FIRST_INPUT_SNAPSHOT)
+                || (borrows_input && result.owner == call.id.owner && matches!(result.seq.kind(), ResultKind::InputSnapshot | ResultKind::SpilledLineage))
                 || call.inputs.iter().copied().chain(call.outputs()).any(|it| it == result)
         };
         // Its owner's node stores only its outputs, and copies of what it has borrowed.

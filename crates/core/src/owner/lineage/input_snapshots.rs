@@ -9,10 +9,7 @@ use crate::owner::results::entry::{Entry, Stage, Stored, Value};
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Taker;
-use crate::{Answer, CopyId, Location, Map, ResultId, Seq, SiteId, TaskSeq};
-
-/// Input snapshots are numbered from here, far above any number that a process will choose.
-const FIRST: u64 = 1 << 63;
+use crate::{Answer, CopyId, Location, Map, ResultId, ResultKind, Seq, SiteId, TaskSeq};
 
 /// Forgetting what outputs have cost only delays the switch.
 const SPENT_LIMIT: usize = 4096;
@@ -46,7 +43,9 @@ impl InputSnapshots {
 
     /// An entry has gone.
     pub fn forget(&mut self, seq: Seq) {
-        if let Some(copy) = (seq.0 >= FIRST).then(|| self.by_seq.remove(&seq)).flatten() {
+        if let Some(copy) =
+            (seq.kind() == ResultKind::InputSnapshot).then(|| self.by_seq.remove(&seq)).flatten()
+        {
             self.by_copy.remove(&copy);
         }
     }
@@ -128,7 +127,7 @@ fn input_snapshot(state: &mut OwnerState, answer: Answer, site: SiteId, services
         state.results.hold(seq);
         return seq;
     }
-    let seq = Seq(FIRST + state.input_snapshots.made);
+    let seq = ResultKind::InputSnapshot.nth(state.input_snapshots.made);
     state.input_snapshots.made += 1;
     let value = match answer {
         Answer::Inline(bytes) => Value::Inline(bytes),

@@ -16,10 +16,9 @@ use crate::owner::state::OwnerState;
 use crate::policy::PlatformId;
 use crate::services::Services;
 use crate::signal::Taker;
-use crate::{Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, Seq, TaskSeq, Template};
-
-/// Packs are numbered from here, far above any input snapshot.
-const FIRST: u64 = 3 << 62;
+use crate::{
+    Blob, Call, Checksum, CopyId, Digest, Effect, Map, ResultId, ResultKind, Seq, TaskSeq, Template,
+};
 
 /// Fewer recipes take no more memory than their pack would.
 const LEAST_RECIPES: usize = 3;
@@ -83,7 +82,7 @@ impl SpilledLineage {
 }
 
 pub(in crate::owner) fn is_pack(seq: Seq) -> bool {
-    seq.0 >= FIRST
+    seq.kind() == ResultKind::SpilledLineage
 }
 
 /// SpilledLineage as much of a finished task's history as is its own, if that is worth it.
@@ -112,7 +111,7 @@ fn write(
     let extent = services.store.write(bytes.into(), &mut services.cx).ok()?;
 
     let OwnerState { results, tasks, spilled_lineage, .. } = state;
-    let seq = Seq(FIRST + spilled_lineage.made);
+    let seq = ResultKind::SpilledLineage.nth(spilled_lineage.made);
     spilled_lineage.made += 1;
     let template = |recipe: &Recipe| {
         (recipe.call.template, &tasks.get(recipe.call.seq).expect("it was traced").template)
