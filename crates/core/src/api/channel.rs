@@ -225,6 +225,9 @@ pub enum Ending {
     /// A file that the driver sent changed on this node meanwhile, so what the task made of it does not count.
     /// The worker may have kept what it read, so it takes no more orders, and waits to be killed.
     FilesChanged(FilesChanged),
+    /// The assignment is confined, and the worker cannot confine itself, so it has not called the function.
+    /// It takes no more orders, and waits to be killed.
+    Unconfinable,
 }
 
 impl Ending {
@@ -309,6 +312,10 @@ pub struct Assignment {
     pub args: Blob,
     /// One for each of the call's inputs.
     pub inputs: Vec<Argument>,
+    /// Another attempt of the task may be running. So before it calls the function, the worker has the kernel end it with
+    /// [`Exit::SIGSYS`](crate::Exit::SIGSYS) at any system call that could spoil that one's work. Either all of a worker's
+    /// assignments are confined, or none is.
+    pub is_confined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

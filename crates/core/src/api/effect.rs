@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::{
     Blob, Checksum, CopyId, Exit, Extent, FromHead, Incarnation, Job, JobId, Message, Peer, Printed,
-    ProcessId, Reply, Request, ToHead, TransferId, Upstream, Violation,
+    ProcessId, Reply, Request, Time, ToHead, TransferId, Upstream, Violation,
 };
 
 /// About the most that can have come from one source without [`Event::Progressed`] saying so.
@@ -45,6 +45,9 @@ pub enum Event {
         exit: Exit,
         claimed: u64,
     },
+    /// The time of the last [`Effect::KillAllAt`] that the shell had started has passed, so the kernel has killed every
+    /// worker. It comes before the `Exited` or `Lingering` of any of them, which would otherwise count as a crash.
+    AllKilled,
     /// Answers `Revoke`. `claimed` is where the turnstile stood, so earlier turns were not revoked.
     Revoked {
         process: ProcessId,
@@ -157,6 +160,9 @@ pub enum Effect {
     Kill(ProcessId),
     /// The same, but its running task may first finish a file that it is writing. It starts no other task.
     KillAfterWrites(ProcessId),
+    /// Have the kernel kill every worker and its subprocesses at this time, even if the node has stalled by then. It replaces
+    /// the last such time, and `None` only cancels that. It must be in force before a later `Reply` reaches a worker.
+    KillAllAt(Option<Time>),
     /// Let a worker that a signal has stopped run again.
     Continue(ProcessId),
     /// Keep what a worker of this job has printed.

@@ -71,7 +71,7 @@ impl Node {
                 self.vet_values(worker, outputs)
             }
             Ending::Raised { exception, .. } => self.vet_values(worker, exception.as_slice()),
-            Ending::NoRoom(_) | Ending::Abandoned | Ending::FilesChanged(_) => Ok(()),
+            Ending::NoRoom(_) | Ending::Abandoned | Ending::Unconfinable | Ending::FilesChanged(_) => Ok(()),
         }
     }
 

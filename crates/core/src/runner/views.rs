@@ -48,7 +48,9 @@ impl From<&Ending> for SpanEnd {
         match ending {
             Ending::Returned { .. } => Self::Returned,
             Ending::Raised { .. } => Self::Raised,
-            Ending::NoRoom(_) | Ending::Abandoned | Ending::FilesChanged(_) => Self::Stopped,
+            Ending::NoRoom(_) | Ending::Abandoned | Ending::Unconfinable | Ending::FilesChanged(_) => {
+                Self::Stopped
+            }
         }
     }
 }

@@ -79,6 +79,8 @@ impl Exit {
     pub(crate) const SIGKILL: Self = Self::Signal(9);
     /// No process dies of this signal. It stands for a worker that its node has killed for being stopped.
     pub(crate) const SIGSTOP: Self = Self::Signal(19);
+    /// How the kernel ends a confined worker whose task tries something that is not allowed.
+    pub const SIGSYS: Self = Self::Signal(31);
 
     /// SIGHUP or SIGTERM, which a shutdown sends to every process.
     pub(crate) fn is_shutdown(self) -> bool {
