@@ -2,6 +2,7 @@
 
 use crate::borrows::Borrows;
 use crate::context::Context;
+use crate::leases::Leases;
 use crate::locator::Locator;
 use crate::placement::Placement;
 use crate::policy::{ClusterView, Hubs, Trees};
@@ -16,6 +17,7 @@ pub(crate) struct Services {
     pub cx: Context,
     pub borrows: Borrows,
     pub hubs: Hubs,
+    pub leases: Leases,
     pub locator: Locator,
     pub placement: Placement,
     pub prints: Prints,

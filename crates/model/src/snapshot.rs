@@ -59,10 +59,7 @@ impl Snapshot {
         let outcome = |now| {
             let mut node = self.node.clone();
             node.tick();
-            let kills = settle(&mut node, now)
-                .iter()
-                .filter(|it| matches!(it, Effect::Kill(_) | Effect::KillAfterWrites(_)))
-                .count();
+            let kills = settle(&mut node, now).iter().filter(|it| matches!(it, Effect::Kill(_))).count();
             (kills, node.leftovers())
         };
         *self.after_leap.get_or_init(|| {

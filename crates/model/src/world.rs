@@ -328,7 +328,8 @@ impl World {
             Effect::ToHead(ToHead::Applied | ToHead::Demand(_)) => {}
             Effect::ToHead(ToHead::Hello(ref hello)) => self.news.push(News::Back(hello.me.peer.incarnation)),
             Effect::Reply(process, ref reply) => machine.find(process)?.hear(reply.clone()),
-            Effect::Kill(process) | Effect::KillAfterWrites(process) => machine.find(process)?.doom(),
+            Effect::KillAllAt(_) => {}
+            Effect::Kill(process) => machine.find(process)?.doom(),
             Effect::Spawn(process, _) => {
                 machine.processes.push(Process::worker(OwnerId { node: machine.id().node, process }));
                 return Some(Event::Spawned(process));

@@ -25,6 +25,8 @@ pub enum Action {
     WatchDisk(NodeId),
     ReadMemory(NodeId),
     Stop(NodeId),
+    /// The kernel looks at the node's timer, which it does even while the node is paused.
+    KillTimer(NodeId),
 
     Deliver {
         from: Incarnation,

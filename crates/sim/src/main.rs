@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
+use clap::{Args, Parser};
 use tenure_sim::{Exemption, Plan, Uses, replay, sweep};
 
 #[derive(Parser)]
@@ -22,9 +22,8 @@ enum Command {
         /// Stop after this many failures.
         #[arg(long, default_value_t = 10)]
         failures: usize,
-        /// Make some of the plan's values doubted.
-        #[arg(long)]
-        doubts: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Run one seed, and tell the story of the result at fault.
     Replay {
@@ -32,22 +31,41 @@ enum Command {
         /// Print every event and effect instead.
         #[arg(long)]
         all: bool,
-        /// Make some of the plan's values doubted.
-        #[arg(long)]
-        doubts: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
+}
+
+#[derive(Args)]
+#[group(multiple = false)]
+struct Kind {
+    /// Make some of the plan's values doubted.
+    #[arg(long)]
+    doubts: bool,
+    /// Run long tasks that write files, under long silences.
+    #[arg(long)]
+    writers: bool,
+}
+
+impl Kind {
+    fn planner(&self) -> fn(u64) -> Plan {
+        match self {
+            Self { doubts: true, .. } => Plan::with_doubts,
+            Self { writers: true, .. } => Plan::with_writers,
+            _ => Plan::from_seed,
+        }
+    }
 }
 
 fn main() -> io::Result<ExitCode> {
     let out = &mut io::BufWriter::new(io::stdout().lock());
-    let planner = |doubts| if doubts { Plan::with_doubts } else { Plan::from_seed };
     let has_passed = match Command::parse() {
-        Command::Run { from, seeds, threads, failures, doubts } => {
+        Command::Run { from, seeds, threads, failures, kind } => {
             let threads =
                 threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-            run_seeds(from..from + seeds, planner(doubts), threads, failures, out)?
+            run_seeds(from..from + seeds, kind.planner(), threads, failures, out)?
         }
-        Command::Replay { seed, all, doubts } => replay_seed(seed, planner(doubts)(seed), all, out)?,
+        Command::Replay { seed, all, kind } => replay_seed(seed, kind.planner()(seed), all, out)?,
     };
     out.flush()?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -75,7 +93,10 @@ fn run_seeds(
     let (run, failed) = (sweep.seeds_run, sweep.failures.len());
     writeln!(out, "{run} seeds, {failed} failed, in {:.1?} on {threads} threads", began.elapsed())?;
     if let Some((seed, _)) = sweep.failures.first() {
-        writeln!(out, "See why with `tenure-sim replay {seed}`, and `--doubts` if this run had it.")?;
+        writeln!(
+            out,
+            "See why with `tenure-sim replay {seed}`, and `--doubts` or `--writers` if this run had it."
+        )?;
     }
     Ok(failed == 0)
 }

@@ -24,6 +24,8 @@ pub enum Rule {
     NoNeedlessRebuild,
     /// While nothing goes wrong, a task runs again only if it has failed.
     RunsOnce,
+    /// Two attempts of a task overlap, or their descendants do, only if one is confined or the task has asked for backups.
+    OneAttemptAtATime,
     /// A deterministic task's result is never refused as different, unless its owner's disk was full or damaged.
     DoubtedResultsAreKept,
     /// A recipe is in one pack at a time.

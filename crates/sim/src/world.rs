@@ -106,6 +106,9 @@ impl<'plan> World<'plan> {
             Action::Disk(node) => machines.get_mut(node).map_or(Ok(()), |it| it.finish_disk(env, oracle))?,
             Action::WatchDisk(node) => machines.get_mut(node).into_iter().for_each(|it| it.watch_disk(env)),
             Action::ReadMemory(node) => self.watch_memory(node)?,
+            Action::KillTimer(node) => {
+                machines.get_mut(node).map_or(Ok(()), |it| it.check_kill_timer(env, oracle))?
+            }
             Action::Stop(node) => self.leave(node)?,
 
             Action::Deliver { from, to } => {
@@ -325,11 +328,12 @@ impl<'plan> World<'plan> {
 
             Effect::Reply(process, reply) => machine.post(process, reply, env),
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
-            Effect::Kill(process) | Effect::KillAfterWrites(process) => {
+            Effect::Kill(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
                 machine.kill(process, kills, env);
                 oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;
             }
+            Effect::KillAllAt(time) => machine.set_kill_timer(time, env),
             Effect::Continue(_) => {} // A simulated freeze ends by itself.
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 

@@ -113,13 +113,9 @@ pub enum Request {
     Name(ResultId),
     /// A thread that an earlier task started is about to read.
     StrayRead,
-    /// The running task is about to do what it must not once it has been given up. Answered by a `Waited`, which has one
-    /// index once its node has a lease for it, and none if it is refused or after an `Expire`.
-    /// An `Interrupt` comes first if it has not begun and is no longer wanted.
-    AwaitLease {
-        request: RequestId,
-        purpose: LeasePurpose,
-    },
+    /// The worker is about to call a function that was slow to load. Answered by an empty `Waited`, once its node has a fresh
+    /// lease. An `Interrupt` comes first if the attempt is no longer wanted.
+    AwaitLease(RequestId),
     /// The `Get`, `Wait` or `Block` that follows is not from the thread that runs tasks.
     SideRead(RequestId),
     /// What the running task is doing while there are side reads.
@@ -325,14 +321,4 @@ pub enum Argument {
     /// if that turn's ending was [`followable`](Ending::followable). The worker reads it from
     /// the payload that it sent. A written one is pinned for it, once for each such argument.
     Previous(u32),
-}
-
-/// What a task waits for a lease to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LeasePurpose {
-    /// To be called, after a delay.
-    Begin,
-    Submit,
-    /// To empty a file, or to start a subprocess that might.
-    Write,
 }

@@ -158,8 +158,6 @@ pub enum Effect {
     Reply(ProcessId, Reply),
     Spawn(ProcessId, Arc<Job>),
     Kill(ProcessId),
-    /// The same, but its running task may first finish a file that it is writing. It starts no other task.
-    KillAfterWrites(ProcessId),
     /// Have the kernel kill every worker and its subprocesses at this time, even if the node has stalled by then. It replaces
     /// the last such time, and `None` only cancels that. It must be in force before a later `Reply` reaches a worker.
     KillAllAt(Option<Time>),

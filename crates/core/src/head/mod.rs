@@ -176,6 +176,10 @@ impl Head {
             HeadEvent::Closed(connection) => self.on_closed(connection, Contact::Lost),
             HeadEvent::ClosedByKernel(connection) => self.on_closed(connection, Contact::ClosedByKernel),
             HeadEvent::Refused(incarnation) if self.may_be_firewalled(incarnation.node) => {}
+            // A firewall may be the cause, and the node's workers may then be running still.
+            HeadEvent::Refused(incarnation) if !self.liveness.was_closed_by_kernel(incarnation.node) => {
+                self.condemn(incarnation, Verdict::Silent)
+            }
             HeadEvent::Refused(incarnation) | HeadEvent::Gone(incarnation) => {
                 self.condemn(incarnation, Verdict::Gone)
             }

@@ -1,6 +1,6 @@
 //! What a suspicion, a verdict or a process's death means for each part of the node.
 //!
-//! Suspicion is enough to run work again. Only a verdict frees.
+//! Suspicion is enough to run work again, confined. Only a verdict frees.
 
 use std::time::Duration;
 
@@ -80,6 +80,9 @@ impl Node {
 
     fn suspect_at_once(&mut self, peer: Incarnation) {
         if self.is_alive(peer) && peer.node != self.services.cx.me.node {
+            if self.membership.expects_verdicts(self.services.cx.now) {
+                self.services.placement.on_refused(peer.node, self.services.cx.now);
+            }
             let overdue = self.services.cx.suspicion.suspect(peer.node, self.services.cx.now);
             self.on_overdue(overdue);
             self.abandon_attempts(peer.node);
@@ -249,6 +252,7 @@ impl Node {
         }
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
+            placement.sweeps.on_rejoined();
         }
         // Its orphans may have outlasted the memory of its verdict.
         if change.joined {
@@ -281,6 +285,8 @@ impl Node {
         }
         self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
+        self.services.placement.sweeps.on_verdict(dead, self.services.cx.now);
+        self.services.placement.on_verdict(dead.peer.incarnation, &mut self.services.cx);
         self.part_from(node, departure);
         self.owners.on_copies_lost(node);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;
@@ -301,6 +307,7 @@ impl Node {
         self.services.cx.effects.push(Effect::Forget(old));
         self.kill_workers(KillReason::DeclaredDead, |_| true);
         let returned = self.end_withheld_attempts();
+        self.services.placement.on_own_verdict(&mut self.services.cx);
         let peers: Vec<_> = self.services.cx.roster.live_peers().map(|peer| peer.incarnation.node).collect();
         peers.iter().for_each(|&node| self.part_from(node, Departure::Final));
         // No peer is a suspect any more, and the driver still lists its copies on them.
@@ -311,14 +318,15 @@ impl Node {
             self.parking.on_own_absence(self.services.cx.now);
         }
 
-        let Services { cx, borrows, locator, placement, store, .. } = &mut self.services;
+        let Services { cx, borrows, leases, locator, placement, store, .. } = &mut self.services;
         store.free_owners(|owner| owner.node != old.node);
         cx.me = self.membership.next_incarnation(number, cx);
         for node in cx.unsent().collect::<Vec<_>>() {
             cx.drop_unsent(node);
             cx.suspicion.forget(node);
-            self.runner.forget_lease(node);
+            leases.forget(node);
         }
+        placement.repeat_give_ups(cx);
         for member in cx.roster.members().filter(|member| member.verdict.is_none()) {
             if let Some(profile) = &member.profile {
                 placement.on_joined(member.peer.incarnation.node, profile, cx);
@@ -395,6 +403,7 @@ impl Node {
         }
         self.runner.on_submitter_gone(node, services);
         self.part_descendants_from(node);
+        self.sweeps.remove(&node);
         let services = &mut self.services;
         self.owners.strike_holder(node, departure, services.cx.now);
         for ended in services.placement.on_lost(node, services.cx.now) {
@@ -442,7 +451,7 @@ impl Node {
     }
 
     fn end_attempts(&mut self, process: ProcessId, exit: Exit, claimed: u64) {
-        self.leave_children(process);
+        self.leave_children(process, None);
         self.runner.on_exited(process, exit, claimed, &mut self.services);
     }
 

@@ -42,9 +42,9 @@ impl Node {
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
-                Signal::Orphaned(slot) => self.order_children(slot, ChildOrder::CountAsRepeats),
+                Signal::Unconfinable(slot) => self.runner.on_unconfinable_child(slot, services),
                 Signal::CancelBranches(task, how) => {
-                    self.descendants.order(task, ChildOrder::Cancel(how), &mut services.cx)
+                    services.placement.order_children(task, ChildOrder::Cancel(how), &mut services.cx)
                 }
             }
         }

@@ -15,7 +15,6 @@ use super::lineage::spilled_lineage::SpilledLineage;
 use super::results::Results;
 use super::results::unread::Unread;
 use super::results::waiters::Waiters;
-use super::retries::earlier_tries::EarlierTries;
 use super::seq_map::SeqQueue;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
@@ -37,7 +36,6 @@ pub(super) struct OwnerState {
     pub replication: Replication,
     pub input_snapshots: InputSnapshots,
     pub repeats: Repeats,
-    pub earlier_tries: EarlierTries,
     pub followers: Followers,
     pub copy_requests: Requests,
     pub seconds: Seconds,
@@ -103,7 +101,6 @@ impl OwnerState {
             replication: Replication::default(),
             input_snapshots: InputSnapshots::default(),
             repeats: Repeats::default(),
-            earlier_tries: EarlierTries::default(),
             followers: Followers::default(),
             copy_requests: Requests::default(),
             seconds: Seconds::default(),

@@ -1,8 +1,11 @@
 //! Sends attempts to the nodes that the [scheduler](crate::policy) advises, and keeps track of them.
 //!
-//! Every attempt is remembered until its runner has ended it, or has had its verdict.
+//! Every attempt is remembered until its runner has ended it, or has had its verdict. What may run on after that, or
+//! beside a later attempt, is in `rivals`.
 
+mod rivals;
 mod supervised;
+mod sweeps;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,13 +21,17 @@ use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, ProcessId,
     Profile, RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
 };
+use rivals::Rivals;
 use supervised::Supervised;
+use sweeps::Sweeps;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     pub policy: Scheduler,
     pub outages: Outages,
     pub supervised: Supervised,
+    pub sweeps: Sweeps,
+    rivals: Rivals,
     outstanding: Outstanding,
     defined: Map<NodeId, Defined>,
     /// They get no more attempts, though they may have some outstanding.
@@ -35,8 +42,18 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(me: NodeId) -> Self {
         let (outstanding, defined, draining, next_attempt) = Default::default();
-        let (outages, supervised) = Default::default();
-        Self { policy: Scheduler::new(me), outages, supervised, outstanding, defined, draining, next_attempt }
+        let (outages, supervised, sweeps, rivals) = Default::default();
+        Self {
+            policy: Scheduler::new(me),
+            outages,
+            supervised,
+            sweeps,
+            rivals,
+            outstanding,
+            defined,
+            draining,
+            next_attempt,
+        }
     }
 
     // Attempts
@@ -105,6 +122,7 @@ impl Placement {
                 now,
             );
         }
+        self.on_rival_ended((ended.task, attempt), outcome);
         Some(ended)
     }
 
@@ -112,11 +130,6 @@ impl Placement {
         if let Some(lanes) = self.outstanding.get_mut(&node) {
             lanes.withheld.insert(attempt, outcome);
         }
-    }
-
-    /// Whether an outstanding attempt is known to have returned, so that it can no longer be writing.
-    pub fn has_returned(&self, node: NodeId, attempt: AttemptId) -> bool {
-        self.outstanding.get(&node).is_some_and(|lanes| lanes.withheld.contains_key(&attempt))
     }
 
     /// The driver's outcomes that other nodes have withheld.
@@ -142,8 +155,11 @@ impl Placement {
     }
 
     /// Drops a dead owner's ready tasks, and returns the nodes that have attempts of it.
-    pub fn on_owner_gone(&mut self, owner: OwnerId) -> impl Iterator<Item = NodeId> {
+    pub fn on_owner_gone(&mut self, owner: OwnerId, cx: &mut Context) -> impl Iterator<Item = NodeId> {
         self.policy.on_owner_gone(owner.process);
+        if owner.process != ProcessId::DRIVER {
+            self.give_up_for(owner, cx);
+        }
         let has_attempts = move |lanes: &Lanes| lanes.attempts().iter().any(|(_, task)| task.owner == owner);
         self.outstanding.iter().filter(move |(_, lanes)| has_attempts(lanes)).map(|(&node, _)| node)
     }
@@ -313,7 +329,6 @@ impl Placement {
             id,
             task,
             is_void: true,
-            is_lost: true,
             was_withheld: false,
             leader: lanes.leader_of(id),
             awaits_leader: false,
@@ -370,6 +385,7 @@ impl Placement {
 
     /// `is_waiting` tells a ticket from a stale one.
     pub fn tick(&mut self, is_waiting: impl FnMut(&Ticket) -> bool, cx: &mut Context) {
+        self.tick_rivals(cx);
         for exclusion in self.policy.review_health(&self.outstanding, cx.now) {
             cx.send(exclusion.job.driver(), Message::Warn(Warning::Excluded(exclusion)));
         }
@@ -391,6 +407,7 @@ impl Placement {
             ("expected copies", self.policy.expected_copies()),
             ("watched attempts", self.policy.watched_attempts()),
             ("supervised attempts", self.supervised.len()),
+            ("rivals", self.rivals.len()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
     }

@@ -106,8 +106,6 @@ pub(crate) struct Ended {
     pub task: TaskId,
     /// It followed an attempt whose outputs were not accepted, so its own do not count.
     pub is_void: bool,
-    /// It ended with its node, so nobody knows how far it had got.
-    pub is_lost: bool,
     /// Its outcome was withheld until the driver's verdict, so the workers that own handles inside it may have died since.
     pub was_withheld: bool,
     pub leader: Option<AttemptId>,
@@ -236,7 +234,6 @@ impl Lanes {
             id,
             task,
             is_void,
-            is_lost: false,
             was_withheld: false,
             leader,
             awaits_leader: false,
@@ -248,6 +245,11 @@ impl Lanes {
 
     pub fn void(&mut self, id: AttemptId) {
         self.attempts.entry(id).and_modify(|placed| placed.is_void = true);
+    }
+
+    /// `None` unless the attempt is outstanding.
+    pub fn is_void(&self, id: AttemptId) -> Option<bool> {
+        Some(self.attempts.get(&id)?.is_void)
     }
 
     pub fn leader_of(&self, attempt: AttemptId) -> Option<AttemptId> {

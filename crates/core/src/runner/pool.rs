@@ -185,12 +185,16 @@ impl Pool {
     }
 
     /// The idle worker that such a task would get.
-    pub fn idle_for(&self, template: &Template) -> Option<ProcessId> {
-        self.idle.get(&template.job.id)?.iter().copied().rfind(|id| self.workers[id].group == template.group)
+    pub fn idle_for(&self, template: &Template, is_confined: bool) -> Option<ProcessId> {
+        self.idle
+            .get(&template.job.id)?
+            .iter()
+            .copied()
+            .rfind(|id| self.workers[id].suits(template, is_confined))
     }
 
-    pub fn take_idle(&mut self, template: &Template, now: Time) -> Option<ProcessId> {
-        let id = self.idle_for(template)?;
+    pub fn take_idle(&mut self, template: &Template, is_confined: bool, now: Time) -> Option<ProcessId> {
+        let id = self.idle_for(template, is_confined)?;
         self.set_state(id, State::Busy, now);
         Some(id)
     }
@@ -280,7 +284,10 @@ impl Pool {
         let mut idle: Vec<_> = stale.into_iter().take(excess.max(unused)).map(|(_, id)| id).collect();
         // No node knows whether such a group will get another call, and its workers keep its values for as long as they live.
         let keeps_values = |it: &&Worker| !it.group_handles.is_empty() && !it.is_stateful();
-        let expired = long(State::Idle).filter(keeps_values).filter(|it| now - it.since >= SURPLUS_AFTER);
+        // A confined worker is of no use until the next fault.
+        let expired = long(State::Idle)
+            .filter(|it| keeps_values(it) || it.confined_with.is_some())
+            .filter(|it| now - it.since >= SURPLUS_AFTER);
         let expired: Vec<_> = expired.map(|it| it.id).filter(|id| !idle.contains(id)).collect();
         idle.extend(expired.into_iter().chain(long(State::Suspended).map(|worker| worker.id)));
         idle
@@ -325,8 +332,8 @@ mod tests {
         let process = pool.spawn(SlotId { submitter: NodeId(1), attempt: AttemptId(1) }, &grouped, &mut cx);
         pool.set_state(process, State::Idle, at_ms(0));
         assert_eq!(pool.surplus(at_ms(3_600_000), |_| false), []);
-        assert_eq!(pool.take_idle(&ordinary, at_ms(0)), None);
-        assert_eq!(pool.take_idle(&grouped, at_ms(0)), Some(process));
+        assert_eq!(pool.take_idle(&ordinary, false, at_ms(0)), None);
+        assert_eq!(pool.take_idle(&grouped, false, at_ms(0)), Some(process));
     }
 
     #[test]

@@ -73,11 +73,9 @@ impl Runner {
         self.slots.get(id).is_some_and(|slot| slot.halt != Some(Halt::SubmitterGone))
     }
 
-    /// The tasks that the attempt submits from now on are repeats.
-    pub fn count_as_repeat(&mut self, id: SlotId) {
-        if self.slots.get(id).is_some() {
-            Arc::make_mut(self.slots.slot(id).attempt.ancestry.get_or_insert_default()).is_repeat = true;
-        }
+    /// Whether the process is a worker that runs only confined attempts.
+    pub fn is_confined(&self, process: ProcessId) -> bool {
+        self.pool.get(process).is_some_and(|worker| worker.confined_with.is_some())
     }
 
     /// The running task may have read a value that was made on another kind of platform.

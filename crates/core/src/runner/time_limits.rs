@@ -8,16 +8,16 @@
 use std::time::Duration;
 
 use super::Runner;
-use super::lease_waits::PATIENCE;
-use super::leases::Leases;
 use super::lending::HeldAnswer;
 use super::slots::Slots;
 use super::worker::{State, Worker};
 use crate::context::Context;
+use crate::leases::Leases;
 use crate::reads::Reads;
+use crate::services::Services;
 use crate::signal::{KillReason, ReadId, Signal};
 use crate::store::Store;
-use crate::timing::{HICCUP, OWN_PAUSE, PING_AFTER};
+use crate::timing::{HICCUP, LEASE, OWN_PAUSE, PING_AFTER};
 use crate::{ProcessId, RequestId, Time};
 
 /// The clock starts anyway if the worker has not loaded the function and its arguments after this long.
@@ -47,12 +47,13 @@ impl Runner {
     }
 
     /// Call it on every tick, with the time since the last.
-    pub fn enforce_time_limits(&mut self, gap: Duration, reads: &Reads, store: &Store, cx: &mut Context) {
+    pub fn enforce_time_limits(&mut self, gap: Duration, reads: &Reads, services: &mut Services) {
+        let Services { cx, leases, store, .. } = services;
         // If the whole machine was paused, so was the task, and a paused node must cost only time.
         let paused = if gap >= OWN_PAUSE { gap } else { Duration::ZERO };
         for worker in self.pool.iter_mut().filter(|worker| worker.state == State::Busy) {
             let Some(limit) = time_limit(worker, &self.slots) else { continue };
-            let held_for = if may_wait_for_driver(worker, &mut self.slots.leases, cx) {
+            let held_for = if may_wait_for_driver(worker, leases, cx) {
                 Some(Duration::MAX)
             } else {
                 held_up_for(worker, &self.held_answers, reads, store, cx.now)
@@ -83,7 +84,7 @@ fn held_up_for(
     store: &Store,
     now: Time,
 ) -> Option<Duration> {
-    if !worker.lease_waits.is_empty() {
+    if worker.lease_wait.is_some() {
         return Some(Duration::MAX);
     }
     let id = |request: &RequestId| ReadId { process: worker.id, request: *request };
@@ -110,15 +111,15 @@ fn unanswered_for(worker: &Worker, reads: &Reads, cx: &Context) -> Option<Durati
         worker.reads.iter().flat_map(|&request| reads.awaited(ReadId { process: worker.id, request }, 0));
     let silences = awaited.map(|result| cx.suspicion.silence(result.owner.node, cx.now));
     let for_driver = worker.wants.first().map(|&(_, asked)| cx.now - asked);
-    silences.filter(|silence| (PING_AFTER..PATIENCE).contains(silence)).chain(for_driver).max()
+    silences.filter(|silence| (PING_AFTER..LEASE).contains(silence)).chain(for_driver).max()
 }
 
 /// Whether the task is blocked while its job's driver is silent. That holds up the driver's values, and every descendant's writes.
 fn may_wait_for_driver(worker: &Worker, leases: &mut Leases, cx: &mut Context) -> bool {
     let driver = worker.job.id.driver();
-    !worker.reads.is_empty() && {
+    !worker.reads.is_empty() && driver != cx.me.node && {
         leases.renew(driver, cx);
-        leases.is_overdue(driver, PING_AFTER, cx.now) && !leases.is_overdue(driver, PATIENCE, cx.now)
+        leases.is_overdue(driver, PING_AFTER, cx.now) && !leases.is_overdue(driver, LEASE, cx.now)
     }
 }
 

@@ -292,6 +292,13 @@ pub struct Time {
     pub micros: u64,
 }
 
+impl Time {
+    /// It stops at the start of time.
+    pub(crate) fn earlier_by(self, span: Duration) -> Self {
+        Self { micros: self.micros.saturating_sub(span.as_micros() as u64) }
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, JobId, Location, NodeId, OwnerId, Peer,
-    ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning, WorkerGroup,
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, Incarnation, JobId, Location, NodeId, OwnerId,
+    Peer, ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning,
+    WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,8 +68,7 @@ pub enum Message {
         outcome: Outcome,
     },
     /// To a driver: this outcome's `Ended` has long been waiting for the runner to be listed. It ends no cover. The driver
-    /// uses it only if it hears its own verdict first, since that `Ended` will then never come. Any submitter that has
-    /// said `Stop` is told too, so that another attempt's outputs need not wait for this one.
+    /// uses it only if it hears its own verdict first, since that `Ended` will then never come.
     Withheld {
         attempt: AttemptId,
         outcome: Outcome,
@@ -92,9 +92,15 @@ pub enum Message {
     Begin(AttemptId),
     /// The owner's node has this isolated attempt's outcome.
     EndIsolation(AttemptId),
-    /// A runner has attempts to start, and must first know that they have not been given up. Answered by `Lease`.
-    AskLease,
-    Lease,
+    /// A runner has attempts to start or to go on with, and must know that they have not been given up. Answered by `Lease`.
+    AskLease {
+        /// They may have descendants on other nodes, which would outlive the runner.
+        covers_children: bool,
+    },
+    /// It covers every attempt, but is shorter by so much for these, whose parents' own leases are stale.
+    Lease {
+        lags_ms: Vec<(AttemptId, u32)>,
+    },
     /// To a task's owner: a task with `backup=False` descends from it, and would run again with any of its ancestors.
     HasDescendantToRunOnce(TaskId),
     /// Raises an attempt's rank.
@@ -209,14 +215,25 @@ pub enum Message {
     // An attempt's submitter and its runner, about the tasks that it has submitted
     /// Ahead of its `Ended`: some of its descendants are unfinished.
     HasChildren(AttemptId),
-    /// That is no longer so.
-    ChildrenEnded {
-        task: TaskId,
-        attempt: AttemptId,
-    },
+    /// Kill the attempt, and cancel its descendants by force, so that the task can run again. Answered by `AllEnded`.
+    GiveUp(AttemptId),
+    /// Neither the attempt nor any of its descendants can run any more.
+    AllEnded(AttemptId),
     ToChildren {
         attempt: AttemptId,
         order: ChildOrder,
+    },
+    /// The sender has given up these attempts, and their runners cannot pass that on. Answered by `Swept` once the receiver has
+    /// heard these verdicts, and again each time that it has less to report.
+    Sweep {
+        round: u64,
+        dead: Vec<Incarnation>,
+        given_up: Vec<AttemptId>,
+    },
+    /// The deepest [level](Terms::level) of the dead nodes' attempts here that have yet to stop, with their descendants.
+    Swept {
+        round: u64,
+        deepest_left: u32,
     },
 
     /// The sender is a driver, and has ended. The receiver tells a head, since the sender may have had none.
@@ -227,8 +244,6 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ChildOrder {
     Cancel(Cancellation),
-    /// Another attempt of the task has returned, and has submitted the same tasks.
-    CountAsRepeats,
     /// No order can follow, since every ancestor has finished.
     Forget,
 }
@@ -336,6 +351,20 @@ pub struct Attempt {
     pub supervision: Option<Supervision>,
     pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,
+    pub terms: Terms,
+}
+
+/// What keeps an attempt from overlapping another of its task, or of an ancestor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Terms {
+    /// How many ancestors' leases its own depends on.
+    pub level: u32,
+    /// As in [`Message::Lease`], for the last that was sent.
+    pub lag_ms: u32,
+    /// Its nearest ancestor that another node sent to its submitter. That node gives it up if its submitter cannot.
+    pub origin: Option<(NodeId, AttemptId)>,
+    /// See [`Assignment::is_confined`](crate::Assignment::is_confined).
+    pub is_confined: bool,
 }
 
 /// What a task passes on to the tasks that it submits. A task that runs again submits new ones, which would otherwise
@@ -348,8 +377,6 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
-    /// Whether it or an ancestor does what another attempt has done, so that the end of its job must not cut it short.
-    pub is_repeat: bool,
 }
 
 impl Ancestry {
@@ -457,6 +484,8 @@ pub enum Outcome {
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
     FilesChanged(FilesChanged),
+    /// It was confined, and it or a descendant has failed or has tried what is not allowed. This uses up no retry.
+    Unconfinable,
 }
 
 /// A job's files changed on a node while one of its tasks ran there.
@@ -547,8 +576,6 @@ pub enum Stop {
     IfStalled {
         for_ms: u32,
     },
-    /// Its task has succeeded while its node was silent. As `IfQueued`, but it is killed rather than let empty a file.
-    BeforeItWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tenure_core::timing::HICCUP;
-use tenure_core::{NodeId, OwnerId, Time};
+use tenure_core::{NodeId, Outcome, OwnerId, Time};
 
 use super::{Call, Oracle};
 use crate::env::Env;
@@ -42,9 +42,23 @@ pub(super) struct Run {
     pub has_failed: bool,
     /// One of its reads failed for a reason that may pass.
     pub met_passing_failure: bool,
+    pub is_confined: bool,
+    /// It has returned or raised...
+    pub has_finished: bool,
+    /// ...and that has reached its owner's node.
+    pub was_heard: bool,
 }
 
 impl Attempts {
+    /// An outcome has reached the owner's node.
+    pub fn hear(&mut self, runner: NodeId, outcome: &Outcome, now: Time) {
+        self.end_heard = now;
+        let run = self.runs.iter_mut().rfind(|run| run.worker.node == runner && run.has_finished);
+        if let Some(run) = run {
+            run.was_heard |= matches!(outcome, Outcome::Returned { .. } | Outcome::Raised { .. });
+        }
+    }
+
     pub fn last_run_on(&mut self, worker: OwnerId) -> Option<&mut Run> {
         self.runs.iter_mut().rfind(|run| run.worker == worker)
     }

@@ -175,7 +175,11 @@ impl Oracle {
             }
             Cause::Cancelled => {
                 ensure!(!was_ready, ReadsRight, origin, "it was ready, and now reads as cancelled");
-                call.is_some_and(|call| self.may_be_cancelled(call))
+                let is_orphan =
+                    |call| self.may_have_lost_ancestor(call, env).then_some(Exemption::AncestorGivenUp);
+                call.is_some_and(|call| {
+                    self.may_be_cancelled(call) || env.exemptions.grant(is_orphan(call), origin)
+                })
             }
         };
         ensure!(is_allowed, ErrorsHaveCause, origin, "nothing that happened allows the error: {fate:?}");
@@ -473,6 +477,7 @@ impl Oracle {
                 is_lost,
             ),
             (Exemption::Cancelled, is_maker(&|call| self.may_be_cancelled(call))),
+            (Exemption::AncestorGivenUp, is_maker(&|call| self.may_have_lost_ancestor(call, env))),
             (
                 Exemption::InputFailed,
                 is_maker(&has_failed) || self.may_need_a_stale_name(task.id.first_output(), result),

@@ -64,6 +64,8 @@ exemptions! {
 
     // Promise 5: a task never runs, or its result has two values.
     Cancelled,
+    AncestorGivenUp,
+    ChildLeftRunning,
     SubmitterDied,
     InputsOwnerLost,
     InputFailed,
@@ -77,6 +79,8 @@ exemptions! {
     LostRace,
     WorkerFrozen,
     OrphanedTask,
+    LeaseEnded,
+    AttemptGivenUp,
     DriverGone,
     NodeDeclaredDead,
 
@@ -97,6 +101,7 @@ exemptions! {
     JobAwaitsQuorum,
     TaskAwaitsRefund,
     TaskAwaitsIsolation,
+    TaskAwaitsLease,
     TaskHeldBack,
     NodeIsolatesTask,
     TaskAwaitsCalm,

@@ -38,6 +38,8 @@ pub struct Life {
     /// It exited because its node had no more use for it.
     pub was_retired: bool,
     pub died_with_node: bool,
+    /// It has been assigned a confined attempt.
+    pub is_confined: bool,
     /// It has said that its job's files changed under a task.
     pub has_changed_files: bool,
     /// It died before it ran anything. A task cannot wait for ever for a worker that starts.
@@ -139,6 +141,7 @@ impl History {
                 table_closed: None,
                 was_retired: false,
                 died_with_node: false,
+                is_confined: false,
                 has_changed_files: false,
                 was_false_start: false,
                 mourned: None,

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tenure_core::{BackupRule, OwnerId, ResultId, TaskId};
+use tenure_core::timing::HICCUP;
+use tenure_core::{BackupRule, NodeId, OwnerId, ResultId, TaskId};
 
 use super::{Exemption, Oracle};
 use crate::driver_of;
 use crate::env::Env;
 use crate::process::Death;
 use crate::shell::Machines;
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 /// A node kills a worker for a freed result of that same node within this long of the worker's hold.
@@ -40,6 +42,14 @@ impl Oracle {
             }
             self.history.life_mut(worker).is_doomed = true;
         }
+        Ok(())
+    }
+
+    /// The kernel kills a node's workers only if the node has stalled, and so could not spare any.
+    pub fn all_killed(&self, node: NodeId, env: &mut Env) -> Checked {
+        env.coverage.count("node: its workers killed by the timer");
+        let is_paused = env.troubles.end_of(|it| it == Trouble::Paused(Site::Node(node))) > env.ago(HICCUP);
+        ensure!(is_paused, NoFalseDeath, None, "{node:?} lets its timer go off");
         Ok(())
     }
 
@@ -87,7 +97,13 @@ impl Oracle {
                     it.is_frozen(worker.process, env.now()) || it.has_stalled(worker.process, env.now())
                 }) && tasks.clone().all(|call| call.task.backup != BackupRule::Never),
             ),
-            (Exemption::OrphanedTask, tasks.any(|call| is_gone(call.id.owner))),
+            (Exemption::OrphanedTask, tasks.clone().any(|call| is_gone(call.id.owner))),
+            (
+                Exemption::LeaseEnded,
+                machines.get(worker.node).is_some_and(|it| it.all_killed_at >= Some(life.born))
+                    || tasks.clone().any(|call| self.may_have_lost_lease(call, worker.node, env)),
+            ),
+            (Exemption::AttemptGivenUp, tasks.any(|call| self.may_be_given_up(call, worker, env))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))
     }

@@ -14,6 +14,7 @@ mod holds;
 mod inherited;
 mod kills;
 mod names;
+mod overlaps;
 mod packs;
 mod platforms;
 mod rebuilds;
@@ -62,6 +63,10 @@ pub struct Call {
     pub id: TaskId,
     pub job: JobId,
     parent: Option<TaskId>,
+    /// Which of its parent's runs submitted it.
+    parents_run: usize,
+    /// How many runs it had had when one of its values was first seen.
+    runs_when_read: Cell<Option<u32>>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -209,10 +214,15 @@ impl Oracle {
         let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
         let raised_after_being_told = RefCell::default();
+        let parents_run = parent.and_then(|parent| {
+            self.call_of(parent)?.attempts.borrow().runs.iter().rposition(|run| run.worker == id.owner)
+        });
         let call = Rc::new(Call {
             id,
             job,
             parent,
+            parents_run: parents_run.unwrap_or_default(),
+            runs_when_read: Cell::default(),
             task,
             inputs,
             carried,
@@ -266,7 +276,11 @@ impl Oracle {
                 Message::Listed { ref refused } => self.refusals.extend(refused.iter().map(|it| (to, it.0))),
                 Message::Ended { attempt, ref outcome } => {
                     let Some(&task) = self.attempts.get(&(to, attempt)) else { continue };
-                    self.call_of(task).expect("it was submitted").attempts.borrow_mut().end_heard = now;
+                    self.call_of(task)
+                        .expect("it was submitted")
+                        .attempts
+                        .borrow_mut()
+                        .hear(from, outcome, now);
                     match outcome {
                         Outcome::NoRoom(_) => self.update(task, |fate| fate.found_no_room = true),
                         Outcome::NoWorker(_) => {
@@ -296,11 +310,20 @@ impl Oracle {
         }
     }
 
-    pub fn started(&mut self, task: TaskId, worker: OwnerId, env: &mut Env) -> Rc<Call> {
+    pub fn started(&mut self, task: TaskId, worker: OwnerId, is_confined: bool, env: &mut Env) -> Rc<Call> {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
-        let run =
-            Run { worker, began: env.now(), ended: None, has_failed: false, met_passing_failure: false };
+        let run = Run {
+            worker,
+            began: env.now(),
+            ended: None,
+            has_failed: false,
+            met_passing_failure: false,
+            is_confined,
+            has_finished: false,
+            was_heard: false,
+        };
+        env.coverage.add("task: run confined", is_confined.into());
         call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {
@@ -333,6 +356,10 @@ impl Oracle {
 
     pub fn ended(&mut self, task: TaskId, worker: OwnerId, ending: &Ending, env: &Env) {
         self.stopped(task, worker, env.now());
+        if matches!(ending, Ending::Returned { .. } | Ending::Raised { .. }) {
+            let is_local = task.owner.node == worker.node;
+            self.update_run(task, worker, |run| (run.has_finished, run.was_heard) = (true, is_local));
+        }
         self.history.has_had_mishap |= matches!(ending, Ending::NoRoom(_));
         match ending {
             Ending::Raised { .. } => {
@@ -348,7 +375,7 @@ impl Oracle {
                 self.update(task, |fate| fate.file_changes += 1);
                 self.history.life_mut(worker).has_changed_files = true;
             }
-            Ending::Returned { .. } | Ending::Abandoned => {}
+            Ending::Returned { .. } | Ending::Abandoned | Ending::Unconfinable => {}
         }
     }
 
@@ -400,6 +427,7 @@ impl Oracle {
             Death::Killed => "process: killed by its node",
             Death::OutOfMemory => "process: killed for memory",
             Death::ByKernel => "process: killed by the kernel",
+            Death::Confined => "process: killed by its confinement",
             Death::WithNode => "process: died with its node",
         });
         let life = self.history.life(process);
@@ -454,7 +482,12 @@ impl Oracle {
             let entry = self.results.get_mut(&value.result).expect("it was made");
             let is_verified = entry.call.as_ref().is_none_or(|call| call.task.verify);
             match entry.handed_out.replace(value.digest) {
-                None => seen.extend(&value.inputs),
+                None => {
+                    if let Some(call) = entry.call.as_ref().filter(|it| it.runs_when_read.get().is_none()) {
+                        call.runs_when_read.set(Some(call.runs.get()));
+                    }
+                    seen.extend(&value.inputs)
+                }
                 Some(first) if first == value.digest => {}
                 Some(_) => {
                     ensure!(!is_verified, RunsWithOneValue, value.result, "it has had two values");

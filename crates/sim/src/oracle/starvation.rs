@@ -365,6 +365,7 @@ impl Oracle {
                     && self.waits.isolated_at.get(&runners[0]) > Some(&since),
             ),
             (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
+            (Exemption::TaskAwaitsLease, self.may_await_lease(call, WAIT_LIMIT, env)),
             (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
             (Exemption::TaskAwaitsCalm, self.awaits_calm(call, idle, machines, env)),
         ])

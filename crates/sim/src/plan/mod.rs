@@ -6,6 +6,7 @@ mod nesting;
 mod program;
 mod random;
 mod workload;
+mod writers;
 
 use std::time::Duration;
 

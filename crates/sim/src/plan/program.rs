@@ -51,6 +51,8 @@ pub enum Step {
     },
     Drop(Pick),
     DropViews,
+    /// Stands for anything that ends a confined worker.
+    WriteFile,
     /// Pickles a handle, and publishes the name to the whole cluster.
     Publish(Pick),
     /// Unpickles a name, counting back from the latest. A task knows only those published before it was submitted.

@@ -58,6 +58,8 @@ pub enum Death {
     OutOfMemory,
     /// For its memory too, before its node could.
     ByKernel,
+    /// By the kernel, for what its confinement does not allow. The node keeps its table.
+    Confined,
     WithNode,
 }
 
@@ -158,6 +160,7 @@ impl Process {
         let exit = self.death.map(|death| match death {
             Death::Retired | Death::Finished => Exit::Code(0),
             Death::Stillborn | Death::WithNode => Exit::Unknown,
+            Death::Confined => Exit::SIGSYS,
             Death::Crashed => Exit::Signal(11),
             Death::Killed | Death::OutOfMemory | Death::ByKernel => Exit::Signal(9),
         });
@@ -185,6 +188,14 @@ impl Process {
         scene.oracle.died(id, death, self.worker.running().map(|run| run.task), scene.env)
     }
 
+    /// The kernel kills it on its node's behalf.
+    pub fn die_leaving_table(&mut self, death: Death, scene: &mut Scene) -> Checked {
+        if !scene.oracle.history.is_dead(self.client.id) {
+            scene.oracle.inherited(self.client.id, scene.env);
+        }
+        self.die(death, scene)
+    }
+
     /// Takes the next reply from the channel.
     pub fn receive(&mut self, scene: &mut Scene) -> Checked {
         match self.client.replies.pop_front().expect("each reply has one action") {
@@ -194,6 +205,12 @@ impl Process {
                 Ok(())
             }
             reply @ (Reply::Define(_) | Reply::UndefineAll | Reply::Run(_)) => {
+                if let Reply::Run(assignment) = &reply {
+                    let life = scene.oracle.history.life_mut(self.client.id);
+                    let is_alike = life.claimed.is_empty() || life.is_confined == assignment.is_confined;
+                    ensure!(is_alike, ShellContract, None, "{assignment:?} is on the wrong kind of worker");
+                    life.is_confined = assignment.is_confined;
+                }
                 self.worker.enqueue(reply);
                 self.work(scene)
             }
@@ -315,6 +332,7 @@ impl Process {
                 Progress::Waiting => break,
                 Progress::Forked(child) => self.start(*child, scene)?,
                 Progress::Crashed => self.die(Death::Crashed, scene)?,
+                Progress::Forbidden => self.die_leaving_table(Death::Confined, scene)?,
                 Progress::Ended => drop(self.threads.remove(&id)),
                 Progress::FilesChanged => {
                     self.threads.remove(&id);

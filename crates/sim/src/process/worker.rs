@@ -120,8 +120,9 @@ impl Worker {
     ) -> Checked<Thread> {
         let task = assignment.task;
         client.is_in_task = true;
-        let call = scene.oracle.started(task, client.id, scene.env);
+        let call = scene.oracle.started(task, client.id, assignment.is_confined, scene.env);
         scene.oracle.check_runs_once(&call, scene.env)?;
+        scene.oracle.check_runs_alone(&call, client.id, scene.env)?;
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(

@@ -50,6 +50,10 @@ pub struct Machine {
     /// No two clocks agree.
     clock_offset: Duration,
     alarm: Alarm,
+    kill_timer: Alarm,
+    is_kill_timer_set: bool,
+    /// When that last went off.
+    pub all_killed_at: Option<Time>,
     answers: VecDeque<Event>,
     /// It has had events since its last poll, so it may have decided things that have not happened yet.
     pub is_stirred: bool,
@@ -101,6 +105,9 @@ impl Machine {
             restart_after: None,
             clock_offset,
             alarm,
+            kill_timer: Alarm::default(),
+            is_kill_timer_set: false,
+            all_killed_at: None,
             answers: VecDeque::new(),
             is_stirred: false,
             is_head_down: false,
@@ -151,7 +158,7 @@ impl Machine {
         }
         self.record(None, env);
         let next = self.core.poll(env.now() + self.clock_offset, effects);
-        let next = Time { micros: next.micros.saturating_sub(self.clock_offset.as_micros() as u64) };
+        let next = self.true_time(next);
         let next = if next > env.now() { next } else { env.now() + BUSY_POLL };
         self.alarm.set(next, &mut env.agenda, Action::Poll(self.id));
         if std::mem::take(&mut self.was_short_of_memory) { Death::OutOfMemory } else { Death::Killed }
@@ -231,6 +238,33 @@ impl Machine {
                 self.inherited.push(id);
             }
         }
+    }
+
+    pub fn set_kill_timer(&mut self, time: Option<Time>, env: &mut Env) {
+        self.is_kill_timer_set = time.is_some();
+        if let Some(time) = time {
+            self.kill_timer.set(self.true_time(time), &mut env.agenda, Action::KillTimer(self.id));
+        }
+    }
+
+    pub fn check_kill_timer(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {
+        if !self.kill_timer.rings(&mut env.agenda, Action::KillTimer(self.id))
+            || !std::mem::take(&mut self.is_kill_timer_set)
+        {
+            return Ok(());
+        }
+        oracle.all_killed(self.id, env)?;
+        self.all_killed_at = Some(env.now());
+        self.answers.push_back(Event::AllKilled);
+        env.soon(env.pace.poll, Action::Answers(self.id));
+        for process in self.workers().collect::<Vec<_>>() {
+            self.with_process(process, env, oracle, |it, scene| it.die_leaving_table(Death::Killed, scene))?;
+        }
+        Ok(())
+    }
+
+    fn true_time(&self, by_own_clock: Time) -> Time {
+        Time { micros: by_own_clock.micros.saturating_sub(self.clock_offset.as_micros() as u64) }
     }
 
     pub fn report_closed_tables(&mut self, env: &mut Env, oracle: &mut Oracle) -> Checked {

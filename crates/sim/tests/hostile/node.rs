@@ -90,7 +90,7 @@ impl NodeTarget {
         core.handle(self.now, event);
         core.poll(self.now, &mut effects);
         effects.iter().any(|effect| match effect {
-            Effect::Kill(process) | Effect::KillAfterWrites(process) => Some(*process) == sender,
+            Effect::Kill(process) => Some(*process) == sender,
             _ => matches!(effect, Effect::Fence(..)),
         })
     }

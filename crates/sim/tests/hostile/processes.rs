@@ -53,7 +53,7 @@ impl Processes {
         self.told.note(effect);
         match *effect {
             Effect::Spawn(process, ..) => _ = self.workers.insert(process, Worker::default()),
-            Effect::Kill(process) | Effect::KillAfterWrites(process) => {
+            Effect::Kill(process) => {
                 assert_ne!(process, ProcessId::DRIVER, "a node kills its driver");
                 self.update(process, |worker| worker.is_killed = true);
             }

@@ -222,9 +222,7 @@ impl World {
                 self.workers.insert(OwnerId { node, process }, Worker::default());
                 self.tell(node, Event::Spawned(process));
             }
-            Effect::Kill(process) | Effect::KillAfterWrites(process) => {
-                self.end_worker(OwnerId { node, process }, Exit::Signal(9))
-            }
+            Effect::Kill(process) => self.end_worker(OwnerId { node, process }, Exit::Signal(9)),
             Effect::Revoke { process, turn } => {
                 if let Some(worker) = self.workers.get_mut(&OwnerId { node, process }) {
                     worker.line.clear();

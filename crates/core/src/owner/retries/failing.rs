@@ -163,7 +163,7 @@ fn count(
             run.times_input_missing = run.times_input_missing.saturating_add(1);
             return None;
         }
-        Outcome::Returned { .. } | Outcome::HandedBack => return None,
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::Unconfinable => return None,
     };
     *count += 1;
     let (count, uses_retry) = (*count, run.failures == times);
@@ -287,6 +287,23 @@ pub(in crate::owner) fn cancel(
             }
         }
         None => {}
+    }
+}
+
+/// Ends the run of a task whose parent has been given up. If somebody else still reads its results, a rebuild begins anew.
+pub(in crate::owner) fn give_up(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    if state.tasks.phase(seq).is_none() {
+        return;
+    }
+    let outputs = state.tasks.task(seq).outputs(seq);
+    if state.tasks.run(seq).is_rebuild {
+        securing::undo(state, seq, services);
+        outputs.for_each(|result| state.waiters.wake(result));
+        ending::end_run(state, seq, RunEnd::Failed(Stop::IfQueued), services);
+    } else {
+        outputs.for_each(|result| unread::acknowledge(state, result));
+        let failure = failure(state, seq, services.cx.me.node, Cause::Cancelled);
+        stop(state, seq, failure, Stop::IfQueued, services);
     }
 }
 

@@ -8,9 +8,9 @@
 //! Invariant: a failure is refunded only while a better node is live or expected back, so a task that fails everywhere
 //! fails in the end. With no node excluded, it runs exactly as often as `max_retries` says.
 
-pub(super) mod earlier_tries;
 pub(super) mod failing;
 pub(super) mod hangs;
+pub(super) mod overlaps;
 pub(super) mod poison;
 pub(super) mod rule;
 

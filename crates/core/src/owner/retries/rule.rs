@@ -2,10 +2,14 @@
 //!
 //! A run begins with leave for one attempt. Whoever wants another gives a [`Reason`] to [`ask`], most often through
 //! `starting::restart`. **No attempt is sent without leave**, which `starting::send` asserts.
+//!
+//! [`admit`] then says when and how. **An ordinary attempt starts only once nothing is left of the earlier ones**, unless the
+//! task has asked for backups. While those are out of reach a confined attempt may start, since it can spoil nothing.
 
-use crate::BackupRule;
 use crate::owner::tasks::Task;
 use crate::policy::Strikes;
+use crate::services::Services;
+use crate::{BackupRule, TaskId};
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
@@ -25,8 +29,6 @@ pub(in crate::owner) enum Reason {
     Rested,
     /// Its outputs could not be kept.
     OutputsLost,
-    /// Another attempt may have spoiled its work.
-    Overlapped,
 
     // Its current attempt may still be running.
     /// The attempt reads the outputs of another, and those have been given up.
@@ -34,6 +36,8 @@ pub(in crate::owner) enum Reason {
     /// One of its inputs has been dropped to make room for an earlier rebuild.
     InputDropped,
     NodeSilent,
+    /// It has waited for earlier attempts, and [`admit`] no longer makes it.
+    Admitted,
     /// The attempt's node answers, but is slow or keeps failing tasks.
     NodeShunned,
     /// The attempt's node has failed, perhaps because of this task.
@@ -57,7 +61,7 @@ fn allows(task: &Task, reason: Reason) -> bool {
         | Reason::Stalled
         | Reason::Rested
         | Reason::OutputsLost
-        | Reason::Overlapped
+        | Reason::Admitted
         | Reason::LeaderGivenUp
         | Reason::InputDropped => true,
         // A fault may cost only time, so this does not depend on `max_retries`.
@@ -70,14 +74,41 @@ fn allows(task: &Task, reason: Reason) -> bool {
     }
 }
 
+/// How a task that has leave may run now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::owner) enum Admission {
+    Ordinary,
+    Confined,
+    NotYet,
+}
+
+/// The task's outstanding attempts must have been superseded, so that they count as rivals.
+pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> Admission {
+    let Services { cx, leases, placement, .. } = services;
+    // Its parent may be overlapping another attempt, which submits the same task.
+    if leases.parent_of(id).is_some_and(|(_, parent)| parent.terms.is_confined) {
+        return if may_be_confined(task) { Admission::Confined } else { Admission::NotYet };
+    }
+    // Away from its home, a call only finds that its state is lost.
+    if !placement.has_rivals(id) || may_race(task) || task.template.home.is_some() {
+        return Admission::Ordinary;
+    }
+    if may_be_confined(task) && placement.are_rivals_silent(id, cx) {
+        Admission::Confined
+    } else {
+        Admission::NotYet
+    }
+}
+
+/// A worker that keeps state for later calls would stay confined for those.
+fn may_be_confined(task: &Task) -> bool {
+    !task.run.as_ref().is_some_and(|run| run.is_unconfinable)
+        && !task.template.group.is_some_and(|group| group.is_stateful)
+}
+
 /// Whether a second attempt may be started beside one that is merely late.
 pub(in crate::owner) fn may_race(task: &Task) -> bool {
     task.template.backup == BackupRule::IfLate && !task.has_submitted
-}
-
-/// Whether an attempt that hangs may be stopped.
-pub(in crate::owner) fn may_be_stopped(task: &Task) -> bool {
-    task.template.backup != BackupRule::Never
 }
 
 /// How many times the task runs again after its worker's death, or after an exception that it has asked to have retried.

@@ -1,6 +1,6 @@
 //! From an attempt's outcome to results that are ready.
 //!
-//! The first outputs to arrive are accepted, from whichever attempt, unless they would be stranded. Once a
+//! The first outputs to arrive are accepted, from any attempt that has not been given up, unless they would be stranded. Once a
 //! value may have been seen, no other replaces it. Outputs that could not be rebuilt from this owner's results alone
 //! go through `securing` first, doubted ones through `seconds`, and an attempt that has no outputs goes to `failing`.
 
@@ -14,7 +14,7 @@ use crate::owner::lineage::{self, nested_reads, verifying};
 use crate::owner::results::entry::{Stage, Stored, Value};
 use crate::owner::results::exceptions;
 use crate::owner::retries::rule::Reason;
-use crate::owner::retries::{self, earlier_tries, failing, poison};
+use crate::owner::retries::{self, failing, overlaps, poison};
 use crate::owner::state::{OwnerState, Tally};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -43,28 +43,25 @@ pub(in crate::owner) fn on_ended(
     if phase.is_some() {
         state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(state, seq, ended.id, &outcome);
-        if ended.is_lost {
-            state.earlier_tries.await_orphans(seq, services.cx.now);
-        }
+        state.tasks.run(seq).is_unconfinable |= outcome == Outcome::Unconfinable;
+    } else {
+        services.placement.on_run_ended(ended.task);
     }
     doubted::on_ended(state, &outcome);
-    let is_spoiled = repeats::on_ended(state, ended, &outcome, services);
+    state.repeats.on_ended(ended.id);
     let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
     let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
             retries::on_returned(state, seq, runner, services);
             let is_unwanted = ended.is_void
-                || is_spoiled
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
                     && hedging::is_better_made_elsewhere(state, seq, runner, outputs, ran_us, services))
                 || verifying::try_another_platform(state, seq, runner, outputs, services);
             if is_unwanted {
                 discard(state, runner, ended, &outcome, &mut services.cx);
-                repeats::review(state, seq, services);
             } else {
-                repeats::on_returned(state, runner, ended, services);
                 let is_rebuild = state.tasks.run(seq).is_rebuild;
                 if !is_rebuild {
                     state.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
@@ -79,21 +76,8 @@ pub(in crate::owner) fn on_ended(
                 followers::on_leader_returned(state, ended, outputs, services);
             }
         }
-        Outcome::Raised { is_provisional: false, .. }
-            if is_current
-                && !ended.is_void
-                && repeats::has_overlapped(state, seq, is_spoiled, &services.cx) =>
-        {
-            discard(state, runner, ended, &outcome, &mut services.cx);
-            repeats::on_raised_in_overlap(state, seq, services);
-        }
-        Outcome::Raised { is_provisional: false, .. }
-            if is_current
-                && !ended.is_void
-                && state.earlier_tries.may_have_overlapped(seq, services.cx.now) =>
-        {
-            discard(state, runner, ended, &outcome, &mut services.cx);
-            earlier_tries::on_raised(state, seq, services);
+        _ if is_current && overlaps::has_overlapped(state.tasks.run(seq), ended.id) => {
+            discard(state, runner, ended, &outcome, &mut services.cx)
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>
@@ -101,10 +85,7 @@ pub(in crate::owner) fn on_ended(
             followers::defer_setback(state, runner, ended, outcome)
         }
         _ if is_current && !ended.is_void => on_no_outputs(state, runner, ended, &outcome, services),
-        _ => {
-            discard(state, runner, ended, &outcome, &mut services.cx);
-            repeats::review(state, seq, services);
-        }
+        _ => discard(state, runner, ended, &outcome, &mut services.cx),
     }
     replace_if_current(state, runner, ended, was_frozen);
     if !can_be_followed {
@@ -303,9 +284,6 @@ fn is_news(
 
 /// Makes the accepted outputs ready, and ends the run.
 pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
-    if repeats::hold_back(state, seq, services) {
-        return;
-    }
     let &mut Run { gives_up_recipe, is_doubted, is_rebuild, phase, .. } = state.tasks.run(seq);
     if is_doubted && !is_rebuild {
         state.tasks.mark_doubted(seq, &mut state.results);
@@ -343,12 +321,9 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
-    state.earlier_tries.forget(seq);
-    repeats::on_run_ended(state, seq, &run, &end, &mut services.cx);
+    overlaps::on_run_ended(state.results.owner.task(seq), &run, services);
+    repeats::on_run_ended(state, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
-        // One that is within reach may be in the middle of its files, and must finish them.
-        let is_obsolete = matches!(end, RunEnd::Succeeded) && services.cx.suspicion.is_suspect(node);
-        let how = if is_obsolete { Stop::BeforeItWrites } else { how };
         services.cx.send(node, Message::Stop { attempt, how });
         // If it has started it may run for long yet, and its follower need not wait for a run that has ended.
         followers::take_back(state, attempt, services);

@@ -23,7 +23,7 @@ use super::lineage::pacing::{FirstRun, Turn};
 use super::lineage::spilled_lineage::is_pack;
 use super::results::Results;
 use super::results::entry::Entry;
-use super::retries::{Setbacks, rule};
+use super::retries::Setbacks;
 use super::seq_map::SeqMap;
 use crate::policy::{Constraints, PlatformId, Strikes};
 use crate::services::Services;
@@ -125,19 +125,21 @@ pub(super) struct Run {
     pub times_too_late: u8,
     pub times_shut_down: u8,
     pub times_input_missing: u8,
-    /// How often outputs were given up because another attempt's node was silent.
-    pub times_doubted: u8,
+    /// Its confined attempts, in order.
+    pub confined: Vec<AttemptId>,
+    /// One of them has failed, so it waits until it can run alone.
+    pub is_unconfinable: bool,
+    /// While it stays in this phase, it waits for its earlier attempts.
+    pub held_back_in: Option<Phase>,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
     /// Its current attempt is void, and waits on its runner for a silent owner.
     pub is_shelved: bool,
     /// The latest backup attempt to have been sent.
     pub backup: Option<AttemptId>,
-    /// It has been started again to race an attempt on a shunned node.
-    pub has_left_slow_node: bool,
     /// Whether any attempt has been sent to a node, even one that has ended since.
     pub was_sent: bool,
-    /// Whether [the rule](rule) has allowed an attempt that has yet to be sent.
+    /// Whether [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
     pub has_leave: bool,
     /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
     pub is_woken_by_answer: bool,
@@ -159,8 +161,8 @@ pub(super) enum Phase {
     Waiting {
         input: u32,
     },
-    /// For a disk that turned its output away to be worth trying again, for a retry to be refunded, or to see whether
-    /// nodes fail without it.
+    /// For a disk that turned its output away to be worth trying again, for a retry to be refunded, for its earlier
+    /// attempts to stop, or to see whether nodes fail without it.
     Resting,
     /// For the cause of a provisional failure to pass. Its results show that failure meanwhile.
     Stalled,
@@ -168,7 +170,7 @@ pub(super) enum Phase {
     Ready,
     Placed(NodeId, AttemptId),
     /// For this many things that the owner's node needs in order to keep the attempt's outputs. A follower's
-    /// leader counts as one. If that is none, for the task's other attempts to end.
+    /// leader counts as one.
     Securing {
         runner: NodeId,
         attempt: AttemptId,
@@ -263,12 +265,6 @@ impl Task {
             results.unshield(&self.handles);
         }
         self.safe_outputs = 0;
-    }
-
-    /// Whether its attempts overlap because it has asked for that, and not because a node fell silent.
-    pub fn is_racing(&self) -> bool {
-        rule::may_race(self)
-            && self.run.as_ref().is_some_and(|run| run.backup.is_some() || run.has_left_slow_node)
     }
 
     pub fn is_packed(&self) -> bool {
@@ -480,7 +476,6 @@ impl Tasks {
             setbacks: None,
             stall: None,
             backup: None,
-            has_left_slow_node: false,
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
@@ -489,7 +484,9 @@ impl Tasks {
             times_too_late: 0,
             times_shut_down: 0,
             times_input_missing: 0,
-            times_doubted: 0,
+            confined: Vec::new(),
+            is_unconfinable: false,
+            held_back_in: None,
             is_acknowledged: false,
             is_shelved: false,
             was_sent: false,

@@ -18,8 +18,8 @@ use crate::owner::copies::replicas;
 use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::lineage::{spilled_lineage, verifying};
 use crate::owner::results::entry::{Entry, Value};
-use crate::owner::retries::rule::{self, Reason};
-use crate::owner::retries::{failing, poison};
+use crate::owner::retries::rule::{self, Admission, Reason};
+use crate::owner::retries::{failing, overlaps, poison};
 use crate::owner::state::OwnerState;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::services::Services;
@@ -27,7 +27,7 @@ use crate::signal::Asker;
 use crate::timing::HICCUP;
 use crate::{
     Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq, Stop, TaskSeq,
+    ResultId, Seq, Stop, TaskSeq, Terms,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -113,7 +113,7 @@ pub(in crate::owner) fn restart(state: &mut OwnerState, seq: TaskSeq, reason: Re
     }
     stalling::on_restart(state, seq);
     let run = state.tasks.run(seq);
-    run.phase = Phase::Waiting { input: 0 };
+    (run.phase, run.held_back_in) = (Phase::Waiting { input: 0 }, None);
     run.borrowed.retain(|_, answer| answer.is_none());
     state.runnable.push_back(seq);
     true
@@ -155,8 +155,11 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
     };
     match readiness {
         Readiness::Failed(failure) => failing::inherit(state, seq, failure, services),
-        Readiness::Ready if pacing::may_start(state, seq) => enqueue(state, seq, services),
-        Readiness::Ready => {}
+        Readiness::Ready => {
+            if pacing::may_start(state, seq) && !overlaps::hold_back(state, seq, services) {
+                enqueue(state, seq, services);
+            }
+        }
         Readiness::Missing { input } => {
             state.tasks.run(seq).phase = Phase::Waiting { input: input as u32 };
             // The first look asks for all that is missing, so that shared ancestors are rebuilt only once.
@@ -347,6 +350,9 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
         restart(state, seq, Reason::Requeued);
         return;
     }
+    if overlaps::hold_back(state, seq, services) {
+        return;
+    }
     let Some(Choice { node, footprint, .. }) = reconsider(state, seq, choice, services) else { return };
     let lane = send(state, seq, node, None, services);
     if let Some(footprint) = footprint {
@@ -358,7 +364,8 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
         let can_go = task.phase() == Some(Phase::Ready)
             && task.constraints().is_none()
             && services.placement.policy.can_overfill(node, &task.template)
-            && matches!(readiness(state, sibling, 0, None, services), Readiness::Ready);
+            && matches!(readiness(state, sibling, 0, None, services), Readiness::Ready)
+            && !overlaps::hold_back(state, sibling, services);
         if can_go {
             send(state, sibling, node, None, services);
             extend_lane(state, sibling, services);
@@ -394,7 +401,10 @@ pub(in crate::owner) fn place_backup(
     let Some(current @ Phase::Placed(_, straggler)) = state.tasks.phase(seq) else { return };
     let backup = services.placement.policy.watched(straggler).map(|it| it.backup);
     let Some(Backup::Started { at, sent: None }) = backup else { return };
-    let backup = if matches!(readiness(state, seq, 0, None, services), Readiness::Ready) {
+    let backup = if matches!(readiness(state, seq, 0, None, services), Readiness::Ready)
+        && rule::may_race(state.tasks.task(seq))
+        && overlaps::admit(state, seq, services) != Admission::NotYet
+    {
         let id = send(state, seq, node, None, services);
         let run = state.tasks.run(seq);
         (run.phase, run.backup) = (current, Some(id));
@@ -434,11 +444,10 @@ fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut 
         // A rebuild may differ and be refused, and a follower would have acted on that value by then.
         && ahead.run.as_ref().is_some_and(|run| !run.is_rebuild)
         && ahead.run.as_ref().is_some_and(|run| !run.has_borrowed_handles)
-        // Nor are they while another attempt is out, so a follower's outcome would be given up.
-        && (ahead.is_racing() || ahead.run.as_ref().is_some_and(|run| run.attempts.len() == 1))
         && matches!(readiness(state, seq, input as usize, Some(leader), services), Readiness::Ready)
         && matches!(readiness(state, seq, 0, Some(leader), services), Readiness::Ready)
         && matches!(readiness_of_nested_reads(state, seq, input as usize, &services.cx), Readiness::Ready)
+        && overlaps::admit(state, seq, services) != Admission::NotYet
         && pacing::may_follow(state, seq, services);
     if can_follow {
         let follower = send(state, seq, node, Some((leader, attempt)), services);
@@ -534,8 +543,12 @@ fn send(
     let id = services.placement.new_attempt();
     state.tasks.cover(seq, &mut state.results, services);
     state.attempts_outstanding += 1;
-    let run = state.tasks.run(seq);
+    let name = state.results.owner.task(seq);
+    let admission = rule::admit(state.tasks.task(seq), name, services);
+    let (run, is_confined) = (state.tasks.run(seq), admission == Admission::Confined);
     assert!(std::mem::take(&mut run.has_leave), "task {seq:?} may not run again");
+    assert_ne!(admission, Admission::NotYet, "task {seq:?} may not run yet");
+    run.confined.extend(is_confined.then_some(id));
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
@@ -565,7 +578,8 @@ fn send(
     let attempt = Attempt {
         inputs: inputs.collect(),
         id,
-        task: state.results.owner.task(seq),
+        task: name,
+        terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),

@@ -28,6 +28,8 @@ pub enum Progress {
     Waiting,
     Forked(Box<Thread>),
     Crashed,
+    /// It is confined, and has tried to write.
+    Forbidden,
     Ended,
     /// The task has ended. These are the outputs that the next turn may use.
     Done(Vec<Sealed>),
@@ -251,6 +253,10 @@ impl Thread {
                 self.poll(self.row.results(picks), timeout, pause, client, scene.env)
             }
             Step::Drop(pick) => client.release(self.row.take(pick), scene),
+            Step::WriteFile if scene.oracle.history.life(client.id).is_confined => {
+                return Some(Progress::Forbidden);
+            }
+            Step::WriteFile => {}
             Step::DropViews => client.unpin(std::mem::take(&mut self.views), scene),
             Step::Publish(pick) => {
                 let result = self.row.result(pick)?;

@@ -1,0 +1,259 @@
+//! The leases that this node holds, under which it runs other nodes' attempts.
+//!
+//! One lease covers all of a submitter's attempts here, and counts from when it was asked for. The answer comes after every
+//! `Stop` and `GiveUp` that was sent before. An attempt starts only while that lease is *fresh*, so that one which a cut has held
+//! up does not start after its replacement. It runs for up to [`LEASE`], after which its submitter may start another.
+//!
+//! Invariant: a child's lease ends no later than its parent's. Each level's is shorter by as long as a lease is fresh, so a
+//! fresh parent's children need no word of their own. Those of any other parent *lag*, and each answer says by how much.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::signal::SlotId;
+use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
+use crate::{AttemptId, Message, NodeId, TaskId, Terms, Time};
+
+/// It ends before the submitter could suspect this node, even if that is noticed a tick late.
+const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
+
+/// A node that wakes only for its heartbeats still has time to renew a lease that is fresh for this much longer.
+const RENEW_BEFORE: Duration = Duration::from_millis(750);
+
+/// Deeper levels get the 11 s of this one, since a shorter lease would end at any stall. Each may outlast its parent's by
+/// [`FRESH_FOR`], if word that it has been given up cannot reach it.
+const DEEPEST_LEVEL: u32 = 12;
+
+/// After its tasks' last child has ended, a node goes on saying for this long that they may have some. Saying so anew delays a
+/// child by a round trip.
+const CHILDREN_DECLARED_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Leases {
+    by_submitter: BTreeMap<NodeId, Lease>,
+    /// The answer to a request that was made before this grants nothing, since the machine has been suspended meanwhile.
+    resumed: Time,
+    /// The attempts here, running or ended, whose children may be unfinished.
+    parents: BTreeMap<SlotId, Parent>,
+    parent_of: BTreeMap<TaskId, SlotId>,
+    declares_children_until: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Lease {
+    fresh_until: Time,
+    /// When the last request to have been answered was made.
+    confirmed: Time,
+    /// When it ends for an attempt of level 0.
+    end: Time,
+    /// The same, for the attempts that lag.
+    lagging: BTreeMap<AttemptId, Time>,
+    /// The submitter knows that its attempts may have descendants on other nodes.
+    covers_children: bool,
+    /// The request that has yet to be answered: when it was made, and whether it covers children.
+    asked: Option<(Time, bool)>,
+    /// Whether the last answer came too late to be fresh.
+    was_late: bool,
+    /// Until then it is asked for on every tick, since a new attempt lags and probably will not for long.
+    eager_until: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Parent {
+    pub terms: Terms,
+    /// If not, its children's leases depend on nothing.
+    pub is_leased: bool,
+}
+
+impl Lease {
+    fn end_for(&self, attempt: AttemptId) -> Time {
+        self.lagging.get(&attempt).copied().unwrap_or(self.end)
+    }
+}
+
+impl Leases {
+    pub fn is_fresh(&self, submitter: NodeId, cx: &Context) -> bool {
+        submitter == cx.me.node || self.by_submitter.get(&submitter).is_some_and(|it| cx.now < it.fresh_until)
+    }
+
+    /// Whether the lease was asked for no earlier than `since`. That holds even if every clock here had stopped before.
+    pub fn is_confirmed_since(&self, submitter: NodeId, since: Time, cx: &Context) -> bool {
+        submitter == cx.me.node || self.by_submitter.get(&submitter).is_some_and(|it| it.confirmed >= since)
+    }
+
+    /// By when the attempt must have stopped.
+    pub fn end(&self, id: SlotId, level: u32) -> Time {
+        self.end_at_level_0(id).earlier_by(FRESH_FOR * level.min(DEEPEST_LEVEL))
+    }
+
+    fn end_at_level_0(&self, id: SlotId) -> Time {
+        self.by_submitter.get(&id.submitter).map_or_else(Time::default, |lease| lease.end_for(id.attempt))
+    }
+
+    /// Asks for a lease, unless one will be fresh for long yet or has been asked for.
+    pub fn renew(&mut self, submitter: NodeId, cx: &mut Context) {
+        self.confirm(submitter, Time::default(), cx);
+    }
+
+    /// Renews the lease, and does so too if it is older than `since`.
+    pub fn confirm(&mut self, submitter: NodeId, since: Time, cx: &mut Context) {
+        if cx.roster.is_dead(submitter) {
+            return;
+        }
+        let covers_children = !self.parents.is_empty() || cx.now < self.declares_children_until;
+        let lease = self.by_submitter.entry(submitter).or_default();
+        let is_due = lease.fresh_until <= cx.now + RENEW_BEFORE
+            || lease.confirmed < since
+            || (covers_children && !lease.covers_children)
+            || (cx.now < lease.eager_until && cx.now - lease.confirmed >= TICK);
+        if is_due && lease.asked.is_none() {
+            lease.asked = Some((cx.now, covers_children));
+            cx.send(submitter, Message::AskLease { covers_children });
+        }
+    }
+
+    /// A late answer may itself have been held up by a cut. Two in a row show a slow submitter, whose tasks must still start.
+    pub fn on_granted(&mut self, submitter: NodeId, lags_ms: Vec<(AttemptId, u32)>, now: Time) {
+        let Some(lease) = self.by_submitter.get_mut(&submitter) else { return };
+        let Some((asked, covers_children)) = lease.asked.take().filter(|&(at, _)| at >= self.resumed) else {
+            return;
+        };
+        let (is_late, end) = (now - asked >= FRESH_FOR, asked + LEASE);
+        lease.fresh_until = if is_late && lease.was_late { now } else { asked } + FRESH_FOR;
+        let lagging = |(attempt, lag_ms)| (attempt, lagged(end, lag_ms).max(lease.end_for(attempt)));
+        lease.lagging = lags_ms.into_iter().map(lagging).collect();
+        (lease.confirmed, lease.end, lease.was_late) = (asked, end, is_late);
+        lease.covers_children = covers_children;
+    }
+
+    /// An attempt has arrived.
+    pub fn on_run(&mut self, id: SlotId, terms: Terms, cx: &mut Context) {
+        if terms.lag_ms > 0 {
+            let lease = self.by_submitter.entry(id.submitter).or_default();
+            lease.lagging.insert(id.attempt, lagged(lease.end, terms.lag_ms));
+            lease.eager_until = cx.now + FRESH_FOR;
+        }
+        if id.submitter != cx.me.node || terms.level > 0 {
+            self.renew(id.submitter, cx);
+        }
+    }
+
+    /// Renews the leases of these submitters and of those that have parents here, and drops the others once they are stale.
+    pub fn renew_only(&mut self, mut needed: BTreeSet<NodeId>, cx: &mut Context) {
+        needed.extend(self.submitters_of_parents());
+        self.by_submitter
+            .retain(|node, it| needed.contains(node) || it.asked.is_some() || cx.now < it.fresh_until);
+        needed.into_iter().for_each(|submitter| self.renew(submitter, cx));
+    }
+
+    /// One of the two nodes has died, so a request may have been dropped.
+    pub fn forget(&mut self, submitter: NodeId) {
+        self.by_submitter.remove(&submitter);
+    }
+
+    /// The machine has been suspended for at least `slept`, so every lease is older than it seems.
+    pub fn on_resumed(&mut self, slept: Duration, now: Time) {
+        self.resumed = now;
+        for lease in self.by_submitter.values_mut() {
+            (lease.fresh_until, lease.was_late) = (now, false);
+            lease.lagging.values_mut().chain([&mut lease.end]).for_each(|end| *end = end.earlier_by(slept));
+        }
+    }
+
+    /// Whether some lease is about to go stale, or some attempt to be taken for held up, unless an answer comes.
+    pub fn needs_ticks(&self, now: Time) -> bool {
+        let is_recent = |(asked, _)| now <= asked + FRESH_FOR;
+        self.by_submitter.values().any(|lease| lease.asked.is_some_and(is_recent) || now < lease.eager_until)
+    }
+
+    pub fn is_overdue(&self, submitter: NodeId, by: Duration, now: Time) -> bool {
+        let asked = self.by_submitter.get(&submitter).and_then(|lease| lease.asked);
+        asked.is_some_and(|(asked, _)| now - asked >= by)
+    }
+
+    // Children
+
+    pub fn add_child(&mut self, id: SlotId, parent: Parent, child: TaskId, cx: &mut Context) {
+        self.parent_of.insert(child, id);
+        if self.parents.insert(id, parent).is_none()
+            && let Some((submitter, _)) = origin_of_children(id, parent, cx)
+        {
+            self.renew(submitter, cx);
+        }
+    }
+
+    pub fn remove_child(&mut self, child: TaskId) {
+        self.parent_of.remove(&child);
+    }
+
+    pub fn remove_parent(&mut self, id: SlotId, now: Time) {
+        if self.parents.remove(&id).is_some() {
+            self.declares_children_until = now + CHILDREN_DECLARED_FOR;
+        }
+    }
+
+    /// Its children may run on without a lease from its submitter.
+    pub fn release_children(&mut self, id: SlotId) {
+        self.parents.entry(id).and_modify(|parent| parent.is_leased = false);
+    }
+
+    /// It has returned, and all its children have finished. So a rebuild of one of them is like any other.
+    pub fn end_confinement(&mut self, id: SlotId) {
+        self.parents.entry(id).and_modify(|parent| parent.terms.is_confined = false);
+    }
+
+    pub fn parent(&self, id: SlotId) -> Option<Parent> {
+        self.parents.get(&id).copied()
+    }
+
+    pub fn parent_of(&self, child: TaskId) -> Option<(SlotId, Parent)> {
+        let id = *self.parent_of.get(&child)?;
+        Some((id, self.parent(id)?))
+    }
+
+    /// What an attempt of a task that is owned here takes from its parent. Its runner was last granted a lease at `granted`.
+    pub fn terms_for(&self, task: TaskId, runner: NodeId, granted: Time, cx: &Context) -> Terms {
+        let Some((id, parent)) = self.parent_of(task) else { return Terms::default() };
+        let (is_confined, origin) = (parent.terms.is_confined, origin_of_children(id, parent, cx));
+        if !parent.is_leased {
+            return Terms { is_confined, ..Terms::default() };
+        }
+        let covers = |(node, _)| self.by_submitter.get(&node).is_none_or(|lease| lease.covers_children);
+        let lag = if runner == cx.me.node || origin.is_none_or(covers) {
+            ((granted + LEASE) - (self.end_at_level_0(id) + FRESH_FOR)).min(LEASE)
+        } else {
+            LEASE
+        };
+        let (level, lag_ms) = (parent.terms.level.saturating_add(1), lag.as_micros().div_ceil(1000) as u32);
+        Terms { level, lag_ms, origin, is_confined }
+    }
+
+    /// Whether a lease that is granted now might lag for some child. It does not while all is well.
+    pub fn may_children_lag(&self, now: Time) -> bool {
+        let is_whole =
+            |it: &Lease| it.covers_children && it.lagging.is_empty() && now + LEASE <= it.end + FRESH_FOR;
+        !self.submitters_of_parents().all(|node| self.by_submitter.get(&node).is_some_and(is_whole))
+    }
+
+    /// Each comes once, and takes one search however many parents it has.
+    fn submitters_of_parents(&self) -> impl Iterator<Item = NodeId> {
+        std::iter::successors(self.parents.keys().next().map(|id| id.submitter), |&submitter| {
+            let last = SlotId { submitter, attempt: AttemptId(u64::MAX) };
+            Some(self.parents.range((Excluded(last), Unbounded)).next()?.0.submitter)
+        })
+    }
+
+    pub fn children(&self) -> usize {
+        self.parent_of.len()
+    }
+}
+
+fn origin_of_children(id: SlotId, parent: Parent, cx: &Context) -> Option<(NodeId, AttemptId)> {
+    if id.submitter == cx.me.node { parent.terms.origin } else { Some((id.submitter, id.attempt)) }
+}
+
+fn lagged(end: Time, lag_ms: u32) -> Time {
+    end.earlier_by(Duration::from_millis(lag_ms.into()))
+}

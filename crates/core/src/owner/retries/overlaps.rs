@@ -1,0 +1,71 @@
+//! Carries out what [the rule](rule) says of a task whose earlier attempts may still be running.
+//!
+//! A confined attempt supersedes nothing: an earlier one's value counts until its lease ends, and whichever comes first is taken.
+//! An error counts only from an attempt that overlapped no other, since it may be the other's doing.
+//!
+//! Invariant: when an ordinary attempt is sent, no earlier one's outcome can count any more, unless the task has asked for backups.
+
+use super::rule::{self, Admission, Reason};
+use crate::owner::state::OwnerState;
+use crate::owner::tasks::{Phase, Run, followers, starting};
+use crate::services::Services;
+use crate::signal::Signal;
+use crate::{AttemptId, TaskId, TaskSeq};
+
+/// Asks the rule, having given up the earlier attempts whose outcomes cannot count.
+pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> Admission {
+    let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
+    let Services { cx, placement, .. } = services;
+    if !rule::may_race(task) && (placement.has_rivals(id) || task.run.as_ref().is_some_and(|it| it.was_sent))
+    {
+        let attempts = &mut state.tasks.run(seq).attempts;
+        let before = attempts.clone();
+        attempts.retain(|&mut (node, attempt)| placement.supersede(node, attempt, id, cx));
+        let wanted = attempts.clone();
+        placement.give_up_rivals(id, |attempt| wanted.iter().any(|&(_, it)| it == attempt), cx);
+        for (_, attempt) in before.into_iter().filter(|it| !wanted.contains(it)) {
+            followers::take_back(state, attempt, services);
+        }
+    }
+    rule::admit(state.tasks.task(seq), id, services)
+}
+
+/// Returns whether the task may not run yet. If so it waits, and an earlier attempt whose value would count is current again.
+pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool {
+    if admit(state, seq, services) != Admission::NotYet {
+        return false;
+    }
+    let parent = services.leases.parent_of(state.results.owner.task(seq));
+    if let Some((parent, _)) = parent.filter(|(_, it)| it.terms.is_confined) {
+        services.cx.signal(Signal::Unconfinable(parent));
+    }
+    let run = state.tasks.run(seq);
+    let likeliest = run.attempts.iter().min_by_key(|&&(node, _)| services.cx.suspicion.is_suspect(node));
+    run.phase = likeliest.map_or(Phase::Resting, |&(node, attempt)| Phase::Placed(node, attempt));
+    run.held_back_in = Some(run.phase);
+    true
+}
+
+/// Starts a task that was held back, if it need no longer be.
+pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let Some(phase) = state.tasks.phase(seq) else { return };
+    if state.tasks.run(seq).held_back_in == Some(phase) && !hold_back(state, seq, services) {
+        starting::restart(state, seq, Reason::Admitted);
+    }
+}
+
+/// Whether a confined attempt was sent while this one was out.
+pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
+    run.confined.last().is_some_and(|&latest| latest > attempt)
+}
+
+/// A confined attempt that is still out is killed. An ordinary one may finish, since it may be in the middle of its files.
+pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, placement, .. }: &mut Services) {
+    placement.on_run_ended(task);
+    for &(node, attempt) in &run.attempts {
+        placement.supersede(node, attempt, task, cx);
+        if run.confined.contains(&attempt) {
+            placement.give_up((task, attempt), cx);
+        }
+    }
+}

@@ -1,0 +1,356 @@
+//! What may still be running of the attempts that this node has sent, apart from each task's current one.
+//!
+//! A *rival* is an attempt that has been superseded or lost, or that has ended with unfinished descendants. It is over when its
+//! runner says that nothing of it is left, when a [sweep](super::sweeps) shows that, or when its lease has ended.
+//!
+//! Invariant: a rival that is over by its lease has been given up. So its outcome does not count, and its runner hears of that
+//! before it gets another lease.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{self, Excluded, Unbounded};
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
+use super::Placement;
+use super::sweeps::Loss;
+use crate::context::Context;
+use crate::leases::Leases;
+use crate::timing::{LEASE, PING_AFTER, SUSPECT_AFTER};
+use crate::{
+    AttemptId, ChildOrder, Incarnation, Map, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time,
+};
+
+type Key = (TaskId, AttemptId);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rivals {
+    grants: Map<NodeId, Grant>,
+    all: BTreeMap<Key, Rival>,
+    /// Those whose runners have had no verdict.
+    by_runner: BTreeMap<(NodeId, AttemptId), TaskId>,
+    /// Those that are outstanding or given up. Time changes nothing for the rest.
+    timed: BTreeSet<Key>,
+    /// How far this tick's look at those has got.
+    cursor: Option<Bound<Key>>,
+    /// The tasks to look at again, since they or their rivals have changed.
+    changed: VecDeque<TaskId>,
+}
+
+/// The last lease that a runner was given.
+#[derive(Clone, Copy, Debug, Default)]
+struct Grant {
+    at: Time,
+    ends: Time,
+    covers_children: bool,
+    /// When its port first refused a call since. If it has been killed, the head is about to say so.
+    refused: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Rival {
+    runner: NodeId,
+    has_children: bool,
+    state: State,
+    loss: Option<Loss>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Outstanding,
+    /// Only its descendants are left, and its owner may yet accept its outputs.
+    Ended,
+    /// The same, but they are the program's own, since the attempt has counted. Only an ancestor's end gives them up.
+    Counted,
+    GivenUp(Time),
+}
+
+fn of_task(task: TaskId) -> RangeInclusive<Key> {
+    (task, AttemptId(0))..=(task, AttemptId(u64::MAX))
+}
+
+impl Rivals {
+    fn enter(&mut self, runner: NodeId, key: Key) -> &mut Rival {
+        self.all.entry(key).or_insert_with(|| {
+            self.by_runner.insert((runner, key.1), key.0);
+            self.timed.insert(key);
+            Rival { runner, has_children: false, state: State::Outstanding, loss: None }
+        })
+    }
+
+    fn remove(&mut self, key: Key) {
+        if let Some(rival) = self.all.remove(&key) {
+            self.by_runner.remove(&(rival.runner, key.1));
+            self.timed.remove(&key);
+            self.changed.push_back(key.0);
+        }
+    }
+
+    fn of(&self, task: TaskId) -> SmallVec<[(Key, Rival); 2]> {
+        self.all.range(of_task(task)).map(|(&key, &rival)| (key, rival)).collect()
+    }
+
+    fn on(&self, runner: NodeId) -> impl Iterator<Item = Key> {
+        let there = self.by_runner.range((runner, AttemptId(0))..=(runner, AttemptId(u64::MAX)));
+        there.map(|(&(_, attempt), &task)| (task, attempt))
+    }
+
+    fn grant(&self, runner: NodeId) -> Grant {
+        self.grants.get(&runner).copied().unwrap_or_default()
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+}
+
+impl Placement {
+    // Leases
+
+    pub fn grant_lease(&mut self, runner: NodeId, covers_children: bool, leases: &Leases, cx: &mut Context) {
+        let grant = Grant { at: cx.now, ends: cx.now + LEASE, covers_children, refused: None };
+        self.rivals.grants.insert(runner, grant);
+        let mut lags_ms = Vec::new();
+        if leases.may_children_lag(cx.now) {
+            let lag = |(task, attempt)| (attempt, leases.terms_for(task, runner, cx.now, cx).lag_ms);
+            lags_ms.extend(self.all_on(runner).into_iter().map(lag).filter(|&(_, lag_ms)| lag_ms > 0));
+        }
+        cx.send(runner, Message::Lease { lags_ms });
+    }
+
+    /// Those of an attempt that is about to be sent.
+    pub fn terms(&self, task: TaskId, runner: NodeId, leases: &Leases, cx: &Context) -> Terms {
+        if leases.children() == 0 {
+            return Terms::default();
+        }
+        leases.terms_for(task, runner, self.rivals.grant(runner).at, cx)
+    }
+
+    /// The rivals and the current attempts.
+    fn all_on(&self, runner: NodeId) -> BTreeSet<Key> {
+        let outstanding = self.outstanding.get(&runner).into_iter().flat_map(|lanes| lanes.attempts());
+        outstanding.map(|(attempt, task)| (task, attempt)).chain(self.rivals.on(runner)).collect()
+    }
+
+    // What owners decide
+
+    /// An outstanding attempt is no longer its task's current one. Returns whether a value of its would still count.
+    pub fn supersede(&mut self, runner: NodeId, attempt: AttemptId, task: TaskId, cx: &Context) -> bool {
+        let Some(is_void) = self.outstanding.get(&runner).and_then(|lanes| lanes.is_void(attempt)) else {
+            return false;
+        };
+        let rival = *self.rivals.enter(runner, (task, attempt));
+        !is_void && !self.has_lease_ended(rival, cx)
+    }
+
+    /// The task is to run again, so each of its rivals is given up unless it `is_wanted`.
+    pub fn give_up_rivals(&mut self, task: TaskId, is_wanted: impl Fn(AttemptId) -> bool, cx: &mut Context) {
+        for (key, rival) in self.rivals.of(task) {
+            if rival.state != State::Counted && !is_wanted(key.1) {
+                self.give_up(key, cx);
+            }
+        }
+    }
+
+    /// An ancestor has been given up, and the task has no current attempt any more.
+    pub fn give_up_task(&mut self, task: TaskId, cx: &mut Context) {
+        self.rivals.of(task).into_iter().for_each(|(key, _)| self.give_up(key, cx));
+    }
+
+    pub fn give_up(&mut self, key @ (_, attempt): Key, cx: &mut Context) {
+        let is_new = |rival: &&mut Rival| !matches!(rival.state, State::GivenUp(_));
+        let Some(rival) = self.rivals.all.get_mut(&key).filter(is_new) else { return };
+        rival.state = State::GivenUp(cx.now);
+        let rival = *rival;
+        self.rivals.timed.insert(key);
+        match rival.loss {
+            Some(loss) => self.sweeps.on_given_up(attempt, loss.covers_children, loss.lease_ends),
+            None => {
+                self.void(rival.runner, attempt);
+                cx.send(rival.runner, Message::GiveUp(attempt));
+            }
+        }
+        self.review_rival(key, 0, cx);
+    }
+
+    /// The task has no run, so no attempt of it is to follow those that have ended.
+    pub fn on_run_ended(&mut self, task: TaskId) {
+        for (_, rival) in self.rivals.all.range_mut(of_task(task)) {
+            if matches!(rival.state, State::Ended | State::Counted) {
+                rival.state = State::Counted;
+                self.rivals.changed.push_back(task);
+            }
+        }
+    }
+
+    /// A worker has died, and no outcome of its tasks is of any use.
+    pub(super) fn give_up_for(&mut self, owner: OwnerId, cx: &mut Context) {
+        let outstanding: Vec<_> = self.attempts().filter(|(.., task)| task.owner == owner).collect();
+        outstanding.into_iter().for_each(|(runner, id, task)| _ = self.rivals.enter(runner, (task, id)));
+        let first = (TaskId::of_first_output(owner.result(crate::Seq(0))), AttemptId(0));
+        let theirs = self.rivals.all.range(first..).take_while(|((task, _), _)| task.owner == owner);
+        let unused: Vec<_> =
+            theirs.filter(|(_, it)| it.state != State::Counted).map(|(&key, _)| key).collect();
+        unused.into_iter().for_each(|key| self.give_up(key, cx));
+    }
+
+    /// Passes an order to the children of the task's attempts that have ended.
+    pub fn order_children(&self, task: TaskId, order: ChildOrder, cx: &mut Context) {
+        for (&(_, attempt), rival) in self.rivals.all.range(of_task(task)) {
+            if rival.has_children && rival.loss.is_none() {
+                cx.send(rival.runner, Message::ToChildren { attempt, order });
+            }
+        }
+    }
+
+    /// Neither the task nor any ancestor is unfinished. Without this, an endless chain of tasks that each submit the next
+    /// would be remembered for ever.
+    pub fn forget_descendants(&mut self, task: TaskId, cx: &mut Context) {
+        for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
+            if rival.loss.is_none() {
+                cx.send(rival.runner, Message::ToChildren { attempt: key.1, order: ChildOrder::Forget });
+            }
+            self.rivals.remove(key);
+        }
+    }
+
+    // What becomes of runners and their attempts
+
+    pub fn on_has_children(&mut self, runner: NodeId, attempt: AttemptId) {
+        if let Some(task) = self.task_of(runner, attempt) {
+            self.rivals.enter(runner, (task, attempt)).has_children = true;
+        }
+    }
+
+    pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome) {
+        let Some(rival) = self.rivals.all.get_mut(&key) else { return };
+        if !rival.has_children {
+            self.rivals.remove(key);
+        } else if rival.state == State::Outstanding {
+            // An exception is no fault, so the tasks that were submitted before it run at least once.
+            let has_raised = matches!(outcome, Outcome::Raised { is_provisional: false, .. });
+            rival.state = if has_raised { State::Counted } else { State::Ended };
+            self.rivals.timed.remove(&key);
+            self.rivals.changed.push_back(key.0);
+        }
+    }
+
+    pub fn on_all_ended(&mut self, runner: NodeId, attempt: AttemptId) {
+        if let Some(&task) = self.rivals.by_runner.get(&(runner, attempt)) {
+            self.rivals.remove((task, attempt));
+        }
+    }
+
+    /// The node's port has refused a call, and there is a head to say whether it has been killed.
+    pub fn on_refused(&mut self, node: NodeId, now: Time) {
+        self.rivals.grants.entry(node).and_modify(|grant| _ = grant.refused.get_or_insert(now));
+    }
+
+    /// Call it before `on_lost`. A verdict does not show that the node's workers have stopped, nor their descendants.
+    pub fn on_verdict(&mut self, dead: Incarnation, cx: &mut Context) {
+        let Grant { ends, covers_children, .. } = self.rivals.grants.remove(&dead.node).unwrap_or_default();
+        for key in self.all_on(dead.node) {
+            let rival = self.rivals.enter(dead.node, key);
+            rival.loss = Some(Loss { runner: dead, lease_ends: ends, covers_children });
+            if matches!(rival.state, State::Outstanding | State::GivenUp(_)) {
+                rival.state = State::Outstanding;
+                self.give_up(key, cx);
+            }
+            self.rivals.by_runner.remove(&(dead.node, key.1));
+        }
+    }
+
+    /// This node has been declared dead. Call it before `on_lost`, and [`Self::repeat_give_ups`] once it has rejoined.
+    pub fn on_own_verdict(&mut self, cx: &mut Context) {
+        for (runner, attempt, task) in self.attempts().collect::<Vec<_>>() {
+            if runner != cx.me.node {
+                self.rivals.enter(runner, (task, attempt));
+                self.give_up((task, attempt), cx);
+            }
+        }
+    }
+
+    pub fn repeat_give_ups(&mut self, cx: &mut Context) {
+        self.sweeps.on_rejoined();
+        for &(task, attempt) in &self.rivals.timed {
+            if let Rival { runner, state: State::GivenUp(_), loss: None, .. } =
+                self.rivals.all[&(task, attempt)]
+            {
+                cx.send(runner, Message::GiveUp(attempt));
+            }
+        }
+    }
+
+    // Looking
+
+    /// Whether anything of the task's may be running, apart from its current attempt.
+    pub fn has_remains(&self, task: TaskId) -> bool {
+        self.rivals.all.range(of_task(task)).next().is_some()
+    }
+
+    /// Whether a new attempt of the task might overlap another, or another's descendants.
+    pub fn has_rivals(&self, task: TaskId) -> bool {
+        self.rivals.all.range(of_task(task)).any(|(_, rival)| rival.state != State::Counted)
+    }
+
+    /// Whether no word of any of the task's rivals is to be expected soon.
+    pub fn are_rivals_silent(&self, task: TaskId, cx: &Context) -> bool {
+        self.rivals.all.range(of_task(task)).all(|(_, rival)| match (rival.state, rival.loss) {
+            (State::Counted, _) => true,
+            (State::GivenUp(at), _) if cx.now - at >= SUSPECT_AFTER => true,
+            (_, Some(loss)) => !self.sweeps.may_soon_clear(loss),
+            (_, None) => {
+                cx.suspicion.is_suspect(rival.runner)
+                    && self.rivals.grant(rival.runner).refused.is_none_or(|at| cx.now - at >= PING_AFTER)
+            }
+        })
+    }
+
+    fn has_lease_ended(&self, rival: Rival, cx: &Context) -> bool {
+        let ends = rival.loss.map_or_else(|| self.rivals.grant(rival.runner).ends, |loss| loss.lease_ends);
+        rival.runner != cx.me.node && ends <= cx.now
+    }
+
+    // Clocks
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.rivals.timed.is_empty()
+    }
+
+    pub(super) fn tick_rivals(&mut self, cx: &mut Context) {
+        self.sweeps.tick(cx);
+        if !self.rivals.timed.is_empty() {
+            self.rivals.cursor.get_or_insert(Unbounded);
+        }
+    }
+
+    /// Takes one step, and returns a task that may no longer need to wait, or to be remembered.
+    pub fn next_to_review(&mut self, leases: &Leases, cx: &mut Context) -> Option<TaskId> {
+        if let Some(task) = self.rivals.changed.pop_front() {
+            return Some(task);
+        }
+        let key = *self.rivals.timed.range((self.rivals.cursor.take()?, Unbounded)).next()?;
+        self.rivals.cursor = Some(Excluded(key));
+        self.review_rival(key, self.terms(key.0, cx.me.node, leases, cx).level, cx);
+        Some(key.0)
+    }
+
+    pub fn has_tasks_to_review(&self) -> bool {
+        !self.rivals.changed.is_empty()
+    }
+
+    /// Removes the rival if it is over. Its [level](Terms::level) is at least `level`.
+    fn review_rival(&mut self, key: Key, level: u32, cx: &mut Context) {
+        let rival = self.rivals.all[&key];
+        if !self.has_lease_ended(rival, cx) && !rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level)) {
+            return;
+        }
+        if rival.state == State::Outstanding {
+            return self.give_up(key, cx);
+        }
+        if rival.loss.is_none() && cx.suspicion.is_suspect(rival.runner) {
+            self.sweeps.on_given_up(key.1, self.rivals.grant(rival.runner).covers_children, cx.now);
+        }
+        self.rivals.remove(key);
+    }
+}

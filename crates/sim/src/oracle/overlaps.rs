@@ -1,0 +1,156 @@
+//! No two ordinary attempts of a task run at once, nor do the descendants of two, unless the task has `backup=True`.
+//!
+//! This goes only by what the fake workers have run. It also says what may rightly have been killed, cancelled or kept
+//! waiting in order to keep that rule.
+
+use std::time::Duration;
+
+use tenure_core::timing::{LEASE, SUSPECT_AFTER};
+use tenure_core::{BackupRule, NodeId, OwnerId, Time};
+
+use super::attempts::Run;
+use super::{Call, Exemption, Oracle};
+use crate::env::Env;
+use crate::troubles::Site;
+use crate::violation::{Checked, ensure};
+
+/// One run of a task, by its number.
+type Link<'a> = (&'a Call, usize);
+
+fn run_of((call, number): Link) -> Run {
+    call.attempts.borrow().runs[number]
+}
+
+fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
+    Some((call, call.attempts.borrow().runs.iter().rposition(|run| run.worker == worker)?))
+}
+
+impl Oracle {
+    /// The run that submitted the task, and so on.
+    fn ancestor_runs<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = Link<'a>> + Clone {
+        let parent = |call: &Call| Some((&**self.call_of(call.parent?)?, call.parents_run));
+        std::iter::successors(parent(call), move |&(call, _)| parent(call))
+    }
+
+    /// The worker has just started the task.
+    pub fn check_runs_alone(&self, call: &Call, worker: OwnerId, env: &Env) -> Checked {
+        let line = |call, worker| {
+            Vec::from_iter(latest_on(call, worker).into_iter().chain(self.ancestor_runs(call)))
+        };
+        let ours = line(call, worker);
+        if ours.iter().all(|(call, _)| call.runs.get() == 1) || run_of(ours[0]).is_confined {
+            return Ok(());
+        }
+        for (&other, &task) in self.running.iter().filter(|(other, _)| **other != worker) {
+            let theirs = line(self.call_of(task).expect("it is running"), other);
+            let mut pairs = ours.iter().rev().zip(theirs.iter().rev()).enumerate();
+            let Some((depth, (one, two))) = pairs.find(|(_, (a, b))| (a.0.id, a.1) != (b.0.id, b.1)) else {
+                continue;
+            };
+            if one.0.id != two.0.id
+                || one.0.task.backup == BackupRule::IfLate
+                || run_of(theirs[0]).is_confined
+            {
+                continue;
+            }
+            let earlier = if one.1 < two.1 { &ours } else { &theirs };
+            let is_left = self.is_left_running(&earlier[..earlier.len() - depth], env);
+            ensure!(
+                env.exemptions.grant(is_left.then_some(Exemption::ChildLeftRunning), call.id),
+                OneAttemptAtATime,
+                one.0.id.first_output(),
+                "{worker:?} starts {:?} for run {}, while {other:?} is running {task:?} for run {}",
+                call.id,
+                one.1,
+                two.1
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the first of these runs is no longer the last one's to stop. Each is a child of the next.
+    fn is_left_running(&self, line: &[Link], env: &Env) -> bool {
+        let has_counted = |&link: &Link| run_of(link).was_heard;
+        // Its runner cannot tell whether every ancestor has finished, and promise 5 then comes first.
+        let has_lost_submitter = |&(call, number): &Link| {
+            let run = run_of((call, number));
+            let path = [run.worker.node, call.id.owner.node].map(Site::Node);
+            let is_lost = self.history.declared_at(call.id.owner.node).is_some()
+                || self.history.stopped.contains_key(&call.id.owner.node)
+                || env.troubles.worst_delay(&path, run.began, env.now()) >= 2 * LEASE;
+            run.has_finished && is_lost && !crate::is_driver(call.id.owner)
+        };
+        // Somebody else has read its result.
+        let is_rebuild = |&(call, number): &Link| (0..number).any(|it| has_counted(&(call, it)));
+        let Some((top, below)) = line.split_last().filter(|(_, below)| !below.is_empty()) else {
+            return false;
+        };
+        has_counted(top) || below[1..].iter().any(has_lost_submitter) || below.iter().any(is_rebuild)
+    }
+
+    /// The nodes on which the task's lease depends, besides its runner.
+    fn lessors(&self, call: &Call) -> Vec<NodeId> {
+        std::iter::once(call).chain(self.ancestors(call)).map(|it| it.id.owner.node).collect()
+    }
+
+    /// Whether the runner may have gone without a lease for the task, for as long as one lasts.
+    pub(super) fn may_have_lost_lease(&self, call: &Call, runner: NodeId, env: &Env) -> bool {
+        let lessors = self.lessors(call);
+        let least = LEASE.saturating_sub(2 * SUSPECT_AFTER * lessors.len() as u32);
+        let dead_for = lessors.iter().filter_map(|it| Some(env.now() - *self.history.stopped.get(it)?)).max();
+        let path: Vec<_> = lessors.iter().copied().chain([runner]).map(Site::Node).collect();
+        lessors.iter().any(|&it| self.history.declared_at(it).is_some())
+            || dead_for.unwrap_or_default() + env.troubles.worst_delay(&path, Time::default(), env.now())
+                >= least
+    }
+
+    /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
+    pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
+        self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
+    }
+
+    /// A follower's attempt does not count if its leader's does not.
+    fn may_be_void(&self, call: &Call, worker: OwnerId) -> bool {
+        let has_led = |leader: &std::rc::Rc<Call>| {
+            leader.id.owner == call.id.owner
+                && leader.attempts.borrow().runs.iter().any(|run| run.worker.node == worker.node)
+        };
+        let may_follow = call.inputs.iter().filter_map(|&input| self.call(input)).any(has_led);
+        self.history.life(worker).is_confined || (may_follow && self.history.has_had_mishap)
+    }
+
+    pub(super) fn may_have_lost_ancestor(&self, call: &Call, env: &Env) -> bool {
+        self.ancestor_runs(call).any(|(ancestor, number)| {
+            let (run, owner) = (run_of((ancestor, number)), ancestor.id.owner);
+            let is_stopped =
+                !run.has_finished && (run.ended.is_some() || self.history.life(run.worker).is_inherited);
+            // Its outputs or its exception may have been lost before its owner had them.
+            let may_be_discarded =
+                run.has_finished && self.history.has_had_mishap && !self.has_counted(ancestor, number);
+            is_stopped
+                || may_be_discarded
+                || self.history.is_dead(owner) && !self.has_counted(ancestor, number)
+                || !run.has_finished && self.may_have_lost_lease(ancestor, run.worker.node, env)
+        })
+    }
+
+    /// Whether this run was the last to begin before the task's result was read.
+    fn has_counted(&self, call: &Call, number: usize) -> bool {
+        call.runs_when_read.get() == Some(number as u32 + 1)
+    }
+
+    /// Whether the task may be waiting for a lease to end, or for its ancestors' to be renewed.
+    pub(super) fn may_await_lease(&self, call: &Call, within: Duration, env: &Env) -> bool {
+        let was_silent = |node, since| {
+            env.troubles.late_until(node) > since || self.history.disturbed_at.get(&node) > Some(&since)
+        };
+        let is_any_silent = self.history.slots.keys().any(|&node| was_silent(node, env.ago(LEASE + within)));
+        let must_run_alone =
+            call.attempts.borrow().runs.iter().any(|run| run.is_confined && run.ended.is_some());
+        let is_lessor_silent = |&node: &NodeId| {
+            was_silent(node, env.ago(within))
+                || self.history.stopped.get(&node) > Some(&env.ago(2 * LEASE + within))
+        };
+        (must_run_alone && is_any_silent) || self.lessors(call).iter().skip(1).any(is_lessor_silent)
+    }
+}
