@@ -97,7 +97,7 @@ fn fault(rng: &mut Rng, nodes: usize) -> Vec<Fault> {
         0 => vec![Fault::CrashWorker(slot)],
         1 | 2 => vec![Fault::CrashNode { slot, manner, restart_after: span }],
         3 | 4 => vec![Fault::Pause(Place::Node(rng.usize(..nodes)), span)],
-        5 => vec![Fault::CrashHead { manner, restart_after: 2 * span, folder: Folder::Kept }],
+        5 => vec![Fault::CrashHead { manner, restart_after: 2 * span, folder: Folder::Current }],
         6 => vec![cut(Place::Node(slot), Place::Node(rng.usize(..slot)))],
         _ => {
             let places = (0..nodes).map(Place::Node).chain([Place::Head]);
