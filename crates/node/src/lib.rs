@@ -36,4 +36,3 @@ pub use logs::{decode_log, encode_record};
 pub use options::{NodeOptions, default_store_bytes};
 pub use running::{RunningNode, start};
 pub use stderr::QueuedStderr;
-pub use workers::{has_overtaken_file, has_unfinished_file};

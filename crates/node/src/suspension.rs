@@ -8,6 +8,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use rustix::time::{ClockId, clock_gettime};
 use tenure_core::timing::TICK;
 
+pub fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
+
 pub struct SuspensionWatch {
     /// Read before the others, so that a pause between the readings is no sign of a suspension.
     monotonic: Instant,
@@ -17,15 +21,17 @@ pub struct SuspensionWatch {
 impl SuspensionWatch {
     pub fn new() -> Self {
         let monotonic = Instant::now();
-        let since_boot = clock_gettime(ClockId::Boottime).try_into().unwrap_or_default();
-        Self { monotonic, others: [since_boot, UNIX_EPOCH.elapsed().unwrap_or_default()] }
+        Self { monotonic, others: [since_boot(), UNIX_EPOCH.elapsed().unwrap_or_default()] }
     }
 
-    /// Whether another clock has gained on the monotonic one since the last call.
-    pub fn has_resumed(&mut self) -> bool {
+    /// If another clock has gained on the monotonic one since the last call, returns the boot clock's gain.
+    pub fn take_suspension(&mut self) -> Option<Duration> {
         let before = std::mem::replace(self, Self::new());
         let counted = before.monotonic.elapsed() + TICK;
-        self.others.iter().zip(before.others).any(|(now, then)| now.saturating_sub(then) > counted)
+        let has_gained =
+            self.others.iter().zip(before.others).any(|(now, then)| now.saturating_sub(then) > counted);
+        let measured = self.monotonic.saturating_duration_since(before.monotonic);
+        has_gained.then(|| self.others[0].saturating_sub(before.others[0] + measured))
     }
 }
 
@@ -40,7 +46,8 @@ mod tests {
             watch.monotonic += Duration::from_secs(60);
             watch.others[1 - clock] += Duration::from_secs(60);
             watch.others[clock] = watch.others[clock].saturating_sub(Duration::from_secs(1));
-            assert!(watch.has_resumed());
+            let slept = watch.take_suspension().expect("a clock has gained");
+            assert_eq!(slept >= Duration::from_secs(1), clock == 0);
         }
     }
 }

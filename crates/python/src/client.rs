@@ -53,14 +53,6 @@ impl Client {
         Self { session, activity, role: Role::Worker(pass), notices: Mutex::default() }
     }
 
-    /// A call may fail because this node is cut off, and the running task may have succeeded elsewhere meanwhile.
-    fn fence(&self, py: Python<'_>, error: PyErr) -> PyErr {
-        if !self.session.channel.is_open() || !error.is_instance_of::<errors::TenureError>(py) {
-            return error;
-        }
-        self.activity.await_lease_to_unwind(py, &self.session.channel).err().unwrap_or(error)
-    }
-
     fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {
         self.open_session()?;
         Ok(match &self.role {
@@ -269,19 +261,14 @@ impl Client {
     fn put(&self, value: &Bound<'_, PyAny>) -> PyResult<Py<ObjectRef>> {
         let (py, session, what) = (value.py(), self.open_session()?, "the value given to put()");
         let encoded = Encoded::new(value).map_err(|error| errors::unpicklable(py, what, error))?;
-        session
-            .put(py, encoded, what)
-            .inspect_err(doubt::note_error)
-            .map_err(|error| self.fence(py, error))?
-            .into_python(py)
+        session.put(py, encoded, what).inspect_err(doubt::note_error)?.into_python(py)
     }
 
     fn get<'py>(&self, refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         if timeout.is_some() {
             doubt::note("its worker has called get with a timeout");
         }
-        let values = reads::get(self.session_for_read()?, refs, timeout).inspect_err(doubt::note_error);
-        values.map_err(|error| self.fence(refs.py(), error))
+        reads::get(self.session_for_read()?, refs, timeout).inspect_err(doubt::note_error)
     }
 
     fn wait<'py>(
@@ -342,8 +329,7 @@ impl Client {
     fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let (py, request, handles) = (handle.py(), RequestId(request), [handle]);
         let reply = self.session.channel.answer(py, request, None)?;
-        let values =
-            reads::values(py, &self.session, &handles, reply, None).map_err(|error| self.fence(py, error))?;
+        let values = reads::values(py, &self.session, &handles, reply, None)?;
         if values.is_none() {
             reads::watch(&self.session, handles[0].get(), request)?;
         }

@@ -51,6 +51,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     versions::note_package(module.py())?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add("NONE_HASH", worker::NONE_HASH)?;
+    module.add("DRAFT_PREFIX", worker::DRAFT_PREFIX)?;
     module.add("LEAVES_COMMANDS", tenure_node::wire::LEAVES_COMMANDS)?;
     module.add_class::<value::Buffer>()?;
     module.add_class::<client::Client>()?;
@@ -83,6 +84,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::add_audit_hook, module)?)?;
+    module.add_function(wrap_pyfunction!(worker::call_unconfined, module)?)?;
     module.add_function(wrap_pyfunction!(worker::die_with_node, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fix_hash_of_none, module)?)?;
     module.add_function(wrap_pyfunction!(worker::fork_workers, module)?)?;

@@ -206,9 +206,6 @@ impl Template {
             carried.dedup();
         }
         let site = session.sites.current(py, Some(&self.name), &session.channel)?;
-        if session.channel.is_open() {
-            activity.await_lease_to_submit(py, &session.channel)?;
-        }
         let seq = TaskSeq::of_first_output(session.number(self.num_returns.max(1)));
         let call = Call { seq, template: self.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));

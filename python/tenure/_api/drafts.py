@@ -11,8 +11,7 @@ import stat
 from collections.abc import Iterator
 from pathlib import Path
 
-_PREFIX = ".tenure-draft-"
-"""The dot hides a draft from shell patterns, and from libraries that read a whole folder as one table."""
+from tenure._native import DRAFT_PREFIX
 
 _KEPT_CHARACTERS = 50
 """A draft's name ends with this much of the file's, since the whole might make it too long."""
@@ -31,7 +30,7 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
     target = Path(os.path.realpath(path))  # A link is written through, as it is by `open`.
     _check_target(target)
     name = Path(path).name[-_KEPT_CHARACTERS:]
-    draft = target.with_name(f"{_PREFIX}{os.urandom(8).hex()}-{name}")
+    draft = target.with_name(f"{DRAFT_PREFIX}{os.urandom(8).hex()}-{name}")
     try:
         yield draft
         _publish(draft, target)
@@ -39,11 +38,6 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
         with contextlib.suppress(OSError):
             draft.unlink()
         raise
-
-
-def is_draft(path: object) -> bool:
-    """Whether a path is one that `output` has given out, which no other attempt can know."""
-    return isinstance(path, str | os.PathLike) and os.path.basename(os.fsdecode(path)).startswith(_PREFIX)
 
 
 def _check_target(target: Path) -> None:

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple, TypeVar
 from tenure._code import cache, folders, parcels, unsent, writes
 from tenure._code.parcels import Parcel
 from tenure._code.unpacked import Unpacked, WorkingDir
-from tenure._native import Client, FolderWatch, add_audit_hook, checksum
+from tenure._native import Client, FolderWatch, add_audit_hook, call_unconfined, checksum
 
 T = TypeVar("T")
 Copy = TypeVar("Copy", bound=Unpacked)
@@ -197,11 +197,11 @@ def _with_retries(action: Callable[[], T]) -> T:
     """A cleaner may be at work during a repair. A disk that is full or closed will stay so."""
     for _ in range(_RETRIES):
         try:
-            return action()
+            return call_unconfined(action)
         except OSError as error:
             if error.errno not in (None, errno.ENOENT, errno.EEXIST):
                 raise
-    return action()
+    return call_unconfined(action)
 
 
 def _has_cwd() -> bool:
@@ -251,5 +251,5 @@ class _VerifyingLoader(machinery.SourceFileLoader):
         bytecode = marshal.dumps(code)
         with contextlib.suppress(OSError):
             stored = checksum(key.encode() + bytecode).encode() + b"\n" + bytecode
-            self._copy.slot.write(f"bytecode/{key}", stored)
+            call_unconfined(lambda: self._copy.slot.write(f"bytecode/{key}", stored))
         return code

@@ -16,7 +16,6 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any, NoReturn
 
-from tenure import _fencing
 from tenure._api import session, task_output
 from tenure._code.job_setup import Setup
 from tenure._connectors import joblib_hook, pool_worker, worker_exit
@@ -99,7 +98,6 @@ def _prepare(worker: Worker, setup: Setup) -> None:
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
     _trace_descent_of_threads()
     signals.die_of_shutdown()
-    _fencing.install(worker.await_lease)
     trust.watch_libraries(setup.keep)
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:

@@ -22,7 +22,7 @@ use tenure_core::timing::HICCUP;
 use tenure_core::{Exit, ProcessId};
 use tenure_store::{Arena, Turnstile, reserve_standard_streams};
 
-use super::packets::{self, Fork, Report};
+use super::packets::{self, Instruction, Report};
 
 /// With every core busy, the node still gets one promptly, to feed its workers and send heartbeats.
 const WORKER_NICENESS: i32 = 5;
@@ -52,10 +52,12 @@ pub type Lifeline = [OwnedFd; 2];
 ///
 /// `fork` forks this process, and returns the child's pid in the parent and 0 in the child. This then
 /// returns a kit in each child, and `None` in the fork server once the node has gone. Call it on the main
-/// thread, because workers die with the thread that forked them. `tie` makes a worker's lifeline.
+/// thread, because workers die with the thread that forked them. `tie` makes a worker's lifeline, and `set_timer`
+/// carries out [`Instruction::SetTimer`].
 pub fn serve_forks(
     mut fork: impl FnMut() -> io::Result<u32>,
     tie: fn(Pid) -> io::Result<Lifeline>,
+    set_timer: impl Fn(Option<Duration>) -> io::Result<()>,
 ) -> io::Result<Option<WorkerKit>> {
     let Some(mut server) = ForkServer::attach()? else { return Ok(None) };
     loop {
@@ -66,9 +68,12 @@ pub fn serve_forks(
                 let child = server.children.swap_remove(index);
                 server.report_death(child)
             }
-            Wakeup::Asked => {
-                let Ok((Fork(process), attached)) = packets::receive(&server.socket) else { break };
-                match Birth::attempt(&mut fork) {
+            Wakeup::Asked => match packets::receive(&server.socket) {
+                Err(_) => break,
+                Ok((Instruction::SetTimer(since_boot), _)) => {
+                    set_timer(since_boot).and_then(|()| packets::send(&server.socket, &Report::TimerSet, &[]))
+                }
+                Ok((Instruction::Fork(process), attached)) => match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
                     Ok(Birth::InServer(forked)) => {
                         let lifeline = tie(forked.pid).ok();
@@ -78,8 +83,8 @@ pub fn serve_forks(
                         eprintln!("tenure: cannot fork a worker: {error}");
                         server.report_end(process, Exit::Unknown)
                     }
-                }
-            }
+                },
+            },
         };
         if served.is_err() {
             break;

@@ -18,18 +18,32 @@ use tenure_store::reserve_standard_streams;
 const PACKET_BYTES: usize = 32;
 const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
-/// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Fork(pub ProcessId);
+pub enum Instruction {
+    /// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
+    Fork(ProcessId),
+    /// The kernel is to kill the fork server at this time since the boot, or never. Answered by [`Report::TimerSet`].
+    SetTimer(Option<Duration>),
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
     /// Comes with the node's end of the worker's channel, its turnstile, its pidfd, and its crash log.
-    Forked { process: ProcessId, pid: u32 },
+    Forked {
+        process: ProcessId,
+        pid: u32,
+    },
     /// A signal has stopped the worker for this long.
-    Frozen { process: ProcessId, span: Duration },
+    Frozen {
+        process: ProcessId,
+        span: Duration,
+    },
     /// The worker is dead, or could not be forked. If its process group has been spared, this comes with the lifeline.
-    Ended { process: ProcessId, exit: Exit },
+    Ended {
+        process: ProcessId,
+        exit: Exit,
+    },
+    TimerSet,
 }
 
 pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {

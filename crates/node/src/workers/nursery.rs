@@ -20,10 +20,12 @@ use tenure_store::Arena;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use super::kill_timer::{Expiry, KillTimer};
 use super::stalls;
 use crate::QueuedStderr;
+use crate::suspension::since_boot;
 use crate::watch::watch;
-use crate::wire::packets::{self, Fork, Report};
+use crate::wire::packets::{self, Instruction, Report};
 use crate::wire::{Lifeline, Pass};
 
 /// Few enough that the fork server's socket always has room for them.
@@ -53,6 +55,8 @@ pub enum News {
     Ended(ProcessId, Exit),
     /// Its fork server has died, and cannot say when it does.
     Orphaned(ProcessId),
+    /// A fork server's timer has fired. This comes before any news of its workers' deaths.
+    TimerFired,
 }
 
 /// How to start a fork server.
@@ -71,11 +75,14 @@ pub struct Nursery {
     launch: Launch,
     arena: Arena,
     server: Option<ForkServer>,
-    /// Those that were stuck. Their workers would die with them, so each is killed only when it has none left.
+    /// Those that were stuck. Their workers would die with them, so each is killed only when it has none left,
+    /// or by its timer, or because a task needs a timer that it has not set.
     replaced: Vec<ForkServer>,
     earliest_start: Instant,
     /// Orders that no fork server has been sent.
     queued: VecDeque<ProcessId>,
+    /// When every worker must be dead, unless the node has said otherwise by then.
+    pub expiry: Expiry,
 }
 
 impl Nursery {
@@ -87,6 +94,7 @@ impl Nursery {
             replaced: Vec::new(),
             earliest_start: Instant::now(),
             queued: VecDeque::new(),
+            expiry: Expiry::Never,
         }
     }
 
@@ -104,6 +112,22 @@ impl Nursery {
     pub fn stop_servers(&mut self) {
         self.server = None;
         self.replaced.clear();
+    }
+
+    pub fn set_timers(&mut self) {
+        for server in self.server.iter_mut().chain(&mut self.replaced) {
+            server.set_timer(self.expiry);
+        }
+    }
+
+    /// Whether the kernel is known to kill this worker in time, so that it may be given a task.
+    pub fn confirm_timer(&mut self, process: ProcessId) -> bool {
+        let is_late = |it: &ForkServer| !it.timer.fires_by(self.expiry) && it.children.contains(&process);
+        if let Some(stuck) = self.replaced.iter_mut().find(|server| is_late(server)) {
+            stuck.kill_for_timer();
+            return false;
+        }
+        !self.server.as_ref().is_some_and(is_late)
     }
 
     pub fn order(&mut self, process: ProcessId) {
@@ -178,6 +202,9 @@ struct ForkServer {
     /// Present while it has orders.
     wait: Option<Wait>,
     has_forked: bool,
+    timer: KillTimer,
+    /// Its timer has fired, or could not be set. Its workers' deaths are then no fault of their tasks.
+    is_killed_for_timer: bool,
 }
 
 struct Wait {
@@ -226,7 +253,24 @@ impl ForkServer {
             renew_at: None,
             wait: None,
             has_forked: false,
+            timer: KillTimer::default(),
+            is_killed_for_timer: false,
         })
+    }
+
+    fn set_timer(&mut self, expiry: Expiry) {
+        // One that has no workers may be in a long import, and could not put its timer off.
+        let expiry = if self.children.is_empty() { Expiry::Never } else { expiry };
+        if self.timer.order(expiry)
+            && packets::send(&self.socket, &Instruction::SetTimer(expiry.since_boot()), &[]).is_err()
+        {
+            self.kill_for_timer();
+        }
+    }
+
+    fn kill_for_timer(&mut self) {
+        self.is_killed_for_timer = true;
+        let _ = self.process.kill();
     }
 
     fn is_stale(&self, now: Instant) -> bool {
@@ -234,7 +278,7 @@ impl ForkServer {
     }
 
     fn is_stuck(&mut self, now: Instant) -> bool {
-        if self.unborn.is_empty() {
+        if self.unborn.is_empty() && !self.timer.awaits_answer() {
             self.wait = None;
             return false;
         }
@@ -273,12 +317,24 @@ impl ForkServer {
             self.unborn.insert(process, Order::Wanted);
             self.renew_at = None;
             let [memory, spill] = arena.descriptors();
-            packets::send(&self.socket, &Fork(process), &[memory, spill, self.pass.as_fd()])?;
+            packets::send(&self.socket, &Instruction::Fork(process), &[memory, spill, self.pass.as_fd()])?;
         }
         Ok(())
     }
 
+    /// An error means that the fork server is dead, or has been killed.
     fn listen(&mut self, now: Instant, cx: &mut Context, news: &mut Vec<News>) -> io::Result<()> {
+        let outcome = self.read_reports(now, cx, news);
+        if self.is_killed_for_timer || self.timer.earliest().is_some_and(|time| time <= since_boot()) {
+            // It may have put the timer off at the last moment.
+            self.kill_for_timer();
+            news.insert(0, News::TimerFired);
+            return Err(io::Error::other("its kill timer was not set in time"));
+        }
+        outcome
+    }
+
+    fn read_reports(&mut self, now: Instant, cx: &mut Context, news: &mut Vec<News>) -> io::Result<()> {
         while let Poll::Ready(readiness) = self.socket.poll_read_ready(cx) {
             let Ok(packet) = readiness?.try_io(packets::receive) else { continue };
             match packet? {
@@ -292,6 +348,7 @@ impl ForkServer {
                         let _ = pidfd_send_signal(pidfd, Signal::KILL);
                     }
                 }
+                (Report::TimerSet, _) => self.timer.on_answer(),
                 (Report::Frozen { process, span }, _) => news.push(News::Frozen(process, span)),
                 (Report::Ended { process, exit }, descriptors) => {
                     news.extend(descriptors.try_into().ok().map(|lifeline| News::Spared(process, lifeline)));

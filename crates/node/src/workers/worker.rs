@@ -10,14 +10,13 @@ use std::os::unix::fs::FileExt;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Signal, pidfd_send_signal};
+use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{Event, Exit, JobId, Printed, ProcessId, Reply, Request};
 use tenure_store::Turnstile;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
-use super::writes;
 use crate::watch::watch;
 use crate::wire::INTERRUPT_SIGNAL;
 
@@ -39,21 +38,14 @@ pub struct Worker {
     life: Life,
     /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
     owes_signal: bool,
-    reprieve: Option<Reprieve>,
+    /// A `Run` is in the outbox, which is not written until the fork server's kill timer is known to be set.
+    pub awaits_timer: bool,
     /// When it counts as unkillable, if it has been killed and that has yet to be reported.
     dead_by: Option<Instant>,
     is_written_off: bool,
     job: Option<JobId>,
     /// It has been asked to exit, and has had no task since.
     is_leaving: bool,
-}
-
-/// It has been given up, and lives only to finish the files that it is writing.
-#[derive(Clone, Copy)]
-struct Reprieve {
-    until: Instant,
-    /// Where its turnstile stood when that was closed.
-    claimed: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +72,7 @@ impl Worker {
             bell,
             life: Life::Running,
             owes_signal: false,
-            reprieve: None,
+            awaits_timer: false,
             dead_by: None,
             is_written_off: false,
             job: None,
@@ -114,14 +106,9 @@ impl Worker {
         let is_dead = self.pidfd.poll_read_ready(&mut cx).is_ready();
         match self.life {
             Life::Running => {
-                let (process, mut is_done) = (self.process, false);
-                let outcome = self.channel.read(&mut cx, |request| {
-                    is_done |= matches!(request, Request::Done(_));
-                    events.push(Event::Request(process, request));
-                });
-                if is_done && self.reprieve.is_some() {
-                    self.kill();
-                }
+                let process = self.process;
+                let outcome =
+                    self.channel.read(&mut cx, |request| events.push(Event::Request(process, request)));
                 self.kill_if_broken(outcome);
                 self.flush();
             }
@@ -135,7 +122,7 @@ impl Worker {
         match reply {
             Reply::Welcome { job, .. } => self.job = Some(job.id),
             Reply::Retire | Reply::Finish => self.is_leaving = true,
-            Reply::Run(_) => self.is_leaving = false,
+            Reply::Run(_) => (self.is_leaving, self.awaits_timer) = (false, true),
             _ => {}
         }
         if self.life == Life::Running {
@@ -146,7 +133,7 @@ impl Worker {
     }
 
     pub fn flush(&mut self) {
-        if self.life == Life::Running && !self.is_flushed() {
+        if self.life == Life::Running && !self.is_flushed() && !self.awaits_timer {
             let outcome = self.channel.flush(&mut Context::from_waker(&self.bell));
             self.kill_if_broken(outcome);
             if self.owes_signal {
@@ -169,23 +156,19 @@ impl Worker {
         }
     }
 
-    pub fn kill_after_writes(&mut self) {
-        self.reprieve = Some(Reprieve {
-            until: Instant::now() + writes::PATIENCE,
-            claimed: self.turnstile.swap(u64::MAX),
-        });
-        if self.pidfd.get_ref().try_clone().and_then(|pidfd| writes::kill_when_done(self.pid, pidfd)).is_err()
+    /// The fork server kills the group of any worker that dies, but it may be stopped or busy.
+    pub fn kill_with_group(&mut self) {
+        // Once the worker has been reaped, the group's number may be another's.
+        if pidfd_send_signal(&self.pidfd, Signal::KILL).is_ok()
+            && let Some(group) = Pid::from_raw(self.pid.cast_signed())
         {
-            self.kill();
+            let _ = kill_process_group(group, Signal::KILL);
         }
+        self.kill();
     }
 
     pub fn resume(&self) {
         self.signal(Signal::CONT);
-    }
-
-    pub fn kill_at(&self) -> Option<Instant> {
-        self.reprieve.map(|it| it.until)
     }
 
     pub fn orphan(&mut self) {
@@ -204,7 +187,7 @@ impl Worker {
             events.push(Event::Lingering {
                 process,
                 exit: Exit::Signal(Signal::KILL.as_raw()),
-                claimed: self.claimed(),
+                claimed: self.turnstile.position(),
             });
         }
     }
@@ -223,16 +206,12 @@ impl Worker {
                 Printed { pid, task: "worker".into(), id: None, to_stderr: true, to_driver: true, text };
             events.push(Event::Request(process, Request::Print(printed)));
         }
-        let claimed = self.claimed();
+        let claimed = self.turnstile.position();
         events.push(if has_left_processes {
             Event::Lingering { process, exit, claimed }
         } else {
             Event::Exited { process, exit, claimed }
         });
-    }
-
-    fn claimed(&self) -> u64 {
-        self.reprieve.map_or(self.turnstile.position(), |it| it.claimed)
     }
 
     fn read_crash_log(&self) -> io::Result<String> {

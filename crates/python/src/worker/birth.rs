@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Seek};
-use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, OnceLock};
 
 use pyo3::prelude::*;
@@ -17,6 +17,7 @@ use tenure_core::{Job, OwnerId, Reply, Request, RequestId};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, ForkGuard, Turnstile};
 
+use super::kill_timer::KillTimer;
 use super::{Worker, lifeline, process};
 use crate::channel::Channel;
 use crate::client::Client;
@@ -32,7 +33,8 @@ pub fn die_with_node() -> io::Result<()> {
 #[pyfunction]
 pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let fork = || fork.call0().and_then(|pid| pid.extract()).map_err(io::Error::other);
-    let Some(kit) = wire::serve_forks(fork, lifeline::tie)? else { return Ok(None) };
+    let timer = KillTimer::new()?;
+    let Some(kit) = wire::serve_forks(fork, lifeline::tie, |at| timer.set(at))? else { return Ok(None) };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
     Ok(Some(Newborn::new(kit, welcome)))
@@ -114,12 +116,15 @@ impl Newborn {
         let WorkerKit { channel, arena, turnstile, pass } = self.kit.take().expect("it starts once");
         ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
+        let [_, spill] = arena.descriptors();
+        let own_descriptors = [channel.as_raw_fd(), spill.as_raw_fd()];
         let channel = Channel::over_socket(channel);
         channel.mailbox().file(self.early.drain(..));
         let session = Session::new(channel, self.owner, self.job.clone(), arena);
         Ok(Worker {
             client: Py::new(py, Client::for_worker(session, Pass::read(pass)?))?,
             turnstile: Turnstile::open(turnstile)?,
+            own_descriptors,
             pipes: OnceLock::new(),
         })
     }

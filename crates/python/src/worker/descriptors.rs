@@ -3,6 +3,7 @@
 //! Python's own streams do not come this way: they are sent at once, in order with the task's `Done`.
 
 use std::io::{self, ErrorKind, PipeReader, Read};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::thread;
 
@@ -48,6 +49,10 @@ impl Pipes {
         dup2_stderr(to_stderr)?;
         process::buffer_c_output_by_line();
         Ok(pipes)
+    }
+
+    pub fn readers(&self) -> [RawFd; 2] {
+        self.readers.each_ref().map(AsRawFd::as_raw_fd)
     }
 
     /// Sends all that the running task has written, also a last line that it did not end.

@@ -1,0 +1,53 @@
+//! Confines a worker, so that its attempts may overlap others of the same tasks.
+//!
+//! Invariant: once [`Confinement::enter`] has succeeded, no thread of this process can change what another attempt has
+//! written. The process dies of `SIGSYS` first, and the task then waits for the other attempt to end.
+//!
+//! This guards against ordinary programs, and is no sandbox for hostile ones. See journal/confined-attempts.md.
+
+mod filter;
+mod inherited;
+mod review;
+
+use std::error::Error;
+use std::io;
+use std::os::fd::RawFd;
+
+use pyo3::prelude::*;
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use self::inherited::OwnFiles;
+pub use self::review::{DRAFT_PREFIX, call_unconfined};
+
+pub struct Confinement {
+    own_files: OwnFiles,
+    is_entered: bool,
+}
+
+impl Confinement {
+    /// `own` are the descriptors that the runtime itself writes to. Call it before a task could have replaced one.
+    pub fn new(own: impl IntoIterator<Item = RawFd>) -> io::Result<Self> {
+        Ok(Self { own_files: OwnFiles::new(own)?, is_entered: false })
+    }
+
+    /// There is no way back. If this returns false, the worker must run no task at all.
+    pub fn enter(&mut self, py: Python<'_>) -> bool {
+        self.is_entered = self.is_entered || self.install(py).is_ok();
+        self.is_entered
+    }
+
+    fn install(&self, py: Python<'_>) -> Result<(), Box<dyn Error>> {
+        // `SIGSYS` would dump core.
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+        // Otherwise a late import would rename a file into `__pycache__`.
+        py.import("sys")?.setattr("dont_write_bytecode", true)?;
+        let barred = self.own_files.barred_descriptors()?;
+        review::handle_traps()?;
+        filter::install(&barred)?;
+        // Another thread may have opened or mapped a file just before the filter went on.
+        if !barred.includes(&self.own_files.barred_descriptors()?) || inherited::has_shared_mapping()? {
+            return Err("the process can write to a file in a way that the filter would not see".into());
+        }
+        Ok(())
+    }
+}

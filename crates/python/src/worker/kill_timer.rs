@@ -1,0 +1,43 @@
+//! Has the kernel kill the fork server at a set time. Its workers' [lifelines](super::lifeline) then kill their groups.
+//!
+//! It works while every process of the node is stopped, and counts the time for which the machine was suspended.
+//! A forked worker does not inherit the timer.
+#![allow(unsafe_code)]
+
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+pub struct KillTimer(libc::timer_t);
+
+impl KillTimer {
+    pub fn new() -> io::Result<Self> {
+        let mut timer = ptr::null_mut();
+        // SAFETY: zeros are a valid `sigevent`, and both pointers outlive the call.
+        check(unsafe {
+            let mut event: libc::sigevent = mem::zeroed();
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGKILL);
+            libc::timer_create(libc::CLOCK_BOOTTIME, &raw mut event, &raw mut timer)
+        })?;
+        Ok(Self(timer))
+    }
+
+    /// `None` stops the timer.
+    pub fn set(&self, since_boot: Option<Duration>) -> io::Result<()> {
+        let timespec = |it: Duration| libc::timespec {
+            tv_sec: it.as_secs().cast_signed(),
+            tv_nsec: it.subsec_nanos().into(),
+        };
+        let setting = libc::itimerspec {
+            it_interval: timespec(Duration::ZERO),
+            it_value: timespec(since_boot.unwrap_or_default()),
+        };
+        // SAFETY: the timer is never deleted, and the setting outlives the call.
+        check(unsafe {
+            libc::timer_settime(self.0, libc::TIMER_ABSTIME, &raw const setting, ptr::null_mut())
+        })
+    }
+}
+
+fn check(status: libc::c_int) -> io::Result<()> {
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
