@@ -16,7 +16,7 @@ use super::Placement;
 use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
-use crate::timing::{LEASE, PING_AFTER, SUSPECT_AFTER};
+use crate::timing::{HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
 use crate::{
     AttemptId, ChildOrder, Incarnation, Map, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time,
 };
@@ -31,6 +31,8 @@ pub(super) struct Rivals {
     by_runner: BTreeMap<(NodeId, AttemptId), TaskId>,
     /// Those that are outstanding or given up. Time changes nothing for the rest.
     timed: BTreeSet<Key>,
+    /// Attempts that are over by their leases, and whose runners may not have heard that they were given up.
+    unanswered: BTreeSet<(NodeId, AttemptId)>,
     /// How far this tick's look at those has got.
     cursor: Option<Bound<Key>>,
     /// The tasks to look at again, since they or their rivals have changed.
@@ -58,6 +60,8 @@ struct Rival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Outstanding,
+    /// Its outcome has not counted since then. It is probably a follower that is about to be handed back, which is not worth a worker.
+    Void(Time),
     /// Only its descendants are left, and its owner may yet accept its outputs.
     Ended,
     /// The same, but they are the program's own, since the attempt has counted. Only an ancestor's end gives them up.
@@ -146,8 +150,14 @@ impl Placement {
     /// The task is to run again, so each of its rivals is given up unless it `is_wanted`.
     pub fn give_up_rivals(&mut self, task: TaskId, is_wanted: impl Fn(AttemptId) -> bool, cx: &mut Context) {
         for (key, rival) in self.rivals.of(task) {
-            if rival.state != State::Counted && !is_wanted(key.1) {
-                self.give_up(key, cx);
+            match rival.state {
+                State::Outstanding if is_wanted(key.1) => {}
+                State::Outstanding if !self.has_lease_ended(rival, cx) => {
+                    self.void(rival.runner, key.1);
+                    self.rivals.enter(rival.runner, key).state = State::Void(cx.now);
+                }
+                State::Outstanding | State::Ended => self.give_up(key, cx),
+                State::Void(_) | State::Counted | State::GivenUp(_) => {}
             }
         }
     }
@@ -189,9 +199,12 @@ impl Placement {
         outstanding.into_iter().for_each(|(runner, id, task)| _ = self.rivals.enter(runner, (task, id)));
         let first = (TaskId::of_first_output(owner.result(crate::Seq(0))), AttemptId(0));
         let theirs = self.rivals.all.range(first..).take_while(|((task, _), _)| task.owner == owner);
-        let unused: Vec<_> =
-            theirs.filter(|(_, it)| it.state != State::Counted).map(|(&key, _)| key).collect();
-        unused.into_iter().for_each(|key| self.give_up(key, cx));
+        for (key, state) in theirs.map(|(&key, rival)| (key, rival.state)).collect::<Vec<_>>() {
+            match state {
+                State::Counted => self.rivals.changed.push_back(key.0),
+                _ => self.give_up(key, cx),
+            }
+        }
     }
 
     /// Passes an order to the children of the task's attempts that have ended.
@@ -217,7 +230,9 @@ impl Placement {
     // What becomes of runners and their attempts
 
     pub fn on_has_children(&mut self, runner: NodeId, attempt: AttemptId) {
-        if let Some(task) = self.task_of(runner, attempt) {
+        if let Some(task) = self.task_of(runner, attempt)
+            && !self.rivals.unanswered.contains(&(runner, attempt))
+        {
             self.rivals.enter(runner, (task, attempt)).has_children = true;
         }
     }
@@ -226,9 +241,10 @@ impl Placement {
         let Some(rival) = self.rivals.all.get_mut(&key) else { return };
         if !rival.has_children {
             self.rivals.remove(key);
-        } else if rival.state == State::Outstanding {
+        } else if matches!(rival.state, State::Outstanding | State::Void(_)) {
             // An exception is no fault, so the tasks that were submitted before it run at least once.
-            let has_raised = matches!(outcome, Outcome::Raised { is_provisional: false, .. });
+            let has_raised = rival.state == State::Outstanding
+                && matches!(outcome, Outcome::Raised { is_provisional: false, .. });
             rival.state = if has_raised { State::Counted } else { State::Ended };
             self.rivals.timed.remove(&key);
             self.rivals.changed.push_back(key.0);
@@ -236,6 +252,7 @@ impl Placement {
     }
 
     pub fn on_all_ended(&mut self, runner: NodeId, attempt: AttemptId) {
+        self.rivals.unanswered.remove(&(runner, attempt));
         if let Some(&task) = self.rivals.by_runner.get(&(runner, attempt)) {
             self.rivals.remove((task, attempt));
         }
@@ -249,10 +266,11 @@ impl Placement {
     /// Call it before `on_lost`. A verdict does not show that the node's workers have stopped, nor their descendants.
     pub fn on_verdict(&mut self, dead: Incarnation, cx: &mut Context) {
         let Grant { ends, covers_children, .. } = self.rivals.grants.remove(&dead.node).unwrap_or_default();
+        self.rivals.unanswered.retain(|&(runner, _)| runner != dead.node);
         for key in self.all_on(dead.node) {
             let rival = self.rivals.enter(dead.node, key);
             rival.loss = Some(Loss { runner: dead, lease_ends: ends, covers_children });
-            if matches!(rival.state, State::Outstanding | State::GivenUp(_)) {
+            if !matches!(rival.state, State::Ended | State::Counted) {
                 rival.state = State::Outstanding;
                 self.give_up(key, cx);
             }
@@ -272,6 +290,10 @@ impl Placement {
 
     pub fn repeat_give_ups(&mut self, cx: &mut Context) {
         self.sweeps.on_rejoined();
+        self.rivals
+            .unanswered
+            .iter()
+            .for_each(|&(runner, attempt)| cx.send(runner, Message::GiveUp(attempt)));
         for &(task, attempt) in &self.rivals.timed {
             if let Rival { runner, state: State::GivenUp(_), loss: None, .. } =
                 self.rivals.all[&(task, attempt)]
@@ -342,14 +364,22 @@ impl Placement {
     /// Removes the rival if it is over. Its [level](Terms::level) is at least `level`.
     fn review_rival(&mut self, key: Key, level: u32, cx: &mut Context) {
         let rival = self.rivals.all[&key];
-        if !self.has_lease_ended(rival, cx) && !rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level)) {
-            return;
+        let is_over =
+            self.has_lease_ended(rival, cx) || rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level));
+        match rival.state {
+            State::Void(since) if cx.now - since >= HICCUP => return self.give_up(key, cx),
+            _ if !is_over => return,
+            State::GivenUp(_) => {}
+            _ => return self.give_up(key, cx),
         }
-        if rival.state == State::Outstanding {
-            return self.give_up(key, cx);
-        }
-        if rival.loss.is_none() && cx.suspicion.is_suspect(rival.runner) {
-            self.sweeps.on_given_up(key.1, self.rivals.grant(rival.runner).covers_children, cx.now);
+        if rival.loss.is_none() {
+            self.rivals.unanswered.insert((rival.runner, key.1));
+            let is_silent = cx.suspicion.is_suspect(rival.runner);
+            self.sweeps.on_given_up(
+                key.1,
+                is_silent && self.rivals.grant(rival.runner).covers_children,
+                cx.now,
+            );
         }
         self.rivals.remove(key);
     }

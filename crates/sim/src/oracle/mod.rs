@@ -214,6 +214,8 @@ impl Oracle {
         let Submission { parent, task, inputs, carried, names_known } = submission;
         let (job, runs, fate) = (self.history.life(id.owner).job, Cell::default(), Cell::default());
         let raised_after_being_told = RefCell::default();
+        let is_confined = self.history.life(id.owner).is_confined;
+        let parent = parent.or(self.running.get(&id.owner).copied().filter(|_| is_confined));
         let parents_run = parent.and_then(|parent| {
             self.call_of(parent)?.attempts.borrow().runs.iter().rposition(|run| run.worker == id.owner)
         });

@@ -128,6 +128,7 @@ impl Oracle {
             let may_be_discarded =
                 run.has_finished && self.history.has_had_mishap && !self.has_counted(ancestor, number);
             is_stopped
+                || run.is_confined
                 || may_be_discarded
                 || self.history.is_dead(owner) && !self.has_counted(ancestor, number)
                 || !run.has_finished && self.may_have_lost_lease(ancestor, run.worker.node, env)
