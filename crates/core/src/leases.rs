@@ -142,7 +142,9 @@ impl Leases {
 
     /// Renews the leases of these submitters and of those that have parents here, and drops the others once they are stale.
     pub fn renew_only(&mut self, mut needed: BTreeSet<NodeId>, cx: &mut Context) {
-        needed.extend(self.submitters_of_parents());
+        // A message to a dead node that has been forgotten would bring its verdict again.
+        let is_alive = |&node: &NodeId| node == cx.me.node || cx.roster.peer(node).is_some();
+        needed.extend(self.submitters_of_parents().filter(is_alive));
         self.by_submitter
             .retain(|node, it| needed.contains(node) || it.asked.is_some() || cx.now < it.fresh_until);
         needed.into_iter().for_each(|submitter| self.renew(submitter, cx));

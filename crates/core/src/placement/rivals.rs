@@ -227,6 +227,15 @@ impl Placement {
         }
     }
 
+    /// The task's parent has ended, and no word will ever come of the descendants that were lost.
+    pub fn forget_lost_descendants(&mut self, task: TaskId, now: Time) {
+        for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
+            if rival.loss.is_some_and(|loss| loss.lease_ends <= now) {
+                self.rivals.remove(key);
+            }
+        }
+    }
+
     // What becomes of runners and their attempts
 
     pub fn on_has_children(&mut self, runner: NodeId, attempt: AttemptId) {
@@ -286,6 +295,16 @@ impl Placement {
                 self.give_up((task, attempt), cx);
             }
         }
+        // Word that their descendants have ended may have been dropped.
+        let Rivals { all, by_runner, grants, .. } = &mut self.rivals;
+        by_runner.retain(|&(runner, attempt), &mut task| {
+            let rival = all.get_mut(&(task, attempt)).expect("it is indexed");
+            if rival.state == State::Counted && runner != cx.me.node {
+                let lease_ends = grants.get(&runner).map_or(cx.now, |grant| grant.ends);
+                rival.loss = Some(Loss { runner: cx.me, lease_ends, covers_children: true });
+            }
+            rival.loss.is_none()
+        });
     }
 
     pub fn repeat_give_ups(&mut self, cx: &mut Context) {
