@@ -7,6 +7,7 @@
 //! Invariant: a child's lease ends no later than its parent's. Each level's is shorter by as long as a lease is fresh, so a
 //! fresh parent's children need no word of their own. Those of any other parent *lag*, and each answer says by how much.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -26,9 +27,9 @@ const RENEW_BEFORE: Duration = Duration::from_millis(750);
 /// [`FRESH_FOR`], if word that it has been given up cannot reach it.
 const DEEPEST_LEVEL: u32 = 12;
 
-/// After its tasks' last child has ended, a node goes on saying for this long that they may have some. Saying so anew delays a
-/// child by a round trip.
-const CHILDREN_DECLARED_FOR: Duration = Duration::from_secs(600);
+/// A lease stops covering children after this many attempts in a row have had none, which spares the fleet a sweep if this node
+/// dies. The next child then waits for a new lease before it runs on another node.
+const CHILDLESS_ATTEMPTS: u32 = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Leases {
@@ -38,7 +39,6 @@ pub(crate) struct Leases {
     /// The attempts here, running or ended, whose children may be unfinished.
     parents: BTreeMap<SlotId, Parent>,
     parent_of: BTreeMap<TaskId, SlotId>,
-    declares_children_until: Time,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -52,6 +52,7 @@ struct Lease {
     lagging: BTreeMap<AttemptId, Time>,
     /// The submitter knows that its attempts may have descendants on other nodes.
     covers_children: bool,
+    childless_attempts: u32,
     /// The request that has yet to be answered: when it was made, and whether it covers children.
     asked: Option<(Time, bool)>,
     /// Whether the last answer came too late to be fresh.
@@ -65,6 +66,8 @@ pub(crate) struct Parent {
     pub terms: Terms,
     /// If not, its children's leases depend on nothing.
     pub is_leased: bool,
+    /// One of its children has failed for good.
+    pub has_failed_child: bool,
 }
 
 impl Lease {
@@ -102,8 +105,11 @@ impl Leases {
         if cx.roster.is_dead(submitter) {
             return;
         }
-        let covers_children = !self.parents.is_empty() || cx.now < self.declares_children_until;
         let lease = self.by_submitter.entry(submitter).or_default();
+        if !self.parents.is_empty() {
+            lease.childless_attempts = 0;
+        }
+        let covers_children = lease.childless_attempts < CHILDLESS_ATTEMPTS;
         let is_due = lease.fresh_until <= cx.now + RENEW_BEFORE
             || lease.confirmed < since
             || (covers_children && !lease.covers_children)
@@ -130,14 +136,16 @@ impl Leases {
 
     /// An attempt has arrived.
     pub fn on_run(&mut self, id: SlotId, terms: Terms, cx: &mut Context) {
+        if id.submitter == cx.me.node && terms.level == 0 {
+            return;
+        }
+        let lease = self.by_submitter.entry(id.submitter).or_default();
+        lease.childless_attempts = lease.childless_attempts.saturating_add(1);
         if terms.lag_ms > 0 {
-            let lease = self.by_submitter.entry(id.submitter).or_default();
             lease.lagging.insert(id.attempt, lagged(lease.end, terms.lag_ms));
             lease.eager_until = cx.now + FRESH_FOR;
         }
-        if id.submitter != cx.me.node || terms.level > 0 {
-            self.renew(id.submitter, cx);
-        }
+        self.renew(id.submitter, cx);
     }
 
     /// Renews the leases of these submitters and of those that have parents here, and drops the others once they are stale.
@@ -179,10 +187,15 @@ impl Leases {
 
     pub fn add_child(&mut self, id: SlotId, parent: Parent, child: TaskId, cx: &mut Context) {
         self.parent_of.insert(child, id);
-        if self.parents.insert(id, parent).is_none()
-            && let Some((submitter, _)) = origin_of_children(id, parent, cx)
-        {
-            self.renew(submitter, cx);
+        if let Entry::Vacant(entry) = self.parents.entry(id) {
+            entry.insert(parent);
+            origin_of_children(id, parent, cx).inspect(|&(submitter, _)| self.renew(submitter, cx));
+        }
+    }
+
+    pub fn on_child_failed(&mut self, child: TaskId) {
+        if let Some(&id) = self.parent_of.get(&child) {
+            self.parents.entry(id).and_modify(|parent| parent.has_failed_child = true);
         }
     }
 
@@ -190,10 +203,8 @@ impl Leases {
         self.parent_of.remove(&child);
     }
 
-    pub fn remove_parent(&mut self, id: SlotId, now: Time) {
-        if self.parents.remove(&id).is_some() {
-            self.declares_children_until = now + CHILDREN_DECLARED_FOR;
-        }
+    pub fn remove_parent(&mut self, id: SlotId) {
+        self.parents.remove(&id);
     }
 
     /// Its children may run on without a lease from its submitter.
@@ -201,7 +212,6 @@ impl Leases {
         self.parents.entry(id).and_modify(|parent| parent.is_leased = false);
     }
 
-    /// It has returned, and all its children have finished. So a rebuild of one of them is like any other.
     pub fn end_confinement(&mut self, id: SlotId) {
         self.parents.entry(id).and_modify(|parent| parent.terms.is_confined = false);
     }
@@ -213,6 +223,10 @@ impl Leases {
     pub fn parent_of(&self, child: TaskId) -> Option<(SlotId, Parent)> {
         let id = *self.parent_of.get(&child)?;
         Some((id, self.parent(id)?))
+    }
+
+    pub fn has_confined_parent(&self, child: TaskId) -> bool {
+        self.parent_of(child).is_some_and(|(_, parent)| parent.terms.is_confined)
     }
 
     /// What an attempt of a task that is owned here takes from its parent. Its runner was last granted a lease at `granted`.

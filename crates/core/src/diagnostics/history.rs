@@ -72,7 +72,7 @@ impl Happening {
             Outcome::Raised { .. } => Setback::Raised,
             Outcome::NoWorker(_) => Setback::NoWorker,
             Outcome::NoRoom(_) => Setback::NoRoom,
-            Outcome::HandedBack | Outcome::Unconfinable => Setback::HandedBack,
+            Outcome::HandedBack | Outcome::Unconfinable { .. } => Setback::HandedBack,
             Outcome::InputMissing => Setback::InputMissing,
             Outcome::TooLate(_) => Setback::TooLate,
             Outcome::FilesChanged(_) => Setback::FilesChanged,

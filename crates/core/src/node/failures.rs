@@ -285,8 +285,7 @@ impl Node {
         }
         self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);
-        self.services.placement.sweeps.on_verdict(dead, self.services.cx.now);
-        self.services.placement.on_verdict(dead.peer.incarnation, &mut self.services.cx);
+        self.services.placement.on_verdict(dead, &mut self.services.cx);
         self.part_from(node, departure);
         self.owners.on_copies_lost(node);
         let Services { cx, borrows, locator, store, .. } = &mut self.services;

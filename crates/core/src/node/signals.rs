@@ -42,7 +42,6 @@ impl Node {
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),
-                Signal::Unconfinable(slot) => self.runner.on_unconfinable_child(slot, services),
                 Signal::CancelBranches(task, how) => {
                     services.placement.order_children(task, ChildOrder::Cancel(how), &mut services.cx)
                 }

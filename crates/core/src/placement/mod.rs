@@ -87,6 +87,9 @@ impl Placement {
         if let Some(supervision) = attempt.supervision {
             self.supervised.on_sent(node, attempt.id, supervision);
         }
+        if attempt.terms.is_confined {
+            self.on_sent_confined(node, (attempt.task, attempt.id));
+        }
         cx.send(node, Message::Run(attempt));
     }
 

@@ -17,9 +17,7 @@ use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
 use crate::timing::{HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
-use crate::{
-    AttemptId, ChildOrder, Incarnation, Map, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time,
-};
+use crate::{AttemptId, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time};
 
 type Key = (TaskId, AttemptId);
 
@@ -33,6 +31,8 @@ pub(super) struct Rivals {
     timed: BTreeSet<Key>,
     /// Attempts that are over by their leases, and whose runners may not have heard that they were given up.
     unanswered: BTreeSet<(NodeId, AttemptId)>,
+    /// The attempts whose descendants are confined, current ones too.
+    confined: BTreeMap<Key, NodeId>,
     /// How far this tick's look at those has got.
     cursor: Option<Bound<Key>>,
     /// The tasks to look at again, since they or their rivals have changed.
@@ -86,6 +86,7 @@ impl Rivals {
         if let Some(rival) = self.all.remove(&key) {
             self.by_runner.remove(&(rival.runner, key.1));
             self.timed.remove(&key);
+            self.confined.remove(&key);
             self.changed.push_back(key.0);
         }
     }
@@ -104,7 +105,7 @@ impl Rivals {
     }
 
     pub fn len(&self) -> usize {
-        self.all.len()
+        self.all.len() + self.confined.len()
     }
 }
 
@@ -173,6 +174,7 @@ impl Placement {
         rival.state = State::GivenUp(cx.now);
         let rival = *rival;
         self.rivals.timed.insert(key);
+        self.rivals.confined.remove(&key);
         match rival.loss {
             Some(loss) => self.sweeps.on_given_up(attempt, loss.covers_children, loss.lease_ends),
             None => {
@@ -219,6 +221,9 @@ impl Placement {
     /// Neither the task nor any ancestor is unfinished. Without this, an endless chain of tasks that each submit the next
     /// would be remembered for ever.
     pub fn forget_descendants(&mut self, task: TaskId, cx: &mut Context) {
+        if self.has_confined(task) {
+            return;
+        }
         for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
             if rival.loss.is_none() {
                 cx.send(rival.runner, Message::ToChildren { attempt: key.1, order: ChildOrder::Forget });
@@ -236,6 +241,31 @@ impl Placement {
         }
     }
 
+    // Confinement
+
+    pub(super) fn on_sent_confined(&mut self, runner: NodeId, key: Key) {
+        self.rivals.confined.insert(key, runner);
+    }
+
+    pub fn has_confined(&self, task: TaskId) -> bool {
+        self.rivals.confined.range(of_task(task)).next().is_some()
+    }
+
+    /// Frees the descendants of a confined attempt that has outlasted its rivals. The task's own parent must not be confined.
+    pub fn end_confinement_if_alone(&mut self, task: TaskId, cx: &mut Context) {
+        let confined = self.rivals.confined.range(of_task(task)).map(|(&key, &runner)| (key, runner));
+        for (key, runner) in confined.collect::<SmallVec<[_; 2]>>() {
+            if self.rivals.of(task).iter().all(|&(other, it)| other == key || it.state == State::Counted) {
+                self.rivals.confined.remove(&key);
+                cx.send(runner, Message::ToChildren { attempt: key.1, order: ChildOrder::EndConfinement });
+            }
+        }
+    }
+
+    pub fn review_later(&mut self, tasks: &[TaskId]) {
+        self.rivals.changed.extend(tasks);
+    }
+
     // What becomes of runners and their attempts
 
     pub fn on_has_children(&mut self, runner: NodeId, attempt: AttemptId) {
@@ -247,7 +277,10 @@ impl Placement {
     }
 
     pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome) {
-        let Some(rival) = self.rivals.all.get_mut(&key) else { return };
+        let Some(rival) = self.rivals.all.get_mut(&key) else {
+            self.rivals.confined.remove(&key);
+            return;
+        };
         if !rival.has_children {
             self.rivals.remove(key);
         } else if matches!(rival.state, State::Outstanding | State::Void(_)) {
@@ -273,7 +306,12 @@ impl Placement {
     }
 
     /// Call it before `on_lost`. A verdict does not show that the node's workers have stopped, nor their descendants.
-    pub fn on_verdict(&mut self, dead: Incarnation, cx: &mut Context) {
+    pub fn on_verdict(&mut self, line: &Member, cx: &mut Context) {
+        // A node that joins is told of earlier verdicts, and nothing of its own can have been on those nodes.
+        if self.next_attempt > 0 {
+            self.sweeps.on_verdict(line, cx.now);
+        }
+        let dead = line.peer.incarnation;
         let Grant { ends, covers_children, .. } = self.rivals.grants.remove(&dead.node).unwrap_or_default();
         self.rivals.unanswered.retain(|&(runner, _)| runner != dead.node);
         for key in self.all_on(dead.node) {
@@ -284,6 +322,7 @@ impl Placement {
                 self.give_up(key, cx);
             }
             self.rivals.by_runner.remove(&(dead.node, key.1));
+            self.rivals.confined.remove(&key);
         }
     }
 

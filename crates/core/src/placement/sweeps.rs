@@ -43,7 +43,7 @@ struct Death {
 }
 
 impl Sweeps {
-    pub fn on_verdict(&mut self, dead: &Member, now: Time) {
+    pub(super) fn on_verdict(&mut self, dead: &Member, now: Time) {
         if may_run_tasks(dead) {
             let has_stopped = dead.verdict == Some(Verdict::Gone);
             self.dead.insert(dead.peer.incarnation, Death { at: now, has_stopped });

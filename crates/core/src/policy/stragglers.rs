@@ -45,7 +45,7 @@ impl Stragglers {
         if matches!(
             outcome,
             Outcome::HandedBack
-                | Outcome::Unconfinable
+                | Outcome::Unconfinable { .. }
                 | Outcome::InputMissing
                 | Outcome::NoRoom(_)
                 | Outcome::WorkerDied(Exit::SIGSTOP)

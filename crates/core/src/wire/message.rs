@@ -244,6 +244,8 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ChildOrder {
     Cancel(Cancellation),
+    /// Nothing is left of the attempts that it might have overlapped, so they may run as ordinary tasks.
+    EndConfinement,
     /// No order can follow, since every ancestor has finished.
     Forget,
 }
@@ -484,8 +486,11 @@ pub enum Outcome {
     /// Its worker was killed so that it would not see that a handle had been freed.
     TooLate(ResultId),
     FilesChanged(FilesChanged),
-    /// It was confined, and it or a descendant has failed or has tried what is not allowed. This uses up no retry.
-    Unconfinable,
+    /// It was confined, and has failed or has tried what is not allowed. This uses up no retry.
+    Unconfinable {
+        /// It has raised or crashed by itself.
+        has_failed: bool,
+    },
 }
 
 /// A job's files changed on a node while one of its tasks ran there.

@@ -226,14 +226,15 @@ fn it_is_not_stopped_if_there_is_no_other_node_or_such_waits_are_usual() {
 }
 
 #[test]
-fn a_repeat_that_hangs_delays_its_result_only_for_a_while() {
+fn a_repeat_that_hangs_does_not_delay_its_result() {
     let pause = Fault::Pause(Place::Node(1), Duration::from_secs(2));
     let odd = Task { backup: BackupRule::Never, ..task([sleep(3.0), stall(1..2, 60.0)]) };
-    let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(25 + 3)); // The wait, and one more run.
+    let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(4));
     let mut script = Script::new(2, [sleep(2.0), submit(odd, &[], &[]), read]).at(3.0, pause);
     script.0.nodes[2].starts_after = Duration::from_secs_f32(2.5);
     script.check(|report| {
-        saw(report, "task: run again", 2..=2);
+        saw(report, "task: run again", 1..=1);
+        saw(report, "process: killed by its node", 1..=1);
         saw(report, "get: expired", ..1);
     });
 }

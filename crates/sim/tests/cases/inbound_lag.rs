@@ -101,11 +101,15 @@ fn a_holder_whose_owner_is_further_behind_than_the_slack_never_sees_the_gap() {
     // The reader takes the driver's handle out of a worker's value, which then dies while the driver has yet to hear.
     let wrap = submit(task_on(1, [put(SMALL, &[0])], value(SMALL, &[1])), &[], &[0]);
     let reader = submit(task_on(2, [sleep(2.0), get(0), sleep(60.0), get(1)], value(SMALL, &[])), &[], &[2]);
-    Script::new(
-        2,
-        [put(LARGE, &[]), wrap, get(1), reader, release(0), release(1), release(2), finish(3), release(3)],
-    )
-    .at(1.5, swamp(DRIVER, 1000))
-    .at(4.0, crash(1, Plain))
-    .check(|report| saw(report, "message: holder killed as too late", 1..=1));
+    let steps =
+        [put(LARGE, &[]), wrap, get(1), reader, release(0), release(1), release(2), finish(3), release(3)];
+    // In the longer silence, the reader's lease ends before its hold is refused.
+    for (seconds, refusals) in [(20, 1), (50, 0)] {
+        let (round, span) = (Duration::from_secs(1000), Duration::from_secs(seconds));
+        let script = Script::new(2, steps.clone()).at(1.5, Fault::Swamp { place: DRIVER, round, span });
+        script.at(4.0, crash(1, Plain)).check(|report| {
+            saw(report, "message: holder killed as too late", refusals..=refusals);
+            saw(report, "process: killed", 1..=1);
+        });
+    }
 }

@@ -21,6 +21,7 @@ mod locality;
 mod memory;
 mod mirrors;
 mod nesting;
+mod overlaps;
 mod pacing;
 mod packs;
 mod platforms;

@@ -90,9 +90,8 @@ fn a_slow_poison_task_fails_though_other_nodes_are_failing_as_often() {
     assert!(count <= 12, "H9: it brought down {count} nodes");
 }
 
-/// Two nodes pause in turn, which makes the owner give up the task's outputs again and again. Then node 2 dies with the head.
+/// Two nodes pause in turn, which makes the owner start the task again and again. Then node 2 dies with the head.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_task_that_was_doubted_eight_times_does_not_wait_for_a_dead_node_with_no_verdict() {
     let script = |pauses: u8| {
         let task = Task::new([sleep(10.0)], vec![value(SMALL, &[])]);
@@ -155,9 +154,8 @@ fn a_task_stays_on_its_only_node_that_pauses_and_then_cannot_hear() {
     on_a_node_that_cannot_hear(20, false).check(|_| {});
 }
 
-/// Open: S32. The second attempt returns on node 2, and its result waits for the first.
+/// The second attempt returns on node 2.
 #[test]
-#[should_panic(expected = "NoStarvation")]
 fn a_result_does_not_wait_long_for_an_attempt_on_a_node_that_talks_but_cannot_hear() {
     assert!(tenure_sim::run(&on_a_node_that_cannot_hear(3, true).0).violation.is_none());
     on_a_node_that_cannot_hear(20, true).check(|_| {});

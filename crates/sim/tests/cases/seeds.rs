@@ -26,6 +26,11 @@ fn the_first_seeds_keep_every_promise_with_doubted_values() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_tasks_that_write_files() {
+    (0..300).for_each(|seed| drop(passes(&Plan::with_writers(seed))));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for plan in (0..10).map(Plan::from_seed) {
         assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));

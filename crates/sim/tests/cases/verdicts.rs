@@ -300,16 +300,15 @@ fn driver_while_the_head_is_cut_off(then: impl Into<Vec<Step>>) -> Script {
         .at(7.0, Fault::Cut { from: None, to: head, span })
 }
 
-/// Its goodbye to the head was lost in the cut. Only a verdict lets the other job's task, which needs the whole node, start.
+/// Its goodbye to the head was lost in the cut. The other job's task needs the whole node.
 #[test]
-#[should_panic(expected = "K21: the job took")]
-fn a_driver_that_was_killed_while_the_head_was_cut_off_has_its_verdict_soon_after() {
+fn a_driver_that_was_killed_while_the_head_was_cut_off_loses_its_tasks_with_its_lease() {
     let mut whole_node = leaf(1);
     whole_node.needs.cpu *= 2;
     let killed = Fault::CrashNode { slot: 6, manner: Manner::Plain, restart_after: seconds(200.0) };
     driver_while_the_head_is_cut_off([sleep(26.0), submit(whole_node, &[], &[]), finish(0)])
         .at(10.0, killed)
-        .check(|report| assert!(report.took < seconds(40.0), "K21: the job took {:?}", report.took));
+        .check(|report| assert!(report.took < seconds(40.0), "the job took {:?}", report.took));
 }
 
 #[test]

@@ -338,6 +338,7 @@ impl<P: Program> World<P> {
             }
             Effect::Reply(..)
             | Effect::Disk(DiskOp::Trim(_))
+            | Effect::KillAllAt(_)
             | Effect::Joined(_)
             | Effect::Forget(_)
             | Effect::Write(..)

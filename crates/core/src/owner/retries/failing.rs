@@ -163,7 +163,7 @@ fn count(
             run.times_input_missing = run.times_input_missing.saturating_add(1);
             return None;
         }
-        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::Unconfinable => return None,
+        Outcome::Returned { .. } | Outcome::HandedBack | Outcome::Unconfinable { .. } => return None,
     };
     *count += 1;
     let (count, uses_retry) = (*count, run.failures == times);
@@ -230,6 +230,7 @@ pub(in crate::owner) fn fail(
     if failure.is_provisional && !state.tasks.run(seq).is_rebuild {
         Arc::make_mut(&mut failure).is_provisional = false;
     }
+    services.leases.on_child_failed(state.results.owner.task(seq));
     stop(state, seq, failure, Stop::IfQueued, services);
 }
 

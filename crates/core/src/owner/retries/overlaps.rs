@@ -9,8 +9,11 @@ use super::rule::{self, Admission, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Run, followers, starting};
 use crate::services::Services;
-use crate::signal::Signal;
+use crate::timing::LEASE;
 use crate::{AttemptId, TaskId, TaskSeq};
+
+/// A confined attempt is replaced by an ordinary one only if its task takes this many times as long as it has had.
+const REPLACED_IF_LONGER_BY: u32 = 10;
 
 /// Asks the rule, having given up the earlier attempts whose outcomes cannot count.
 pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> Admission {
@@ -35,10 +38,6 @@ pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services
     if admit(state, seq, services) != Admission::NotYet {
         return false;
     }
-    let parent = services.leases.parent_of(state.results.owner.task(seq));
-    if let Some((parent, _)) = parent.filter(|(_, it)| it.terms.is_confined) {
-        services.cx.signal(Signal::Unconfinable(parent));
-    }
     let run = state.tasks.run(seq);
     let likeliest = run.attempts.iter().min_by_key(|&&(node, _)| services.cx.suspicion.is_suspect(node));
     run.phase = likeliest.map_or(Phase::Resting, |&(node, attempt)| Phase::Placed(node, attempt));
@@ -51,6 +50,37 @@ pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &
     let Some(phase) = state.tasks.phase(seq) else { return };
     if state.tasks.run(seq).held_back_in == Some(phase) && !hold_back(state, seq, services) {
         starting::restart(state, seq, Reason::Admitted);
+    } else {
+        end_if_needless(state, seq, services);
+    }
+}
+
+/// Gives up a confined attempt that has lost its purpose.
+fn end_if_needless(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    let (id, task) = (state.results.owner.task(seq), &*state.tasks.task(seq));
+    let Some(run @ &Run { phase: Phase::Placed(node, attempt), .. }) = task.run.as_deref() else { return };
+    if run.confined.last() != Some(&attempt) {
+        return;
+    }
+    let (admission, Services { cx, placement, .. }) = (rule::admit(task, id, services), services);
+    let age = cx.now - run.sent_at;
+    let is_needless = match admission {
+        // A task that computes for an hour and then writes a file would lose that hour to its confinement.
+        Admission::Ordinary => run.longest_out >= LEASE.max(REPLACED_IF_LONGER_BY * age),
+        // The ordinary attempt's node is back, and that attempt may need what this one holds.
+        Admission::NotYet => {
+            let is_ordinary = |&&(_, it): &&(_, AttemptId)| !run.confined.contains(&it);
+            age >= LEASE
+                && run.attempts.iter().filter(is_ordinary).any(|&(node, it)| {
+                    !cx.suspicion.is_suspect(node) && placement.supersede(node, it, id, cx)
+                })
+        }
+        Admission::Confined => false,
+    };
+    if is_needless {
+        placement.supersede(node, attempt, id, cx);
+        placement.give_up((id, attempt), cx);
+        starting::restart(state, seq, Reason::NeedlesslyConfined);
     }
 }
 
@@ -59,7 +89,8 @@ pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
     run.confined.last().is_some_and(|&latest| latest > attempt)
 }
 
-/// A confined attempt that is still out is killed. An ordinary one may finish, since it may be in the middle of its files.
+/// A confined attempt that is still out is killed. An ordinary one may finish, since it may be in the middle of its files,
+/// unless it keeps the children of the attempt that has counted from writing theirs.
 pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, placement, .. }: &mut Services) {
     placement.on_run_ended(task);
     for &(node, attempt) in &run.attempts {
@@ -67,5 +98,8 @@ pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, pla
         if run.confined.contains(&attempt) {
             placement.give_up((task, attempt), cx);
         }
+    }
+    if placement.has_confined(task) {
+        placement.give_up_rivals(task, |_| false, cx);
     }
 }

@@ -68,7 +68,13 @@ pub(in crate::owner) fn on_ended(
     outcome: &Outcome,
 ) {
     if let Some(strikes) = &mut state.tasks.run(seq).strikes {
-        strikes.on_ended(attempt, matches!(outcome, Outcome::WorkerDied(_) | Outcome::Raised { .. }));
+        strikes.on_ended(
+            attempt,
+            matches!(
+                outcome,
+                Outcome::WorkerDied(_) | Outcome::Raised { .. } | Outcome::Unconfinable { has_failed: true }
+            ),
+        );
     }
 }
 

@@ -38,6 +38,8 @@ pub(in crate::owner) enum Reason {
     NodeSilent,
     /// It has waited for earlier attempts, and [`admit`] no longer makes it.
     Admitted,
+    /// The attempt is confined, and an ordinary one can now do its work.
+    NeedlesslyConfined,
     /// The attempt's node answers, but is slow or keeps failing tasks.
     NodeShunned,
     /// The attempt's node has failed, perhaps because of this task.
@@ -62,6 +64,7 @@ fn allows(task: &Task, reason: Reason) -> bool {
         | Reason::Rested
         | Reason::OutputsLost
         | Reason::Admitted
+        | Reason::NeedlesslyConfined
         | Reason::LeaderGivenUp
         | Reason::InputDropped => true,
         // A fault may cost only time, so this does not depend on `max_retries`.
@@ -86,7 +89,7 @@ pub(in crate::owner) enum Admission {
 pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> Admission {
     let Services { cx, leases, placement, .. } = services;
     // Its parent may be overlapping another attempt, which submits the same task.
-    if leases.parent_of(id).is_some_and(|(_, parent)| parent.terms.is_confined) {
+    if leases.has_confined_parent(id) {
         return if may_be_confined(task) { Admission::Confined } else { Admission::NotYet };
     }
     // Away from its home, a call only finds that its state is lost.

@@ -43,7 +43,7 @@ pub(in crate::owner) fn on_ended(
     if phase.is_some() {
         state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(state, seq, ended.id, &outcome);
-        state.tasks.run(seq).is_unconfinable |= outcome == Outcome::Unconfinable;
+        state.tasks.run(seq).is_unconfinable |= matches!(outcome, Outcome::Unconfinable { .. });
     } else {
         services.placement.on_run_ended(ended.task);
     }
@@ -60,7 +60,7 @@ pub(in crate::owner) fn on_ended(
                     && hedging::is_better_made_elsewhere(state, seq, runner, outputs, ran_us, services))
                 || verifying::try_another_platform(state, seq, runner, outputs, services);
             if is_unwanted {
-                discard(state, runner, ended, &outcome, &mut services.cx);
+                disregard(state, runner, ended, &outcome, services);
             } else {
                 let is_rebuild = state.tasks.run(seq).is_rebuild;
                 if !is_rebuild {
@@ -77,7 +77,7 @@ pub(in crate::owner) fn on_ended(
             }
         }
         _ if is_current && overlaps::has_overlapped(state.tasks.run(seq), ended.id) => {
-            discard(state, runner, ended, &outcome, &mut services.cx)
+            disregard(state, runner, ended, &outcome, services)
         }
         Outcome::Raised { exception: None, .. } | Outcome::WorkerDied(_) | Outcome::NoRoom(_)
             if is_current && !ended.is_void && ended.awaits_leader =>
@@ -85,7 +85,7 @@ pub(in crate::owner) fn on_ended(
             followers::defer_setback(state, runner, ended, outcome)
         }
         _ if is_current && !ended.is_void => on_no_outputs(state, runner, ended, &outcome, services),
-        _ => discard(state, runner, ended, &outcome, &mut services.cx),
+        _ => disregard(state, runner, ended, &outcome, services),
     }
     replace_if_current(state, runner, ended, was_frozen);
     if !can_be_followed {
@@ -336,6 +336,20 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
         *state.sites.progress(site) += Progress { succeeded: 1 - failed, failed, ..Progress::default() };
     }
     state.tasks.uncover(seq, &mut state.results, services);
+}
+
+/// The outcome does not count. If another attempt's will, this one's descendants would only do that one's work twice.
+fn disregard(
+    state: &mut OwnerState,
+    runner: NodeId,
+    ended: Ended,
+    outcome: &Outcome,
+    services: &mut Services,
+) {
+    if state.tasks.phase(ended.task.seq).is_some() {
+        services.placement.give_up((ended.task, ended.id), &mut services.cx);
+    }
+    discard(state, runner, ended, outcome, &mut services.cx);
 }
 
 /// Outputs that are not needed may still be copies of the values that stand.

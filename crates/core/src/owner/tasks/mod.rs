@@ -16,6 +16,7 @@ pub(super) mod starting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -125,6 +126,9 @@ pub(super) struct Run {
     pub times_too_late: u8,
     pub times_shut_down: u8,
     pub times_input_missing: u8,
+    /// When its latest attempt was sent, and the longest that an earlier one had been out when it was superseded.
+    pub sent_at: Time,
+    pub longest_out: Duration,
     /// Its confined attempts, in order.
     pub confined: Vec<AttemptId>,
     /// One of them has failed, so it waits until it can run alone.
@@ -484,6 +488,8 @@ impl Tasks {
             times_too_late: 0,
             times_shut_down: 0,
             times_input_missing: 0,
+            sent_at: Time::default(),
+            longest_out: Duration::ZERO,
             confined: Vec::new(),
             is_unconfinable: false,
             held_back_in: None,

@@ -548,6 +548,7 @@ fn send(
     let (run, is_confined) = (state.tasks.run(seq), admission == Admission::Confined);
     assert!(std::mem::take(&mut run.has_leave), "task {seq:?} may not run again");
     assert_ne!(admission, Admission::NotYet, "task {seq:?} may not run yet");
+    run.sent_at = services.cx.now;
     run.confined.extend(is_confined.then_some(id));
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.phase = Phase::Placed(node, id);

@@ -1,0 +1,210 @@
+//! One ordinary attempt at a time. The oracle checks that rule in every run, and these cases check what it costs.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tenure_core::{BackupRule, UNIT};
+use tenure_sim::plan::{Fault, Folder, Manner, Place, Slot, Step, Task};
+use tenure_sim::{Exemption, Report};
+
+use crate::script::*;
+
+/// The first attempt begins on node 1 at 1 s. Node 2 joins at 2 s, and the faults strike at this time.
+const FAULT_AT: f32 = 4.0;
+
+const NO_HEAD: Fault = Fault::CrashHead {
+    manner: Manner::Plain,
+    restart_after: Duration::from_secs(100),
+    folder: Folder::Current,
+};
+
+/// A task for node 1 or node 2, whose first run takes 80 s and whose others take no time.
+fn task(steps: impl Into<Vec<Step>>) -> Task {
+    let mut task = Task::new([steps.into(), vec![stall(0..1, 80.0)]].concat(), vec![value(SMALL, &[])]);
+    task.needs.named.insert("either".into(), UNIT);
+    Task { backup: BackupRule::Never, max_retries: Some(0), ..task }
+}
+
+fn writer() -> Task {
+    task([Step::WriteFile])
+}
+
+/// Its child is on node 3, and its grandchild writes on node 4 for 80 s.
+fn ancestor(does_child_wait: bool) -> Task {
+    let grandchild = submit(task_on(4, [Step::WriteFile, sleep(80.0)], value(SMALL, &[])), &[], &[]);
+    let steps: Vec<_> = [grandchild].into_iter().chain(does_child_wait.then(|| get(0))).collect();
+    task([submit(task_on(3, steps, value(SMALL, &[])), &[], &[]), sleep(0.2)])
+}
+
+fn job(task: Task, faults: impl IntoIterator<Item = Fault>) -> Script {
+    let mut script = Script::new(7, [sleep(1.0), submit(task, &[], &[]), get(0)]);
+    script.0.nodes[2].starts_after = Duration::from_secs(2);
+    script.0.nodes[1..=2].iter_mut().for_each(|it| _ = it.resources.named.insert("either".into(), 9 * UNIT));
+    faults.into_iter().fold(script, |script, fault| script.at(FAULT_AT, fault))
+}
+
+fn pause(slot: Slot, seconds: u64) -> Fault {
+    Fault::Pause(Place::Node(slot), Duration::from_secs(seconds))
+}
+
+fn cut_off(slots: &[Slot], seconds: u64) -> Vec<Fault> {
+    let others = (0..=7).filter(|slot| !slots.contains(slot)).map(Place::Node).chain([Place::Head]);
+    let cut = |from, to| Fault::Cut { from: Some(from), to: Some(to), span: Duration::from_secs(seconds) };
+    let both_ways =
+        |far| slots.iter().flat_map(move |&it| [cut(Place::Node(it), far), cut(far, Place::Node(it))]);
+    others.flat_map(both_ways).collect()
+}
+
+fn long_silences() -> [Vec<Fault>; 5] {
+    let rejects = Fault::Reject(1, Duration::from_secs(60));
+    let (paused, dead) = (
+        pause(1, 60),
+        Fault::CrashNode { slot: 1, manner: Manner::Silent, restart_after: Duration::from_secs(60) },
+    );
+    [vec![paused], vec![paused, NO_HEAD], cut_off(&[1], 60), vec![dead], vec![rejects]]
+}
+
+#[track_caller]
+fn ends_after_the_fault(report: &Report, seconds: Range<f32>) {
+    let took = report.took.as_secs_f32() - FAULT_AT;
+    assert!(seconds.contains(&took), "it ends {took} s after the fault");
+    saw(report, "error", ..1);
+}
+
+#[test]
+fn a_task_that_only_computes_runs_again_within_two_seconds_of_a_silence() {
+    for faults in long_silences() {
+        job(task([]), faults).check(|report| {
+            ends_after_the_fault(report, 0.0..2.0);
+            saw(report, "task: run confined", 1..=1);
+        });
+    }
+}
+
+#[test]
+fn so_does_one_whose_children_only_compute() {
+    let child = submit(task_on(3, [], value(SMALL, &[])), &[], &[]);
+    job(task([child, get(0)]), [pause(1, 60)]).check(|report| {
+        ends_after_the_fault(report, 0.0..2.0);
+        saw(report, "task: run confined", 2..=2);
+    });
+}
+
+#[test]
+fn a_task_that_writes_waits_for_the_lease_and_uses_no_retry() {
+    for faults in long_silences() {
+        job(writer(), faults).check(|report| {
+            ends_after_the_fault(report, 24.0..26.0);
+            saw(report, "process: killed by its confinement", 1..=1);
+        });
+    }
+}
+
+#[test]
+fn it_does_not_wait_if_it_has_asked_for_backups() {
+    job(Task { backup: BackupRule::IfLate, ..writer() }, [pause(1, 60)]).check(|report| {
+        ends_after_the_fault(report, 0.0..2.0);
+        saw(report, "task: run confined", ..1);
+    });
+}
+
+#[test]
+fn nor_if_its_node_has_been_killed() {
+    for task in [writer(), ancestor(true), ancestor(false)] {
+        job(task, [crash(1, Manner::Plain)]).check(|report| {
+            ends_after_the_fault(report, 0.0..0.8);
+            saw(report, "task: run confined", ..1);
+            assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
+        });
+    }
+}
+
+#[test]
+fn unless_a_descendant_is_out_of_reach() {
+    for slot in [3, 4] {
+        job(ancestor(true), [pause(slot, 60), crash(1, Manner::Plain)])
+            .check(|report| ends_after_the_fault(report, 24.0..26.0));
+    }
+}
+
+#[test]
+fn a_node_that_rejoins_ends_the_wait() {
+    for task in [writer(), ancestor(true)] {
+        job(task, cut_off(&[1], 10)).check(|report| ends_after_the_fault(report, 10.0..12.0));
+    }
+}
+
+#[test]
+fn a_short_silence_discards_no_work() {
+    for steps in [vec![sleep(30.0)], vec![Step::WriteFile, sleep(30.0)]] {
+        job(Task { steps: steps.into(), ..task([]) }, [pause(1, 3)])
+            .check(|report| ends_after_the_fault(report, 27.0..28.0));
+    }
+}
+
+#[test]
+fn an_error_counts_only_from_an_attempt_that_overlapped_no_other() {
+    for failure in [Step::Raise { runs: 2 }, Step::Crash { runs: 2 }] {
+        job(Task { steps: [stall(0..1, 10.0), failure].into(), ..task([]) }, [pause(1, 3)]).check(|report| {
+            ends_after_the_fault(report, 7.0..8.0);
+            saw(report, "task: run again", 2..=2);
+        });
+    }
+}
+
+/// The first attempt returns behind a cut, and is heard of while the second is rewriting its file.
+#[test]
+fn only_the_latest_attempt_counts() {
+    let faults = cut_off(&[1], 28).into_iter().chain([NO_HEAD]);
+    job(Task { steps: [Step::WriteFile, sleep(10.0)].into(), ..task([]) }, faults)
+        .check(|report| ends_after_the_fault(report, 34.0..36.0));
+}
+
+#[test]
+fn descendants_behind_a_cut_end_with_their_ancestors_lease() {
+    for does_child_wait in [true, false] {
+        job(ancestor(does_child_wait), cut_off(&[1, 3, 4], 45).into_iter().chain([NO_HEAD])).check(
+            |report| {
+                ends_after_the_fault(report, 24.0..26.0);
+                assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
+            },
+        );
+    }
+}
+
+/// Node 1 has renewed its children's leases for 20 s behind the cut, and then cannot tell them to stop.
+#[test]
+fn a_childs_lease_does_not_outlast_its_parents() {
+    job(ancestor(true), cut_off(&[1, 3, 4], 45).into_iter().chain([NO_HEAD]))
+        .at(FAULT_AT + 20.0, pause(1, 20))
+        .check(|report| ends_after_the_fault(report, 24.0..26.0));
+}
+
+#[test]
+fn a_driver_that_pauses_for_fifteen_seconds_loses_no_work() {
+    for faults in [vec![pause(0, 15)], vec![pause(0, 15), NO_HEAD]] {
+        job(ancestor(true), faults).check(|report| saw(report, "task: run again", ..1));
+    }
+}
+
+#[test]
+fn a_confined_attempt_may_return_a_child_that_then_waits_only_if_it_writes() {
+    for (steps, seconds) in [(vec![], 0.0..2.0), (vec![Step::WriteFile], 24.0..26.0)] {
+        let parent = Task {
+            outputs: vec![value(SMALL, &[0])],
+            ..task([submit(task_on(3, steps, value(SMALL, &[])), &[], &[])])
+        };
+        let mut script = job(parent, [pause(1, 60)]);
+        let driver = script.0.nodes[0].driver.as_mut().unwrap();
+        *driver = [&driver[..], &[get(1)]].concat().into();
+        script.check(|report| ends_after_the_fault(report, seconds.clone()));
+    }
+}
+
+#[test]
+fn a_long_task_that_writes_at_its_end_loses_little_to_its_confinement() {
+    let long = Task { steps: [sleep(600.0), Step::WriteFile].into(), ..task([]) };
+    job(long, [])
+        .at(FAULT_AT + 300.0, pause(1, 60))
+        .check(|report| ends_after_the_fault(report, 924.0..927.0));
+}
