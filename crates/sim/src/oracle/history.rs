@@ -236,7 +236,10 @@ impl History {
         let has_grace = member.profile.as_ref().is_some_and(|profile| profile.is_only_driver());
         let least = if has_grace { LEAST_DRIVERS_SILENCE } else { LEAST_SILENCE };
         let silence = silence_of(site, SILENCE_WINDOW + least - LEAST_SILENCE, env);
-        let is_fair = verdict == Verdict::Silent && silence >= least;
+        // Only a driver is waited for behind a firewall that refuses calls.
+        let is_refused =
+            !has_driver && env.troubles.is_on(env.now(), |it| it == Trouble::Rejecting(incarnation.node));
+        let is_fair = verdict == Verdict::Silent && (silence >= least || is_refused);
         ensure!(is_fair, NoFalseDeath, None, "{site} is declared {verdict:?} after {silence:?} of trouble");
         env.exemptions.grant(Exemption::NodeDeclaredDead, incarnation);
         Ok(())

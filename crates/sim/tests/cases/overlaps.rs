@@ -33,7 +33,7 @@ fn writer() -> Task {
 fn ancestor(does_child_wait: bool) -> Task {
     let grandchild = submit(task_on(4, [Step::WriteFile, sleep(80.0)], value(SMALL, &[])), &[], &[]);
     let steps: Vec<_> = [grandchild].into_iter().chain(does_child_wait.then(|| get(0))).collect();
-    task([submit(task_on(3, steps, value(SMALL, &[])), &[], &[]), sleep(0.2)])
+    task([Step::WriteFile, submit(task_on(3, steps, value(SMALL, &[])), &[], &[]), sleep(0.2)])
 }
 
 fn job(task: Task, faults: impl IntoIterator<Item = Fault>) -> Script {
@@ -203,7 +203,7 @@ fn a_confined_attempt_may_return_a_child_that_then_waits_only_if_it_writes() {
 
 #[test]
 fn a_long_task_that_writes_at_its_end_loses_little_to_its_confinement() {
-    let long = Task { steps: [sleep(600.0), Step::WriteFile].into(), ..task([]) };
+    let long = Task { steps: [vec![sleep(60.0); 10], vec![Step::WriteFile]].concat().into(), ..task([]) };
     job(long, [])
         .at(FAULT_AT + 300.0, pause(1, 60))
         .check(|report| ends_after_the_fault(report, 924.0..927.0));

@@ -24,6 +24,8 @@ pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &m
         let attempts = &mut state.tasks.run(seq).attempts;
         let before = attempts.clone();
         attempts.retain(|&mut (node, attempt)| placement.supersede(node, attempt, id, cx));
+        // The oldest has done the most work. Two confined attempts would each keep the other's children waiting.
+        attempts.truncate(1);
         let wanted = attempts.clone();
         placement.give_up_rivals(id, |attempt| wanted.iter().any(|&(_, it)| it == attempt), cx);
         for (_, attempt) in before.into_iter().filter(|it| !wanted.contains(it)) {
@@ -67,13 +69,13 @@ fn end_if_needless(state: &mut OwnerState, seq: TaskSeq, services: &mut Services
     let is_needless = match admission {
         // A task that computes for an hour and then writes a file would lose that hour to its confinement.
         Admission::Ordinary => run.longest_out >= LEASE.max(REPLACED_IF_LONGER_BY * age),
-        // The ordinary attempt's node is back, and that attempt may need what this one holds.
+        // The earlier attempt's node is back, and that attempt may need what this one holds.
         Admission::NotYet => {
-            let is_ordinary = |&&(_, it): &&(_, AttemptId)| !run.confined.contains(&it);
+            let (node, first) = run.attempts[0];
             age >= LEASE
-                && run.attempts.iter().filter(is_ordinary).any(|&(node, it)| {
-                    !cx.suspicion.is_suspect(node) && placement.supersede(node, it, id, cx)
-                })
+                && first != attempt
+                && !cx.suspicion.is_suspect(node)
+                && placement.supersede(node, first, id, cx)
         }
         Admission::Confined => false,
     };
