@@ -124,6 +124,7 @@ class Client:
         cpus: float | None,
         resources: Sequence[tuple[str, float]],
         store_bytes: int | None,
+        name: str | None,
         weight: float,
         setup: bytes,
     ) -> Client: ...

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Blob, FunctionId, Job, JobId, NodeId, Profile, Resources, Template, TemplateId, Time};
+use crate::{FunctionId, Job, JobId, NodeId, Profile, Resources, Template, TemplateId, Time};
 
 pub(crate) fn at_ms(millis: u64) -> Time {
     Time { micros: millis * 1000 }
@@ -22,6 +22,6 @@ pub(crate) fn profile(cpus: u64) -> Arc<Profile> {
 }
 
 pub(crate) fn template(driver: u64, weight: u64, needs: Resources) -> Arc<Template> {
-    let job = Arc::new(Job { id: JobId::of_driver(NodeId(driver)), weight, setup: Blob::from([]) });
+    let job = Arc::new(Job { weight, ..Job::new(JobId::of_driver(NodeId(driver))) });
     Arc::new(Template { needs, ..Template::new(TemplateId(0), FunctionId(0), job, "f") })
 }

@@ -6,9 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use tenure_core::{
-    Blob, FunctionId, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT,
-};
+use tenure_core::{FunctionId, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
 
 use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
 use crate::head::{self, DRIVER_SEAT};
@@ -198,11 +196,7 @@ impl Scenario {
 
     /// A task is tied to its seats by a resource of its own.
     pub(crate) fn template(&self, name: char) -> Arc<Template> {
-        let job = Arc::new(Job {
-            id: JobId::of_driver(head::founder(DRIVER_SEAT).node),
-            weight: UNIT,
-            setup: Blob::default(),
-        });
+        let job = Arc::new(Job::new(JobId::of_driver(head::founder(DRIVER_SEAT).node)));
         Arc::new(Template {
             needs: Resources { cpu: UNIT, named: [(name.into(), UNIT)].into() },
             ..Template::new(TemplateId(name.into()), FunctionId(name.into()), job, name)

@@ -89,7 +89,7 @@ impl Client {
 #[pymethods]
 impl Client {
     #[staticmethod]
-    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, weight, setup))]
+    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, weight, setup))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn start_driver(
         py: Python<'_>,
@@ -98,10 +98,11 @@ impl Client {
         cpus: Option<f64>,
         resources: Vec<(String, f64)>,
         store_bytes: Option<u64>,
+        name: Option<&str>,
         weight: f64,
         setup: &[u8],
     ) -> PyResult<Self> {
-        let options = driver::Options { address, port, cpus, resources, store_bytes, weight, setup };
+        let options = driver::Options { address, port, cpus, resources, store_bytes, name, weight, setup };
         let (session, embedded) = driver::start(py, options)?;
         Ok(Self {
             session,

@@ -23,6 +23,7 @@ use crate::errors::{ClusterConnectionError, TenureError};
 use crate::fork::Generation;
 use crate::offers::Offers;
 use crate::session::Session;
+use crate::text::short_name;
 
 /// Long enough for a head that is starting or failing over, and short enough for a mistyped address.
 const HEAD_PATIENCE: Duration = Duration::from_secs(8);
@@ -36,6 +37,7 @@ pub struct Options<'a> {
     pub cpus: Option<f64>,
     pub resources: Vec<(String, f64)>,
     pub store_bytes: Option<u64>,
+    pub name: Option<&'a str>,
     pub weight: f64,
     pub setup: &'a [u8],
 }
@@ -68,12 +70,14 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         }
     };
     let (mailbox, offers) = (Arc::<Mailbox>::default(), Arc::<Offers>::default());
+    let name = options.name.map(str::to_owned).or_else(|| variable("TENURE_JOB_NAME"));
+    let name = short_name(&name.unwrap_or_else(|| program(py)));
     let node = tenure_node::start(NodeOptions {
         port: options.port,
         cpus,
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
-        program: crate::text::short_name(&program(py)),
+        program: name.clone(),
         platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
         checks_reachability: head.is_none(),
@@ -86,8 +90,13 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         _ => could_not_start(error),
     })?;
 
+    let user: Arc<str> = short_name(&variable("TENURE_USER").unwrap_or_else(|| user(py))).into();
     let job = Job {
         id: JobId::of_driver(node.id()),
+        name: name.into(),
+        account: user.clone(),
+        user,
+        priority: None,
         weight: to_units(options.weight),
         setup: options.setup.into(),
     };
@@ -152,6 +161,16 @@ fn program(py: Python<'_>) -> String {
         Some(name) if !name.starts_with('-') => name.into_owned(),
         _ => "python".to_owned(),
     }
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// The login name, or the number of a user that has none, as in many containers.
+fn user(py: Python<'_>) -> String {
+    let login = || py.import("getpass")?.call_method0("getuser")?.extract();
+    login().unwrap_or_else(|_| rustix::process::getuid().as_raw().to_string())
 }
 
 pub fn interpreter(py: Python<'_>) -> PyResult<PathBuf> {

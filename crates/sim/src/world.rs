@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tenure_core::{
-    Blob, Effect, Event, FromHead, Job, JobId, NodeId, OwnerId, Peer, ProcessId, Request, UNIT,
-};
+use tenure_core::{Effect, Event, FromHead, Job, JobId, NodeId, OwnerId, Peer, ProcessId, Request};
 
 use crate::agenda::{Action, Agenda};
 use crate::coverage::Coverage;
@@ -236,7 +234,7 @@ impl<'plan> World<'plan> {
         self.oracle.history.slots.insert(machine.id, slot);
         if plan.driver.is_some() {
             self.oracle.history.only_drivers.extend((plan.resources.cpu == 0).then_some(machine.id));
-            let job = Job { id: JobId::of_driver(machine.id), weight: UNIT, setup: Blob::default() };
+            let job = Job::new(JobId::of_driver(machine.id));
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));
         }

@@ -46,6 +46,7 @@ def init(
     configure_logging: bool = True,
     logging_level: int | str | None = None,
     logging_format: str | None = None,
+    name: str | None = None,
     weight: float = 1.0,
     check: Sequence[str] = (),
     keep: bool | None = None,
@@ -66,6 +67,7 @@ def init(
         configure_logging: Whether the next two apply.
         logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
         logging_format: The format of what they log, as for `logging.basicConfig`.
+        name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
         weight: This job's share of a busy cluster, relative to other jobs.
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
@@ -109,6 +111,7 @@ def init(
             cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
+            name=_label("name", name),
             weight=_positive("weight", weight),
             setup=setup.encode(),
         )
@@ -193,6 +196,14 @@ def _log_level(level: int | str | None) -> int | None:
     if number is not None and not isinstance(number, int):
         raise ValueError(f"logging_level must be a level such as logging.INFO or 'info', not {level!r}.")
     return number
+
+
+def _label(option: str, value: str | None) -> str | None:
+    if value is not None and not isinstance(value, str):
+        raise TypeError(f"{option} must be a string, not {value!r}.")
+    if value is not None and not (value.strip() and value.isprintable()):
+        raise ValueError(f"{option} must be one line of printable text, not {value!r}.")
+    return value
 
 
 def _store_bytes(value: object) -> int:

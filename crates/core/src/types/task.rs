@@ -11,13 +11,34 @@ use serde::{Deserialize, Serialize};
 use crate::{Blob, FunctionId, JobId, NodeId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
+///
+/// It travels in each [`Template`], and not with each task.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Job {
     pub id: JobId,
-    /// Its share of a contended node, relative to other jobs. [`UNIT`] is the default.
+    /// For people. The default is the script's name, and several jobs may have the same.
+    pub name: Arc<str>,
+    /// The login name that the driver reports. Nobody verifies it.
+    pub user: Arc<str>,
+    /// Whose share of the cluster it uses. With no policy, the default is the user.
+    pub account: Arc<str>,
+    /// What `init` asked for. `None` is the account's, which changes with the policy.
+    pub priority: Option<Priority>,
+    /// Its part of its account's share, relative to the account's other jobs. [`UNIT`] is the default.
     pub weight: u64,
     /// How to prepare a worker. Only Python reads it.
     pub setup: Blob,
+}
+
+/// Higher goes first. The default is 0.
+pub type Priority = i32;
+
+impl Job {
+    /// A job with no names and no options. Callers set only the fields that differ.
+    pub fn new(id: JobId) -> Self {
+        let (name, user, account, priority, setup) = Default::default();
+        Self { id, name, user, account, priority, weight: UNIT, setup }
+    }
 }
 
 /// A function and its options. It is sent once to each node and worker that needs it.

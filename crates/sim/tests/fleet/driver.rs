@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_core::{
-    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, Seq, SiteId, TaskSeq,
+    Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, Seq, SiteId, TaskSeq,
     Template, TemplateId, Time, UNIT,
 };
 
@@ -36,7 +36,7 @@ pub struct Driver {
 impl Driver {
     pub fn start(weight: u64, world: &mut World<Errands>) -> Self {
         let node = world.start(0);
-        let job = Arc::new(Job { id: JobId::of_driver(node), weight: weight * UNIT, setup: Blob::default() });
+        let job = Arc::new(Job { weight: weight * UNIT, ..Job::new(JobId::of_driver(node)) });
         let template = Template::new(TemplateId(node.0.into()), FunctionId(node.0), job, "errand");
         world.request(node, Request::Define(Arc::new(template)));
         Self { node, submitted: 0 }

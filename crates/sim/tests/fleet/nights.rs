@@ -10,8 +10,8 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, ResultId,
-    Seq, SiteId, TaskSeq, Template, TemplateId, Time, UNIT,
+    Call, Caller, FunctionId, Job, JobId, NodeId, OwnerId, ProcessId, Request, RequestId, ResultId, Seq,
+    SiteId, TaskSeq, Template, TemplateId, Time,
 };
 
 use crate::costs::Costs;
@@ -319,7 +319,7 @@ impl Night {
 }
 
 fn define(function: Function, driver: NodeId) -> Request {
-    let job = Arc::new(Job { id: JobId::of_driver(driver), weight: UNIT, setup: Blob::default() });
+    let job = Arc::new(Job::new(JobId::of_driver(driver)));
     Request::Define(Arc::new(Template::new(
         template_id(function, driver),
         FunctionId(FxBuildHasher.hash_one(template_id(function, driver))),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tenure_core::timing::{DRIVER_GRACE_PERIOD, ORPHANS_KEPT_FOR, SLACK, VERDICT_AFTER};
 use tenure_core::{
     Blob, Call, Caller, Cancellation, Cover, Exit, FunctionId, Got, Job, JobId, NodeId, OwnerId, ProcessId,
-    Reply, Request, RequestId, ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
+    Reply, Request, RequestId, ResultId, Seq, SiteId, TaskSeq, Template, TemplateId,
 };
 use world::{MOST_VISITS, Work, World, sealed};
 
@@ -40,8 +40,7 @@ impl Scene {
     }
 
     fn define(&mut self, caller: OwnerId) {
-        let job =
-            Arc::new(Job { id: JobId::of_driver(self.driver.node), weight: UNIT, setup: Blob::default() });
+        let job = Arc::new(Job::new(JobId::of_driver(self.driver.node)));
         let template = Template::new(TemplateId(0), FunctionId(0), job, "task");
         self.world
             .request(caller, Request::Define(Arc::new(Template { returns: RETURNS as u32, ..template })));

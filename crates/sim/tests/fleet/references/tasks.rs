@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use tenure_core::{
-    Blob, Call, Cover, FunctionId, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources,
+    Call, Cover, FunctionId, INLINE_BYTES, Job, JobId, NodeId, OwnerId, ProcessId, Request, Resources,
     ResultId, Seq, SiteId, TaskSeq, Template, TemplateId, UNIT,
 };
 
@@ -41,7 +41,7 @@ impl Caller {
 
     /// Calls a task `times` times, with the driver's results in `loan` inside its arguments.
     pub fn call(&mut self, task: Task, needs: Resources, times: u64, loan: Loan) -> (Vec<Request>, Loan) {
-        let job = Arc::new(Job { id: JobId::of_driver(OWNER), weight: UNIT, setup: Blob::default() });
+        let job = Arc::new(Job::new(JobId::of_driver(OWNER)));
         let hash = FxBuildHasher.hash_one((task, &needs));
         let plain = Template::new(TemplateId(hash.into()), FunctionId(hash), job, format!("{task:?}"));
         let template = Arc::new(Template { needs, spread: true, ..plain });
