@@ -98,9 +98,9 @@ def test_a_job_that_has_ended_is_listed_and_keeps_its_logs(cluster, script):
     cluster.start()
     script(OTHER_JOB.replace("600", "0"), TENURE_ADDRESS=cluster.address).succeed()
     get(tenure.remote(lambda: print("from this job")).remote())
-    eventually(lambda: ask(cluster, "jobs")["jobs"][1]["state"] == "ended", "the job to be seen to end")
+    eventually(lambda: ask(cluster, "jobs")["jobs"][1]["state"] == "succeeded", "the job to be seen to end")
     ended = ask(cluster, "jobs")["jobs"][1]
-    assert (ended["program"], ended["runs"], ended["tasks"]) == ("script0.py", 1, None)
+    assert (ended["program"], ended["runs"], ended["tasks"]["succeeded"]) == ("script0.py", 1, 1)
     lines = ask(cluster, "logs", f"--job={ended['id'][:8]}")["lines"]
     assert [line["text"] for line in lines] == ["from the other job"]
     assert "tenure jobs" in command("logs", "--job=nobody.py", f"--address={cluster.address}").stderr

@@ -37,6 +37,8 @@ pub(crate) enum Command {
     Node(Node),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
     Drain(Drain),
+    /// Stop a job: its tasks and their processes end, and its driver gets JobKilledError
+    Kill(Kill),
     #[command(flatten)]
     Look(Look),
 }
@@ -46,7 +48,19 @@ pub(crate) enum Look {
     /// Show a cluster's nodes
     Status(Asking),
     /// Show the jobs, and how their tasks are getting on
-    Jobs(Asking),
+    Jobs {
+        /// Show the jobs that have ended instead, from the head's history too
+        #[arg(long)]
+        past: bool,
+        /// Only the runs of this name, side by side, or the job whose id starts so
+        #[arg(long, requires = "past")]
+        job: Option<String>,
+        /// Only the last so many
+        #[arg(long, short = 'n', default_value_t = 50, requires = "past", value_parser = value_parser!(u32).range(..=10_000))]
+        count: u32,
+        #[command(flatten)]
+        asking: Asking,
+    },
     /// Show what fills the stores, by job and by the line of code that made it
     Memory {
         #[command(flatten)]
@@ -105,6 +119,9 @@ pub(crate) struct Up {
     /// The head's port [default: any free one]
     #[arg(long)]
     pub(crate) port: Option<u16>,
+    /// Record every job and its logs here for 30 days: a folder, or s3://bucket/prefix
+    #[arg(long, value_name = "FOLDER_OR_BUCKET")]
+    pub(crate) history: Option<String>,
     #[command(flatten)]
     pub(crate) preload: Preload,
 }
@@ -127,6 +144,12 @@ pub(crate) struct Head {
     /// Where to save the roster, without --etcd [default: nowhere; a new head learns it from the nodes]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
+    /// Record every job and its logs here: a folder, or s3://bucket/prefix
+    #[arg(long, value_name = "FOLDER_OR_BUCKET")]
+    pub(crate) history: Option<String>,
+    /// How long to keep a job in the history after it has ended
+    #[arg(long, value_name = "DAYS", default_value_t = 30, requires = "history", value_parser = value_parser!(u32).range(1..))]
+    pub(crate) history_days: u32,
     #[command(flatten)]
     pub(crate) etcd: Etcd,
 }
@@ -194,7 +217,7 @@ pub(crate) struct Target {
 
 #[derive(Debug, Args)]
 pub(crate) struct OfJob {
-    /// Only this job: the start of its id, or its script's name for the latest that has it
+    /// Only this job: the start of its id, or its name for the latest that has it
     #[arg(long)]
     pub(crate) job: Option<String>,
 }
@@ -213,6 +236,14 @@ pub(crate) struct Drain {
     /// A node's id, or a hostname for all the nodes there
     #[arg(value_name = "NODE", required = true)]
     pub(crate) nodes: Vec<String>,
+    #[command(flatten)]
+    pub(crate) target: Target,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Kill {
+    /// Its name, or the start of its id
+    pub(crate) job: String,
     #[command(flatten)]
     pub(crate) target: Target,
 }

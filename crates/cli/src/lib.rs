@@ -4,6 +4,7 @@
 
 mod arguments;
 mod drain;
+mod kill;
 mod local;
 mod look;
 mod serve;
@@ -66,10 +67,11 @@ fn dispatch(
     }
     let credentials = || Secret::load().map(|secret| Credentials::new(&secret, versions));
     match arguments.command {
-        Command::Head(options) => serve::head(options, credentials()?),
+        Command::Head(options) => serve::head(options, credentials()?, interpreter),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
         Command::Look(look) => look::run(look, credentials()?),
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
+        Command::Kill(options) => kill::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
         Command::Down => local::down(),
     }

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
-use tenure_core::{JobId, LogQuery};
+use tenure_core::JobId;
 use tenure_insight::{Cluster, Dashboard, Survey};
 use tenure_link::Credentials;
 
@@ -16,7 +16,10 @@ use crate::local;
 pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
     match look {
         Look::Status(Asking { target, json }) => show(&target.cluster(credentials)?.status()?, json),
-        Look::Jobs(Asking { target, json }) => show(&target.cluster(credentials)?.survey()?.jobs(), json),
+        Look::Jobs { asking: Asking { target, json }, past, job, count } => {
+            let mut survey = target.cluster(credentials)?.survey()?;
+            if past { show(&survey.past(job, count)?, json) } else { show(&survey.jobs()?, json) }
+        }
         Look::Memory { asking: Asking { target, json }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show(&survey.memory(job), json)
@@ -25,8 +28,7 @@ pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
             show(&target.cluster(credentials)?.survey()?.explain(handle), json)
         }
         Look::Logs { asking: Asking { target, json }, job, task, lines } => {
-            let (mut survey, job) = survey_of(target, job, credentials)?;
-            show(&survey.logs(&LogQuery { job, task }, lines), json)
+            show(&target.cluster(credentials)?.survey()?.logs(job.job.as_deref(), task, lines)?, json)
         }
         Look::Timeline { asking: Asking { target, .. }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;

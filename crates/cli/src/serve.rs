@@ -8,11 +8,12 @@ use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tenure_core::Platform;
 use tenure_head::{HeadOptions, HeadServer, Keeping};
+use tenure_insight::History;
 use tenure_link::{BindError, Credentials};
 use tenure_node::{NodeOptions, RunningNode, StartError, Stopped};
 use tracing::{info, warn};
@@ -28,11 +29,13 @@ const FORWARDED_SIGTERM: i32 = SIGUSR1;
 
 static HAS_HANDLED_SHUTDOWN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
-pub(crate) fn head(arguments: arguments::Head, credentials: Credentials) -> Result<()> {
-    let arguments::Head { host, port, dir, etcd } = arguments;
+pub(crate) fn head(arguments: arguments::Head, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
+    let arguments::Head { host, port, dir, history, history_days, etcd } = arguments;
     let keeping = etcd.options().map(Keeping::Etcd).or(dir.map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
+    let history = history.map(|address| History::open(address, history_days.into(), interpreter)).transpose();
+    let history = history.map_err(|error| anyhow!("cannot use --history: {error}"))?;
     let mut signals = prepare(&credentials)?;
-    let server = HeadServer::start(HeadOptions { host, port, keeping, credentials })?;
+    let server = HeadServer::start(HeadOptions { host, port, keeping, history, credentials })?;
     info!(address = %server.address(), "the head is listening");
     // A head is still of use when nobody reads its output.
     let address = server.address();

@@ -22,7 +22,7 @@ use std::thread::{self, JoinHandle};
 
 pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer};
 pub use records::decode_records;
-use tenure_insight::{Cluster, Dashboard};
+use tenure_insight::{Cluster, Dashboard, History, Ledger};
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -40,6 +40,7 @@ pub struct HeadOptions {
     /// 0 is any free port.
     pub port: u16,
     pub keeping: Keeping,
+    pub history: Option<History>,
     pub credentials: Credentials,
 }
 
@@ -66,8 +67,8 @@ pub enum StartError {
 }
 
 /// A running head. Dropping it stops the head and frees its port.
-#[derive(Debug)]
 pub struct HeadServer {
+    ledger: Arc<Ledger>,
     address: SocketAddr,
     ended: Arc<OnceLock<()>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
@@ -75,18 +76,20 @@ pub struct HeadServer {
 
 impl HeadServer {
     pub fn start(options: HeadOptions) -> Result<Self, StartError> {
-        let HeadOptions { host, port, keeping, credentials } = options;
+        let HeadOptions { host, port, keeping, history, credentials } = options;
         let (runtime, callers) = (start_runtime("tenure-head-io")?, start_runtime("tenure-callers")?);
         let listener = {
             let _within = callers.enter();
             Listener::bind(host, port)?
         };
         let address = listener.address();
-        let lobby = Arc::new(Lobby::new(callers.handle().clone()));
+        let cluster = Cluster { heads: address.into(), credentials: credentials.clone() };
+        let ledger = Arc::new(Ledger::new(history, cluster.clone())?);
+        let lobby = Arc::new(Lobby::new(callers.handle().clone(), ledger.clone()));
         let support = Support { fingerprint: credentials.fingerprint(), calls: lobby.calls.clone() };
         let office = Office::open(keeping, port, address, support)?;
         let (calls, tunnels) = (lobby.clone(), lobby.clone());
-        let dashboard = Dashboard::new(Cluster { heads: address.into(), credentials: credentials.clone() });
+        let dashboard = Dashboard::new(cluster);
         let visits = lobby.clone();
         // The dashboard calls this head as any command would, and such a call makes a standby challenge the leader.
         let browse = move |socket| {
@@ -122,7 +125,7 @@ impl HeadServer {
                 }
             });
         })?;
-        Ok(Self { address, ended, running: Some((stop, thread)) })
+        Ok(Self { ledger, address, ended, running: Some((stop, thread)) })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -151,6 +154,7 @@ impl Drop for EndSignal {
 impl Drop for HeadServer {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.take() {
+            self.ledger.flush();
             drop(stop);
             let _ = thread.join();
         }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_core::election::STRANDED_AFTER;
-use tenure_core::{ConnectionId, HeadEvent};
+use tenure_core::{ConnectionId, HeadEvent, ToHead, ToLedger};
+use tenure_insight::Ledger;
 use tenure_link::{NodeCall, was_closed_by_kernel};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -25,6 +26,7 @@ type Post = mpsc::Sender<Inbound>;
 pub(crate) struct Lobby {
     /// The runtime that does handshakes, and all else that must not delay a heartbeat.
     pub(crate) callers: Handle,
+    pub(crate) ledger: Arc<Ledger>,
     /// The way to the latest term's loop. It is closed if that term is over.
     post: watch::Sender<Option<Post>>,
     /// How many have waited too long for it to be chance.
@@ -37,9 +39,9 @@ pub(crate) struct Lobby {
 }
 
 impl Lobby {
-    pub(crate) fn new(callers: Handle) -> Self {
+    pub(crate) fn new(callers: Handle, ledger: Arc<Ledger>) -> Self {
         let (post, stranded, calls, connections_made, members) = Default::default();
-        Self { callers, post, stranded, calls, connections_made, members }
+        Self { callers, ledger, post, stranded, calls, connections_made, members }
     }
 
     /// Lets every call through, for as long as `post` is open.
@@ -73,7 +75,8 @@ impl Lobby {
             () = self.count_as_stranded() => unreachable!("it counts for as long as the wait lasts"),
         };
         let Ok(post) = post else { return call.decline().await };
-        converse(call, ConnectionId(self.connections_made.fetch_add(1, Ordering::Relaxed)), post).await;
+        let connection = ConnectionId(self.connections_made.fetch_add(1, Ordering::Relaxed));
+        converse(call, connection, post, &self.ledger).await;
     }
 
     async fn wait_to_lead(&self) -> Post {
@@ -106,16 +109,36 @@ impl Drop for Counted<'_> {
 }
 
 /// It ends with the term at the latest, since that drops the queue's sender.
-async fn converse(call: NodeCall, connection: ConnectionId, post: Post) {
+async fn converse(call: NodeCall, connection: ConnectionId, post: Post, ledger: &Arc<Ledger>) {
     let tell = async |inbound| drop(post.send(inbound).await);
     let (sender, outgoing) = mpsc::channel(QUEUE_MESSAGES);
+    let caller = sender.downgrade();
     let (taken, turn) = oneshot::channel();
     tell(Inbound::Opened { connection, sender, taken }).await;
     // A stuck loop must not take calls, or nodes would come back to it and never stir a standby.
     if turn.await.is_err() {
         return call.decline().await;
     }
-    let deliver = |message| tell(Inbound::Event(HeadEvent::Received(connection, message)));
+    let deliver = |message| {
+        let event = match message {
+            ToHead::Ledger(message) => {
+                // The verdict is what ends the job on the nodes, so a kill works even if the driver is paused.
+                let verdict = if let ToLedger::Kill { driver, .. } = message {
+                    Some(HeadEvent::Gone(driver))
+                } else {
+                    None
+                };
+                ledger.on_message(message, &caller);
+                verdict
+            }
+            message => Some(HeadEvent::Received(connection, message)),
+        };
+        async move {
+            if let Some(event) = event {
+                tell(Inbound::Event(event)).await;
+            }
+        }
+    };
     let outcome = call.converse(outgoing, deliver).await;
     debug!(?connection, ?outcome, "a connection ended");
     let ending = match outcome {
@@ -134,8 +157,10 @@ mod tests {
     #[tokio::test]
     async fn a_call_is_not_taken_by_a_head_whose_loop_is_stuck() {
         let credentials = Credentials::new(&Secret::new("secret"), PythonVersion { major: 3, minor: 11 });
-        let (lobby, listener) =
-            (Arc::new(Lobby::new(Handle::current())), Listener::bind([127, 0, 0, 1].into(), 0).unwrap());
+        let (lobby, listener) = (
+            Arc::new(Lobby::new(Handle::current(), Arc::default())),
+            Listener::bind([127, 0, 0, 1].into(), 0).unwrap(),
+        );
         let (post, mut inbox) = mpsc::channel(8);
         lobby.open(post);
         let heads = listener.address().into();

@@ -158,6 +158,7 @@ impl Shell {
             HeadEffect::Save(members) => {
                 self.term.append(&members.iter().cloned().map(RosterRecord::Line).collect::<Vec<_>>())?;
                 members.iter().for_each(log);
+                members.iter().for_each(|member| lobby.ledger.on_member(member));
             }
             HeadEffect::Replace(records) => self.term.replace(&records)?,
             HeadEffect::Send(connection, message) => {

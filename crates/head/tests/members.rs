@@ -23,7 +23,8 @@ fn credentials() -> Credentials {
 
 fn start_head(folder: &Path) -> HeadServer {
     let (host, keeping) = (Ipv4Addr::LOCALHOST.into(), Keeping::Folder(folder.join("head")));
-    HeadServer::start(HeadOptions { host, port: 0, keeping, credentials: credentials() }).unwrap()
+    HeadServer::start(HeadOptions { host, port: 0, keeping, history: None, credentials: credentials() })
+        .unwrap()
 }
 
 async fn connect(head: &HeadServer, folder: &Path) -> Network {

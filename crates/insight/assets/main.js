@@ -1,10 +1,11 @@
 // Shows the page that the address names. A page stops asking when its signal is aborted.
 
+import { history } from "./history.js";
 import { logs, memory } from "./lists.js";
 import { overview } from "./overview.js";
 import { result } from "./result.js";
 
-const pages = new Map(Object.entries({ overview, memory, logs, result }));
+const pages = new Map(Object.entries({ overview, history, memory, logs, result }));
 let showing = new AbortController();
 
 function show() {

@@ -1,5 +1,5 @@
 // The first page: plots, jobs and the map of nodes.
-// The head keeps no history, so the plots are of what has been seen since the dashboard was opened.
+// The head keeps no time series, so the plots are of what has been seen since the dashboard was opened.
 
 import { nodeMap } from "./map.js";
 import {
@@ -11,6 +11,7 @@ import {
   card,
   faint,
   html,
+  jobName,
   keepFresh,
   link,
   number,
@@ -97,7 +98,6 @@ function progress({ submitted, succeeded, failed, pending, rebuilt }) {
 }
 
 function jobRows(job) {
-  const name = [job.program ?? "?", " ", html("span", { class: "faint mono" }, job.id.slice(0, 8))];
   const age = job.state === "running" ? faint(` for ${span(Math.max(0, Date.now() / 1000 - job.started))}`) : null;
   const timeline = html("a", { href: `api/timeline?job=${job.id}`, download: `timeline-${job.id}.json` }, "timeline");
   const links = [
@@ -111,13 +111,13 @@ function jobRows(job) {
   const largest = job.lines.toSorted((a, b) => b.tasks.submitted - a.tasks.submitted).slice(0, LINES_SHOWN);
   const lines = job.lines.filter((line) => largest.includes(line));
   return [
-    ["job", name, [badge(job.state), age], ...counts, span(job.busy_seconds), links],
+    ["job", jobName(job), html("span", { title: job.reason ?? "" }, badge(job.state), age), ...counts, span(job.busy_seconds), links],
     ...lines.map((line) => ["line", line.maker ?? "?", place(line), ...progress(line.tasks)]),
   ];
 }
 
 function jobsCard(answer) {
-  const running = answer.jobs.filter((job) => job.state === "running").length;
+  const running = answer.jobs.filter((job) => job.ended === null).length;
   const headings = ["Job, and its tasks", "", "Progress", "#Done", "#Pending", "#Failed", "#Rebuilt", "#Busy", "#"];
   const rows = answer.jobs.slice(0, running + ENDED_SHOWN).flatMap(jobRows);
   return card("Jobs", faint(`${running} running`), rows.length ? table(headings, rows) : null, warnings(answer));

@@ -66,6 +66,11 @@ export const faint = (...children) => html("span", { class: "faint" }, children)
 export const badge = (state) => html("span", { class: `badge ${state}` }, state.replace("_", " "));
 export const link = (page, parameters, text) =>
   html("a", { href: `#${page}?${new URLSearchParams(parameters)}` }, text);
+export const jobName = ({ name, id }) => [
+  link("history", { job: name }, name),
+  " ",
+  html("span", { class: "faint mono" }, id.slice(0, 8)),
+];
 export const shortPlace = ({ file, line }) => (file ? `${file.split("/").at(-1)}:${line}` : "");
 export const place = (origin) => html("span", { class: "faint mono", title: origin.file ?? "" }, shortPlace(origin));
 

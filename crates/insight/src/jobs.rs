@@ -1,7 +1,7 @@
 //! `tenure jobs`: each job, and how the tasks from each of its lines are getting on.
 //!
-//! Tasks are counted by their owners, so those counts end with the job. Runs are counted by the nodes that
-//! ran them, and outlast it.
+//! Tasks are counted by their owners, and runs by the nodes that ran them. The head's ledger adds how each job has ended,
+//! and what owners and nodes that are gone had counted.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,16 +9,19 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tenure_core::{Effort, JobId, Progress, Question, Site, SiteTable, Verdict, Workload};
+use tenure_core::{
+    Effort, JobDescription, JobId, Profile, Progress, Question, Site, SiteTable, ToLedger, Verdict, Workload,
+};
 
-use crate::Survey;
+use crate::history::{Record, State};
 use crate::survey::{AT_ONCE, ROWS, Unanswered};
 use crate::words::{self, Origin, table};
+use crate::{Error, Survey};
 
 /// Text shows this many of a job's lines.
 const LINES_SHOWN: usize = 10;
-/// Nodes remember jobs that the roster has forgotten. So many of those are listed.
-const FORGOTTEN_JOBS: usize = 1024;
+/// Text shows this many of the jobs that have ended.
+const ENDED_SHOWN: usize = 20;
 
 #[derive(Debug, Serialize)]
 pub struct Jobs {
@@ -31,25 +34,23 @@ pub struct Jobs {
 struct Job {
     id: String,
     state: State,
-    program: Option<String>,
-    hostname: Option<String>,
-    pid: Option<u32>,
-    started: Option<f64>,
-    /// `None` unless its driver answered.
+    reason: Option<String>,
+    name: String,
+    /// The same as `name`.
+    program: String,
+    user: String,
+    account: String,
+    hostname: String,
+    pid: u32,
+    started: f64,
+    /// `None` until it has ended.
+    ended: Option<f64>,
+    /// `None` if it is running, and its driver did not answer.
     tasks: Option<Tasks>,
     running: u64,
     runs: u64,
     busy_seconds: f64,
     lines: Vec<Line>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum State {
-    Running,
-    /// Its driver was declared dead for its silence, and may yet come back.
-    Silent,
-    Ended,
 }
 
 #[derive(Debug, Serialize)]
@@ -73,9 +74,18 @@ struct Counts {
 }
 
 impl Survey {
-    pub fn jobs(&mut self) -> Jobs {
-        let counts: BTreeMap<_, _> = self.drivers().map(|(job, _)| (job, Counts::default())).collect();
-        let most_jobs = counts.len() + FORGOTTEN_JOBS;
+    pub fn jobs(&mut self) -> Result<Jobs, Error> {
+        let records: Vec<(JobId, Record)> = self.ask_ledger(ToLedger::Recent)?;
+        let mut records = BTreeMap::from_iter(records);
+        for (job, profile) in self.drivers() {
+            let state = match self.member(job.driver()).and_then(|member| member.verdict) {
+                None => State::Running,
+                Some(Verdict::Silent) => State::Silent,
+                Some(Verdict::Gone) => continue,
+            };
+            records.entry(job).or_insert_with(|| unreported(job, profile, state));
+        }
+        let counts: BTreeMap<_, _> = records.keys().map(|&job| (job, Counts::default())).collect();
         let merged = RefCell::new((counts, SiteTable::new(ROWS)));
         // The answers that are on their way together have twice as many rows as are kept.
         let rows = (2 * ROWS / self.living().count().clamp(1, AT_ONCE)) as u32;
@@ -83,9 +93,7 @@ impl Survey {
             let Workload { submitted, worked } = node.ask(Question::Workload { rows }).await?;
             let (counts, sites) = &mut *merged.borrow_mut();
             for (job, effort) in worked {
-                if counts.len() < most_jobs || counts.contains_key(&job) {
-                    counts.entry(job).or_default().effort += effort;
-                }
+                counts.entry(job).and_modify(|counts| counts.effort += effort);
             }
             submitted.into_iter().for_each(|(job, site, progress)| sites.add(job, site, progress));
             Ok(())
@@ -95,30 +103,46 @@ impl Survey {
         for (job, site, progress) in sites.rows().filter(|(job, ..)| answered.contains_key(&job.driver())) {
             counts.entry(job).or_default().by_site.insert(site, progress);
         }
-        let describe = |(job, counts)| self.job(job, counts, answered.contains_key(&job.driver()));
-        let mut jobs: Vec<_> = counts.into_iter().map(describe).collect();
-        jobs.sort_by_key(|job| (job.state, job.started.map_or(0, |started| -(started * 1e6) as i64)));
-        Jobs { jobs, unanswered: self.unanswered() }
+        let describe = |(job, record): (JobId, _)| {
+            Job::new(record, counts.remove(&job).unwrap_or_default(), answered.contains_key(&job.driver()))
+        };
+        let mut jobs: Vec<_> = records.into_iter().map(describe).collect();
+        jobs.sort_by_key(|job| (job.state.has_ended(), -(job.ended.unwrap_or(job.started) * 1e6) as i64));
+        Ok(Jobs { jobs, unanswered: self.unanswered() })
     }
+}
 
-    fn job(&self, job: JobId, Counts { effort, by_site }: Counts, has_answered: bool) -> Job {
-        let (profile, mut total) = (self.profile(job.driver()), Progress::default());
+/// A job whose driver has yet to report to this head.
+fn unreported(job: JobId, profile: &Profile, state: State) -> Record {
+    let Profile { program: name, hostname, pid, started, .. } = profile.clone();
+    Record::new(job, JobDescription { name, hostname, pid, started, ..JobDescription::default() }, state)
+}
+
+impl Job {
+    fn new(record: Record, Counts { effort, by_site }: Counts, has_answered: bool) -> Self {
+        let (recorded, mut total) = (record.totals(), Progress::default());
         by_site.values().for_each(|progress| total += *progress);
-        Job {
-            id: job.to_string(),
-            state: match self.member(job.driver()).map(|member| member.verdict) {
-                Some(None) => State::Running,
-                Some(Some(Verdict::Silent)) => State::Silent,
-                Some(Some(Verdict::Gone)) | None => State::Ended,
+        let Record { id, name, user, account, hostname, pid, started, until, state, reason, .. } = record;
+        Self {
+            id,
+            state,
+            reason,
+            program: name.clone(),
+            name,
+            user,
+            account,
+            hostname,
+            pid,
+            started,
+            ended: state.has_ended().then_some(until),
+            tasks: if state.has_ended() {
+                Some(recorded.progress().into())
+            } else {
+                has_answered.then(|| total.into())
             },
-            program: self.program(job),
-            hostname: profile.map(|profile| profile.hostname.clone()),
-            pid: profile.map(|profile| profile.pid),
-            started: profile.map(|profile| words::seconds(profile.started)),
-            tasks: has_answered.then(|| total.into()),
             running: effort.running,
-            runs: effort.runs,
-            busy_seconds: effort.busy_us as f64 / 1e6,
+            runs: effort.runs.max(recorded.runs),
+            busy_seconds: (effort.busy_us as f64 / 1e6).max(recorded.busy_seconds),
             lines: by_site
                 .iter()
                 .map(|(site, &each)| Line { origin: site.into(), tasks: each.into() })
@@ -151,10 +175,18 @@ impl fmt::Display for Jobs {
             return write!(f, "No job is running, and none has lately.{}", self.unanswered);
         }
         let headings = [
-            "JOB", "PROGRAM", "STATE", "DRIVER", "AGE", "DONE", "PENDING", "FAILED", "REBUILT", "RUNNING",
-            "RUNS", "BUSY",
+            "JOB", "NAME", "USER", "ACCOUNT", "STATE", "DRIVER", "AGE", "DONE", "PENDING", "FAILED",
+            "REBUILT", "RUNNING", "RUNS", "BUSY",
         ];
-        f.write_str(&table(headings, self.jobs.iter().map(Job::row)))?;
+        let running = self.jobs.iter().filter(|job| !job.state.has_ended()).count();
+        let shown = || self.jobs.iter().take(running + ENDED_SHOWN);
+        f.write_str(&table(headings, shown().map(Job::row)))?;
+        if self.jobs.len() > running + ENDED_SHOWN {
+            f.write_str("\n...and more; `tenure jobs --past` has them.")?;
+        }
+        f.write_str(&words::paragraph(
+            shown().filter_map(|job| Some(job.state.explain(&job.id, job.reason.as_ref()?))),
+        ))?;
         for job in self.jobs.iter().filter(|job| !job.lines.is_empty()) {
             let mut lines: Vec<_> = job.lines.iter().collect();
             lines.sort_by_key(|Line { tasks, .. }| {
@@ -175,19 +207,18 @@ impl fmt::Display for Jobs {
 }
 
 impl Job {
-    fn row(&self) -> [String; 12] {
+    fn row(&self) -> [String; 14] {
         let unknown = || "-".to_owned();
         let [done, pending, failed, rebuilt] =
             self.tasks.as_ref().map_or_else(|| std::array::from_fn(|_| unknown()), Tasks::cells);
         [
             self.id.clone(),
-            self.program.clone().unwrap_or_else(unknown),
-            format!("{:?}", self.state).to_lowercase(),
-            self.hostname
-                .as_ref()
-                .zip(self.pid)
-                .map_or_else(unknown, |(host, pid)| format!("{host}, pid {pid}")),
-            self.started.map_or_else(unknown, words::since),
+            self.name.clone(),
+            self.user.clone(),
+            self.account.clone(),
+            self.state.word(),
+            format!("{}, pid {}", self.hostname, self.pid),
+            words::since(self.started),
             done,
             pending,
             failed,

@@ -1,6 +1,6 @@
 //! Who is responsible for each result, and how the cluster is getting on.
 //!
-//! Nothing is collected ahead of time. Each answer starts from the head's roster, puts its questions to the
+//! Only the record of jobs is collected ahead of time. Each other answer starts from the head's roster, puts its questions to the
 //! nodes that know, and names those that did not reply. It serialises as `--json` prints it, and displays as
 //! people read it.
 //!
@@ -9,11 +9,15 @@
 //! | `survey` | nothing: it carries the questions |
 //! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
 //! | `status`, `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
+//! | `history` | `jobs --past`, from the record that the head keeps |
+//! | `kill` | `tenure kill` |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
 
 mod dashboard;
 mod explain;
+mod history;
 mod jobs;
+mod kill;
 mod logs;
 mod memory;
 mod metrics;
@@ -25,6 +29,7 @@ mod words;
 
 pub use dashboard::{Dashboard, Visit};
 pub use explain::Explanation;
+pub use history::{History, Ledger, Past};
 pub use jobs::Jobs;
 pub use logs::Log;
 pub use memory::Memory;

@@ -1,44 +1,88 @@
-//! `tenure logs`: what tasks have printed, from the disks of the nodes that ran them.
+//! `tenure logs`: what tasks have printed, from the disks of the nodes that ran them, or from the history.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use serde::Serialize;
-use tenure_core::{Inquiry, LogQuery, Logged, Logs, NodeId};
+use serde::{Deserialize, Serialize};
+use tenure_core::{Inquiry, JobId, LogQuery, Logged, Logs, Moment, NodeId, ToLedger, Window};
 
-use crate::Survey;
 use crate::newest::Merger;
 use crate::survey::Unanswered;
 use crate::words::{self, bytes};
+use crate::{Error, Survey};
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Log {
     /// Oldest first, by their nodes' clocks.
     lines: Vec<Line>,
     lost_bytes: u64,
     /// Whether some of the lines that were asked for are left out, because the answer would be too large.
     is_partial: bool,
+    /// Why the history could not be read.
+    trouble: Option<String>,
+    #[serde(skip_deserializing)]
     unanswered: Unanswered,
 }
 
-#[derive(Debug, Serialize)]
-struct Line {
-    at: f64,
+/// The history stores these, so a field may be added, with a default, and none may be removed.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Line {
+    pub at: f64,
     job: String,
-    node: String,
+    pub node: String,
     pid: u32,
     task: String,
     task_id: Option<String>,
-    stream: &'static str,
+    stream: String,
     text: String,
 }
 
 impl Survey {
-    /// The last so many lines.
-    pub fn logs(&mut self, query: &LogQuery, count: u32) -> Log {
+    /// The last `count` lines. Those of a job that has ended come from the history too, since its nodes may be gone.
+    pub fn logs(&mut self, job: Option<&str>, task: Option<String>, count: u32) -> Result<Log, Error> {
+        let saved = |job| {
+            let question = ToLedger::SavedLog { job, task: task.clone(), lines: count };
+            self.ask_ledger::<Result<Option<Log>, String>>(question)?.map_err(Error::History)
+        };
+        let job = match job.map(|text| self.find_job(text)).transpose() {
+            Err(Error::NoSuchJob(text)) => return saved(text.clone())?.ok_or(Error::NoSuchJob(text)),
+            found => found?,
+        };
+        let saved = job.filter(|job| !self.is_alive(job.driver())).map(|job| saved(job.to_string()));
+        let nodes = self.living().map(|node| (node, Moment(0))).collect();
+        let (merger, lost_bytes) = self.gather_lines(&LogQuery { job, task }, count, &nodes);
+        let has_older = merger.is_partial();
+        let lines: Vec<_> = merger.into_items().map(Line::new).collect();
+        let is_partial = has_older && lines.len() < count as usize;
+        let mut log = Log { lines, lost_bytes, is_partial, trouble: None, unanswered: self.unanswered() };
+        match saved {
+            Some(Ok(Some(saved))) => log.merge(saved, count as usize),
+            Some(Err(error)) => log.trouble = Some(format!("Saved lines are left out: {error}.")),
+            _ => {}
+        }
+        Ok(log)
+    }
+
+    /// The lines that a job has printed on each of these nodes from that date on. It moves the dates past those lines.
+    pub(crate) fn new_lines(&mut self, job: JobId, since: &mut BTreeMap<NodeId, Moment>) -> Vec<Line> {
+        let (merger, _) = self.gather_lines(&LogQuery { job: Some(job), task: None }, u32::MAX, since);
+        let pass =
+            |(node, line): &(NodeId, Logged)| _ = since.insert(*node, Moment(line.at.0.saturating_add(1)));
+        merger.into_items().inspect(pass).map(Line::new).collect()
+    }
+
+    /// Also returns how many bytes those nodes have not kept.
+    fn gather_lines(
+        &mut self,
+        query: &LogQuery,
+        count: u32,
+        since: &BTreeMap<NodeId, Moment>,
+    ) -> (Merger<Logged>, u64) {
         let merger = Merger::new(count);
-        let losses = self.interview_all(async |node| {
+        let losses = self.interview(since.keys().copied().collect(), async |node| {
             let (id, mut lost_bytes) = (node.id, 0);
-            let ask = async |window| {
+            let ask = async |window: Window| {
+                let window = Window { since: window.since.max(since[&id]), ..window };
                 let logs: Logs = node.inquire(Inquiry::Logs(query.clone(), window)).await?;
                 lost_bytes = logs.lost_bytes;
                 Ok(logs.lines)
@@ -46,19 +90,34 @@ impl Survey {
             merger.gather(id, ask).await?;
             Ok(lost_bytes)
         });
-        let has_older = merger.is_partial();
-        let lines: Vec<_> = merger.into_items().map(Line::new).collect();
-        let is_partial = has_older && lines.len() < count as usize;
-        Log {
-            lines,
-            lost_bytes: words::total(losses.into_values()),
-            is_partial,
-            unanswered: self.unanswered(),
-        }
+        (merger, words::total(losses.into_values()))
+    }
+}
+
+impl Log {
+    pub(crate) fn saved(lines: Vec<Line>, is_partial: bool) -> Self {
+        Self { lines, lost_bytes: 0, is_partial, trouble: None, unanswered: Unanswered::default() }
+    }
+
+    /// Adds the saved lines that are older than any that their node has given.
+    fn merge(&mut self, saved: Self, count: usize) {
+        let oldest: BTreeMap<_, _> =
+            self.lines.iter().rev().map(|line| (line.node.clone(), line.at)).collect();
+        self.lines.extend(
+            saved.lines.into_iter().filter(|line| oldest.get(&line.node).is_none_or(|&at| line.at < at)),
+        );
+        self.lines.sort_by(|a, b| a.at.total_cmp(&b.at));
+        self.lines.drain(..self.lines.len().saturating_sub(count));
+        self.is_partial |= saved.is_partial;
     }
 }
 
 impl Line {
+    /// `task` is a name, or a first handle.
+    pub(crate) fn is_of(&self, task: Option<&str>) -> bool {
+        task.is_none_or(|task| self.task == task || self.task_id.as_deref() == Some(task))
+    }
+
     fn new((node, Logged { at, job, printed }): (NodeId, Logged)) -> Self {
         Self {
             at: words::seconds(at),
@@ -67,7 +126,7 @@ impl Line {
             pid: printed.pid,
             task: printed.task,
             task_id: printed.id.map(|id| id.to_string()),
-            stream: if printed.to_stderr { "stderr" } else { "stdout" },
+            stream: if printed.to_stderr { "stderr" } else { "stdout" }.to_owned(),
             text: printed.text,
         }
     }
@@ -87,6 +146,7 @@ impl fmt::Display for Log {
         if self.is_partial {
             f.write_str("\nOlder lines do not fit in one answer. Narrow it with --job or --task.")?;
         }
+        self.trouble.iter().try_for_each(|trouble| write!(f, "\n{trouble}"))?;
         self.unanswered.fmt(f)
     }
 }

@@ -11,12 +11,16 @@ use std::{fmt, io};
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use tenure_core::{Cursor, Inquiry, JobId, Member, NodeId, Page, Peer, Profile, Question, Report, Usage};
+use serde::de::DeserializeOwned;
+use tenure_core::{
+    Cursor, Inquiry, JobId, JobOutcome, Member, NodeId, Page, Peer, Profile, Question, Report, ToLedger,
+    Usage,
+};
 use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
-use crate::Status;
+use crate::{Past, Status};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const AT_ONCE: usize = 128;
@@ -40,6 +44,14 @@ pub enum Error {
     NoSuchJob(String),
     #[error("several jobs have an id that starts with {0:?}; give more of it")]
     SeveralJobs(String),
+    #[error(
+        "no running job has the name {0:?}, or an id that starts so (give 4 digits or more); `tenure jobs` lists them"
+    )]
+    NoRunningJob(String),
+    #[error("several running jobs match {:?}; give one of their ids: {}", .0, .1.join(", "))]
+    SeveralRunningJobs(String, Vec<String>),
+    #[error("{0}")]
+    History(String),
 }
 
 /// Its methods block, and are not to be called from within a runtime.
@@ -51,7 +63,7 @@ pub struct Survey {
 }
 
 /// The nodes whose part of an answer is missing.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub(crate) struct Unanswered(Vec<Silence>);
 
 #[derive(Debug, Serialize)]
@@ -74,6 +86,12 @@ impl Cluster {
     /// Asks these nodes to drain, and does not wait for them.
     pub fn drain(&self, nodes: &[NodeId]) -> Result<Status, Error> {
         Ok(runtime()?.block_on(tenure_link::drain(nodes, &self.heads, &self.credentials))?.into())
+    }
+
+    /// Tells the head how a driver's process is exiting. If the head cannot be told in time, the job is recorded as lost.
+    pub fn report_exit(&self, job: JobId, outcome: JobOutcome, patience: Duration) {
+        let report = tenure_link::ask_ledger(ToLedger::Exited(job, outcome), &self.heads, &self.credentials);
+        let _ = runtime().map(|runtime| runtime.block_on(async { timeout(patience, report).await }));
     }
 
     pub fn survey(&self) -> Result<Survey, Error> {
@@ -103,6 +121,23 @@ impl Survey {
             (None, _, Ok(id)) if text.len() == 16 => Ok(JobId::of_driver(NodeId(id))),
             (None, ..) => Err(Error::NoSuchJob(text.to_owned())),
         }
+    }
+
+    /// The last `count` jobs that have ended, or only those that have this name or an id that starts so.
+    pub fn past(&self, job: Option<String>, count: u32) -> Result<Past, Error> {
+        self.ask_ledger(ToLedger::Past { job, count })
+    }
+
+    pub(crate) fn ask_ledger<T: DeserializeOwned>(&self, question: ToLedger) -> Result<T, Error> {
+        let Cluster { heads, credentials } = &self.cluster;
+        let json = self.runtime.block_on(tenure_link::ask_ledger(question, heads, credentials))?;
+        serde_json::from_str(&json)
+            .map_err(|error| Error::History(format!("cannot read the head's answer: {error}")))
+    }
+
+    /// Whether the node was asked something, and did not answer.
+    pub(crate) fn was_silent(&self, node: NodeId) -> bool {
+        self.silent.contains_key(&node)
     }
 
     pub(crate) fn status(&self) -> Status {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Serialize, Serializer};
 use tenure_core::{Moment, NodeId, Site, UNIT};
@@ -90,9 +90,32 @@ pub(crate) fn seconds(Moment(micros): Moment) -> f64 {
     micros as f64 / 1e6
 }
 
+/// In seconds since 1970.
+pub(crate) fn now() -> f64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
+/// A time in seconds since 1970, as in `2027-01-08T23:00:05Z`.
+pub(crate) fn date(seconds: f64) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs((seconds as u64).min(END_OF_9999)))
+        .to_string()
+}
+
+/// Users' text, without the control characters that a terminal would act on.
+pub(crate) fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+/// Each sentence has a line, after an empty one. With no sentences it is empty.
+pub(crate) fn paragraph(sentences: impl Iterator<Item = String>) -> String {
+    let lines: String = sentences.map(|sentence| "\n".to_owned() + &sentence).collect();
+    if lines.is_empty() { lines } else { format!("\n{lines}") }
+}
+
 /// How long ago a time in seconds since 1970 was.
 pub(crate) fn since(seconds: f64) -> String {
-    span((UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() - seconds).max(0.0))
+    span((now() - seconds).max(0.0))
 }
 
 pub(crate) fn span(seconds: f64) -> String {
@@ -113,12 +136,17 @@ pub(crate) fn table<const COLUMNS: usize>(
     headings: [&str; COLUMNS],
     rows: impl IntoIterator<Item = [String; COLUMNS]>,
 ) -> String {
-    let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
-    let widths: [_; COLUMNS] = std::array::from_fn(|at| {
-        rows.iter().map(|row| row[at].chars().count().min(WIDEST_COLUMN)).max().unwrap_or(0)
-    });
-    let line = |row: &[String; COLUMNS]| {
-        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+    columns([headings.map(String::from)].into_iter().chain(rows).map(Vec::from).collect())
+}
+
+/// The same, for a number of columns that varies. The first row has the headings.
+pub(crate) fn columns(rows: Vec<Vec<String>>) -> String {
+    let width =
+        |at: usize| rows.iter().map(|row| row[at].chars().count().min(WIDEST_COLUMN)).max().unwrap_or(0);
+    let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells: Vec<_> =
+            row.iter().zip(&widths).map(|(cell, width)| format!("{:width$}", printable(cell))).collect();
         cells.join("  ").trim_end().to_owned()
     };
     rows.iter().map(line).collect::<Vec<_>>().join("\n")

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use tenure_core::{FromHead, Member, NodeId, ToHead, Usage};
+use tenure_core::{FromHead, FromLedger, Member, NodeId, ToHead, ToLedger, Usage};
 use tokio::time::{Instant, timeout};
 
 use crate::search::Search;
@@ -19,24 +19,37 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
 pub type Roster = Vec<(Member, Usage)>;
 
 pub async fn roster(heads: &Heads, us: &Credentials) -> Result<Roster, HeadError> {
-    ask_the_leader(&ToHead::Status, heads, us)
-        .await
-        .map_err(|cause| HeadError { heads: heads.clone(), cause })
+    ask_the_leader(&ToHead::Status, as_roster, heads, us).await
 }
 
 /// Like [`roster`], but the head first tells those of these nodes that it is in touch with to drain.
 pub async fn drain(nodes: &[NodeId], heads: &Heads, us: &Credentials) -> Result<Roster, HeadError> {
-    let question = ToHead::Drain(nodes.into());
-    ask_the_leader(&question, heads, us).await.map_err(|cause| HeadError { heads: heads.clone(), cause })
+    ask_the_leader(&ToHead::Drain(nodes.into()), as_roster, heads, us).await
 }
 
-async fn ask_the_leader(question: &ToHead, heads: &Heads, us: &Credentials) -> Result<Roster, DialError> {
+/// The answer is JSON.
+pub async fn ask_ledger(question: ToLedger, heads: &Heads, us: &Credentials) -> Result<String, HeadError> {
+    let as_answer =
+        |word| if let FromHead::Ledger(FromLedger::Answer(json)) = word { Some(json) } else { None };
+    ask_the_leader(&ToHead::Ledger(question), as_answer, heads, us).await
+}
+
+fn as_roster(word: FromHead) -> Option<Roster> {
+    if let FromHead::Status(roster) = word { Some(roster) } else { None }
+}
+
+async fn ask_the_leader<T>(
+    question: &ToHead,
+    as_answer: fn(FromHead) -> Option<T>,
+    heads: &Heads,
+    us: &Credentials,
+) -> Result<T, HeadError> {
     let (mut search, began) = (Search::begin(heads, us), Instant::now());
-    loop {
+    let cause = loop {
         let failure = match search.next().await {
             Ok(wire) => {
-                let failure = match timeout(ANSWER_TIMEOUT, ask(question, wire)).await {
-                    Ok(Ok(roster)) => return Ok(roster),
+                let failure = match timeout(ANSWER_TIMEOUT, ask(question, as_answer, wire)).await {
+                    Ok(Ok(answer)) => return Ok(answer),
                     Ok(Err(error)) => DialError::Broke(error),
                     Err(_) => DialError::Silent,
                 };
@@ -45,20 +58,21 @@ async fn ask_the_leader(question: &ToHead, heads: &Heads, us: &Credentials) -> R
                 failure
             }
             Err(error) if error.is_standby() => error,
-            Err(error) => return Err(error),
+            Err(error) => break error,
         };
         if began.elapsed() > ELECTION_PATIENCE {
-            return Err(failure);
+            break failure;
         }
-    }
+    };
+    Err(HeadError { heads: heads.clone(), cause })
 }
 
-async fn ask(question: &ToHead, wire: Wire) -> io::Result<Roster> {
+async fn ask<T>(question: &ToHead, as_answer: fn(FromHead) -> Option<T>, wire: Wire) -> io::Result<T> {
     let mut wire = wire.settle(head::GAUGE)?;
     wire.queue(question);
     loop {
-        if let (FromHead::Status(roster), _) = frame::decode(&wire.expect_frame().await?)? {
-            return Ok(roster);
+        if let Some(answer) = as_answer(frame::decode(&wire.expect_frame().await?)?.0) {
+            return Ok(answer);
         }
     }
 }

@@ -24,7 +24,7 @@ const MERGED_RELEASES: usize = 8;
 pub trait Driver: Send + 'static {
     /// One turn's replies, in order. Whatever is left in the vector is dropped.
     fn deliver(&mut self, replies: &mut Vec<Reply>);
-    /// The last call: no request will be answered any more.
+    /// No request will be answered any more. It may be called twice.
     fn closed(&mut self, why: &Stopped);
 }
 

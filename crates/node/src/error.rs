@@ -28,6 +28,8 @@ pub enum StartError {
 pub enum Stopped {
     #[error("the node was shut down")]
     Asked,
+    #[error("the job was killed by {by}")]
+    Killed { by: String },
     #[error("no head answered at {heads} within {waited:?}: {trouble}")]
     NoHead { heads: Heads, waited: Duration, trouble: String },
     #[error(transparent)]

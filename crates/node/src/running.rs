@@ -22,7 +22,7 @@ use tokio::task::unconstrained;
 use crate::folder::{self, Folder};
 use crate::phase::{Phase, SharedPhase};
 use crate::shell::{Shell, Tether};
-use crate::{NodeOptions, Requests, StartError, Stopped};
+use crate::{NodeOptions, OwnJob, Requests, StartError, Stopped};
 
 const REMOVAL_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -34,6 +34,7 @@ pub struct RunningNode {
     arena: Arena,
     requests: Requests,
     phase: Arc<SharedPhase>,
+    own_job: Arc<OwnJob>,
     pid: u32,
     thread: Mutex<Option<(orders::Sender<()>, JoinHandle<()>)>>,
 }
@@ -48,8 +49,15 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());
     let (order, orders) = orders::channel(1);
-    let tether =
-        Tether { id, arena: arena.clone(), requests: requests.clone(), phase: phase.clone(), orders };
+    let own_job = Arc::<OwnJob>::default();
+    let tether = Tether {
+        id,
+        arena: arena.clone(),
+        requests: requests.clone(),
+        phase: phase.clone(),
+        own_job: own_job.clone(),
+        orders,
+    };
 
     let (started, outcome) = mpsc::sync_channel(1);
     let thread = thread::Builder::new()
@@ -58,7 +66,7 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     match outcome.recv().unwrap_or_else(|_| Err(io::Error::other("its thread panicked").into())) {
         Ok(address) => {
             let thread = Mutex::new(Some((order, thread)));
-            Ok(RunningNode { id, address, arena, requests, phase, pid: process::id(), thread })
+            Ok(RunningNode { id, address, arena, requests, phase, own_job, pid: process::id(), thread })
         }
         Err(error) => {
             let _ = thread.join();
@@ -84,6 +92,10 @@ impl RunningNode {
     /// Only for a node that has a driver. Requests may be sent before the node has joined.
     pub fn requests(&self) -> &Requests {
         &self.requests
+    }
+
+    pub fn own_job(&self) -> &OwnJob {
+        &self.own_job
     }
 
     /// Whether the head admitted the node in time.

@@ -9,7 +9,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
-use tenure_core::{Cancellation, Cover, NodeId, Reply, Request, RequestId, SiteId, WorkerGroup};
+use tenure_core::{Cancellation, Cover, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, WorkerGroup};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
@@ -30,6 +30,9 @@ use crate::{doubt, errors, insight, reads, sites, text};
 
 /// How long a driver that is leaving waits for other nodes to report unread failures.
 const LAST_WARNINGS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Of a long error that ends a job, this many characters are recorded from each end.
+const ERROR_END_CHARS: usize = 4000;
 
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Client {
@@ -140,6 +143,23 @@ impl Client {
         let results = handle::live(&handle::mentions(&handles)?).collect();
         self.session.channel.post(Request::GroupHandles(results));
         Ok(())
+    }
+
+    /// Says how the job is ending, before `close`. If the process is exiting, its status decides instead of `error`.
+    fn note_outcome(&self, error: Option<&str>, is_exiting: bool) {
+        let error = error.map(|error| text::abridged(error, ERROR_END_CHARS, "\n...\n"));
+        match &self.role {
+            Role::Driver(embedded) if is_exiting => embedded.end_with_process(error),
+            Role::Driver(embedded) => {
+                _ = embedded.set_outcome(error.map_or(JobOutcome::Succeeded, JobOutcome::Failed))
+            }
+            Role::Worker(_) => {}
+        }
+    }
+
+    #[getter]
+    fn was_killed(&self) -> bool {
+        matches!(&self.role, Role::Driver(embedded) if embedded.was_killed())
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, JobId, OwnerId, Platform, ProcessId, Reply, to_units};
+use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, Secret};
@@ -19,7 +19,7 @@ use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
 use crate::disruption::{self, Disruption};
-use crate::errors::{ClusterConnectionError, TenureError};
+use crate::errors::{ClusterConnectionError, JobKilledError, TenureError};
 use crate::fork::Generation;
 use crate::offers::Offers;
 use crate::session::Session;
@@ -63,6 +63,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
                 host,
                 port: 0,
                 keeping: Keeping::Nowhere,
+                history: None,
                 credentials: credentials.clone(),
             })
             .map_err(could_not_start)?;
@@ -104,6 +105,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
     offers.open(node.requests().clone());
     let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
+    node.own_job().job.get_or_init(|| Arc::clone(&session.job));
     let (head, generation) = (Mutex::new(head), Generation::current());
     let embedded =
         Embedded { cluster: Cluster { heads, credentials }, offers, node, head, mailbox, generation };
@@ -114,6 +116,26 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
 }
 
 impl Embedded {
+    /// Says how the job is ending, unless that has been said or it has been killed. Returns whether it counted.
+    pub fn set_outcome(&self, outcome: JobOutcome) -> bool {
+        self.generation.is_current() && self.node.own_job().outcome.set(outcome).is_ok()
+    }
+
+    /// Leaves the job's outcome to this process's exit status. An embedded head will be gone by then.
+    pub fn end_with_process(&self, uncaught: Option<String>) {
+        if self.set_outcome(JobOutcome::Exiting) && self.head.lock().is_none() {
+            crate::exit_status::report_at_exit(
+                self.cluster.clone(),
+                JobId::of_driver(self.node.id()),
+                uncaught,
+            );
+        }
+    }
+
+    pub fn was_killed(&self) -> bool {
+        matches!(self.node.own_job().outcome.get(), Some(JobOutcome::Killed(_)))
+    }
+
     /// Returns once the workers are dead and the files are gone.
     pub fn stop(&self) {
         if self.generation.is_current() {
@@ -145,6 +167,12 @@ impl Driver for Postman {
     }
 
     fn closed(&mut self, why: &Stopped) {
+        if let Stopped::Killed { by } = why {
+            let why = format!(
+                "This job was killed by {by}, with `tenure kill`. Its tasks have ended and its results are gone."
+            );
+            return self.mailbox.close_with(why, JobKilledError::new_err);
+        }
         self.mailbox.close(match why {
             Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
             why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),

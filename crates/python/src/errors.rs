@@ -12,6 +12,7 @@ use crate::disruption::{self, Disruption};
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
+import_exception!(tenure.exceptions, JobKilledError);
 import_exception!(tenure.exceptions, NodeCrashedError);
 import_exception!(tenure.exceptions, NondeterministicTaskError);
 import_exception!(tenure.exceptions, ObjectFreedError);

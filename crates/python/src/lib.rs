@@ -13,6 +13,7 @@ mod disruption;
 mod doubt;
 mod driver;
 mod errors;
+mod exit_status;
 mod files;
 mod fork;
 mod gil;

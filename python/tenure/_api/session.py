@@ -8,7 +8,7 @@ import threading
 from collections.abc import Mapping, Sequence
 
 from tenure import _state
-from tenure._api import task_output
+from tenure._api import job_outcome, task_output
 from tenure._api.options import Options, check_amount, check_resources
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
@@ -130,11 +130,18 @@ def shutdown() -> None:
         code, sender.current = sender.current, None
         _state.forget()
         try:
+            job_outcome.note_shutdown(leaving)
             leaving.close()
         finally:  # Ctrl-C ends its wait for repeated tasks.
             if code is not None:
                 code.stop()
             notices.finish()
+
+
+def _shut_down_at_exit() -> None:
+    if current is not None:
+        job_outcome.note_exit(current)
+    shutdown()
 
 
 def finish_executors() -> None:
@@ -237,6 +244,6 @@ def _after_fork_in_child() -> None:
 os.register_at_fork(
     before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
 )
-atexit.register(shutdown)
+atexit.register(_shut_down_at_exit)
 atexit.register(finish_executors)
 imports.start_recording()

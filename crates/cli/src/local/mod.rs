@@ -93,7 +93,7 @@ struct Started {
 
 impl Launch<'_> {
     fn cluster(&mut self, options: &Up, credentials: &Credentials) -> Result<SocketAddr> {
-        let address = self.head(options.port.unwrap_or(0))?;
+        let address = self.head(options)?;
         self.record.set_address(address)?;
         let nodes = u64::from(options.nodes);
         let cores = thread::available_parallelism()?.get() as u64;
@@ -112,8 +112,10 @@ impl Launch<'_> {
     }
 
     /// The head prints its address once it listens.
-    fn head(&mut self, port: u16) -> Result<SocketAddr> {
-        let head = self.start(Role::Head, "head".into(), &[format!("--port={port}")])?;
+    fn head(&mut self, options: &Up) -> Result<SocketAddr> {
+        let mut flags = vec![format!("--port={}", options.port.unwrap_or(0))];
+        flags.extend(options.history.iter().map(|address| format!("--history={address}")));
+        let head = self.start(Role::Head, "head".into(), &flags)?;
         let output = BufReader::new(head.child.stdout.take().expect("the head's output is piped"));
         let address = output.lines().map_while(Result::ok).find_map(|line| line.parse().ok());
         address.ok_or_else(|| head.failure())

@@ -1,23 +1,43 @@
-//! The attempts that this node's workers have lately run, and how much they have run for each job.
+//! The attempts that this node's workers have lately run, and how much they have run of each job's functions.
 
 use std::sync::Arc;
 
 use super::{Calendar, Ring};
 use crate::{
-    Attempt, Effort, JobId, Label, Map, ProcessId, Span, SpanEnd, TaskId, Template, TemplateId, Time,
+    Attempt, Effort, JobId, Label, Map, OTHER_TASKS, ProcessId, Span, SpanEnd, TaskId, Template, TemplateId,
+    Time,
 };
 
 const SPANS: usize = 1 << 15;
 const LABELS: usize = 1024;
 const JOBS: usize = 256;
+const FUNCTIONS: usize = 128;
 
 #[derive(Clone, Default)]
 pub(crate) struct Spans {
     ended: Ring<(Stint, Arc<Label>), SPANS>,
-    /// A span keeps only a template's name, since its code may be large.
-    labels: Map<TemplateId, Arc<Label>>,
-    /// With when each job last ran anything.
-    efforts: Map<JobId, (Effort, Time)>,
+    /// A span keeps only a template's name, since its code may be large. The number is its row in `efforts`.
+    labels: Map<TemplateId, (Arc<Label>, usize)>,
+    efforts: Map<JobId, JobEffort>,
+}
+
+#[derive(Clone, Default)]
+struct JobEffort {
+    by_name: Vec<(String, Effort)>,
+    last_ran: Time,
+}
+
+impl JobEffort {
+    fn row_of(&mut self, name: &str) -> usize {
+        match self.by_name.iter().position(|(known, _)| known == name) {
+            Some(row) => row,
+            None if self.by_name.len() >= FUNCTIONS && name != OTHER_TASKS => self.row_of(OTHER_TASKS),
+            None => {
+                self.by_name.push((name.to_owned(), Effort::default()));
+                self.by_name.len() - 1
+            }
+        }
+    }
 }
 
 /// An attempt's time on a worker.
@@ -65,15 +85,18 @@ impl Spans {
         if self.labels.len() >= LABELS {
             self.labels.clear();
         }
-        let label = self.labels.entry(template.id).or_insert_with(|| Label::of(template));
-        let (effort, latest) = self.efforts.entry(label.job).or_default();
-        *effort += Effort { running: 0, runs: 1, busy_us: stint.took_us() };
-        *latest = stint.until;
+        let (label, row) = self.labels.entry(template.id).or_insert_with(|| {
+            (Label::of(template), self.efforts.entry(template.job.id).or_default().row_of(&template.name))
+        });
+        let job = self.efforts.get_mut(&label.job).expect("the labels are cleared when a job is dropped");
+        job.by_name[*row].1 += Effort { running: 0, runs: 1, busy_us: stint.took_us() };
+        job.last_ran = stint.until;
         self.ended.push((stint, label.clone()));
         if self.efforts.len() > JOBS {
-            let stalest = self.efforts.iter().map(|(&job, &(_, latest))| (latest, job)).min();
+            let stalest = self.efforts.iter().map(|(&job, effort)| (effort.last_ran, job)).min();
             if let Some((_, job)) = stalest {
                 self.efforts.remove(&job);
+                self.labels.clear();
             }
         }
     }
@@ -83,7 +106,10 @@ impl Spans {
         self.ended.iter().rev().map(move |(stint, label)| stint.dated(label.clone(), calendar))
     }
 
-    pub fn efforts(&self) -> impl Iterator<Item = (JobId, Effort)> {
-        self.efforts.iter().map(|(&job, &(effort, _))| (job, effort))
+    /// By job and the tasks' name.
+    pub fn efforts(&self) -> impl Iterator<Item = (JobId, &str, Effort)> {
+        self.efforts
+            .iter()
+            .flat_map(|(&job, it)| it.by_name.iter().map(move |(name, effort)| (job, &**name, *effort)))
     }
 }

@@ -323,7 +323,7 @@ impl Head {
                     self.allocator.on_demand(sender.node, demand);
                 }
             }
-            (_, None) => {}
+            (ToHead::Ledger(_), _) | (_, None) => {}
         }
     }
 

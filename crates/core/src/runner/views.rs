@@ -3,6 +3,7 @@
 use super::Runner;
 use super::slot::{Slot, Stage};
 use super::worker::{State, Worker};
+use crate::context::Context;
 use crate::diagnostics::{Calendar, Stint};
 use crate::{AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId};
 
@@ -36,6 +37,16 @@ impl Runner {
             },
             Stage::Shelved | Stage::Listing(_) => AttemptStage::Reporting,
         })
+    }
+
+    /// Records the run that the worker's killing cuts short. By its exit, the worker has forgotten when that run began.
+    pub(super) fn note_killed_run(&self, process: ProcessId, cx: &mut Context) {
+        if let Some(worker) = self.pool.get(process)
+            && let Some(slot) = self.running_on(worker)
+        {
+            let stint = Stint::new(&slot.attempt, process, worker.since, cx.now, SpanEnd::WorkerDied);
+            cx.diagnostics.spans.note(stint, &slot.template);
+        }
     }
 
     fn running_on(&self, worker: &Worker) -> Option<&Slot> {

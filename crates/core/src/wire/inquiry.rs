@@ -181,7 +181,7 @@ pub struct Workload {
     pub worked: Vec<(JobId, Effort)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
     pub submitted: u64,
     pub succeeded: u64,
@@ -190,7 +190,7 @@ pub struct Progress {
     pub rebuilt: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Effort {
     pub running: u64,
     pub runs: u64,

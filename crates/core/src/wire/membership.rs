@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advice, DemandReport, Exclusion, Incarnation, JobId, Moment, NodeId, OwnerId, Platform, ProcessId,
-    Resources, TermId,
+    Advice, DemandReport, Exclusion, FromLedger, Incarnation, JobId, Moment, NodeId, OwnerId, Platform,
+    ProcessId, Resources, TermId, ToLedger,
 };
 
 /// An incarnation, and how to reach it.
@@ -249,6 +249,8 @@ pub enum ToHead {
     InTouch(ProbeStamp),
     /// This driver has told the sender that it is leaving. It counts as that driver's own `Leave`.
     Left(Incarnation),
+    /// Needs no `Hello`.
+    Ledger(ToLedger),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -280,4 +282,5 @@ pub enum FromHead {
     Advice(Advice),
     /// A verdict is due, and the head gives it only if most members answer this.
     CheckQuorum(ProbeStamp),
+    Ledger(FromLedger),
 }

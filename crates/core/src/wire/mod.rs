@@ -5,6 +5,7 @@
 mod allocation;
 mod dossier;
 mod inquiry;
+mod ledger;
 mod limits;
 mod membership;
 mod message;
@@ -14,6 +15,7 @@ mod window;
 pub use allocation::*;
 pub use dossier::*;
 pub use inquiry::*;
+pub use ledger::*;
 pub use limits::*;
 pub use membership::*;
 pub use message::*;

@@ -12,7 +12,6 @@ use std::time::Duration;
 use std::{io, thread};
 
 use serde::Serialize;
-use tenure_core::LogQuery;
 use tenure_link::Credentials;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -28,6 +27,7 @@ const AT_ONCE: usize = 4;
 const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const LOG_LINES: u32 = 500;
+const PAST_JOBS: u32 = 50;
 
 macro_rules! assets {
     ($($file:literal: $kind:literal,)*) => { &[$(($file, $kind, include_str!(concat!("../../assets/", $file))),)*] };
@@ -42,6 +42,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "plot.js": "text/javascript",
     "map.js": "text/javascript",
     "lists.js": "text/javascript",
+    "history.js": "text/javascript",
     "result.js": "text/javascript",
 };
 
@@ -127,16 +128,16 @@ impl Dashboard {
 
 fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Error> {
     let mut survey = cluster.survey()?;
-    let job = visit.parameter("job").map(|job| survey.find_job(job)).transpose()?;
+    let named = visit.parameter("job");
+    let job = named.map(|job| survey.find_job(job)).transpose();
     Ok(match page {
         "metrics" => Response::ok("text/plain; version=0.0.4", Metrics(survey.status()).to_string()),
         "api/status" => json(&survey.status()),
-        "api/jobs" => json(&survey.jobs()),
-        "api/memory" => json(&survey.memory(job)),
-        "api/timeline" => json(&survey.timeline(job)),
-        "api/logs" => {
-            json(&survey.logs(&LogQuery { job, task: visit.parameter("task").map(String::from) }, LOG_LINES))
-        }
+        "api/jobs" => json(&survey.jobs()?),
+        "api/memory" => json(&survey.memory(job?)),
+        "api/timeline" => json(&survey.timeline(job?)),
+        "api/logs" => json(&survey.logs(named, visit.parameter("task").map(String::from), LOG_LINES)?),
+        "api/past" => json(&survey.past(named.map(String::from), PAST_JOBS)?),
         "api/explain" => match visit.parameter("handle").unwrap_or_default().parse() {
             Ok(result) => json(&survey.explain(result)),
             Err(error) => Response::refusal("400 Bad Request", error),
@@ -153,7 +154,7 @@ impl From<Error> for Response {
     fn from(error: Error) -> Self {
         match error {
             Error::NoSuchJob(_) | Error::SeveralJobs(_) => Self::refusal("404 Not Found", error),
-            Error::Head(_) | Error::System(_) => Self::refusal("503 Service Unavailable", error),
+            _ => Self::refusal("503 Service Unavailable", error),
         }
     }
 }

@@ -133,7 +133,10 @@ impl Worker {
 
     pub fn reply(&mut self, reply: &Reply) {
         match reply {
-            Reply::Welcome { job, .. } => self.job = Some(job.id),
+            Reply::Welcome { job, .. } => {
+                self.job = Some(job.id);
+                super::job_tags::tag(self.pid(), job.id);
+            }
             Reply::Retire | Reply::Finish => self.is_leaving = true,
             Reply::Run(_) => self.is_leaving = false,
             _ => {}

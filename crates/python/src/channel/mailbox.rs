@@ -38,11 +38,11 @@ pub type StreamId = RequestId;
 
 /// The channel has ended, for this reason.
 #[derive(Clone, Debug)]
-pub struct Closed(String);
+pub struct Closed(String, fn(String) -> PyErr);
 
 impl From<Closed> for PyErr {
-    fn from(Closed(why): Closed) -> Self {
-        TenureError::new_err(why)
+    fn from(Closed(why, error): Closed) -> Self {
+        error(why)
     }
 }
 
@@ -78,7 +78,12 @@ impl Mailbox {
 
     /// Fails every wait, once the replies that have come are taken. The first reason given stands.
     pub fn close(&self, why: String) {
-        self.closed.get_or_init(|| Closed(why));
+        self.close_with(why, TenureError::new_err);
+    }
+
+    /// Every later call raises the exception that `error` makes.
+    pub fn close_with(&self, why: String, error: fn(String) -> PyErr) {
+        self.closed.get_or_init(|| Closed(why, error));
         self.contents.lock().sleepers.values().for_each(Thread::unpark);
     }
 

@@ -1,0 +1,84 @@
+//! What nodes and commands say to the ledger, which is the head's record of jobs, and what it answers.
+//!
+//! These messages travel on the ordinary connections to the head, but only the shells read them. No core decides
+//! anything by them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Effort, Incarnation, JobId, Moment, NodeId, Progress};
+
+/// The name under which tasks are counted once their job has too many others.
+pub const OTHER_TASKS: &str = "(other tasks)";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToLedger {
+    /// The jobs whose counts on this node have changed. On a new connection, all those that are running.
+    Reports(NodeId, Vec<JobReport>),
+    /// From a driver that has left the cluster as [`JobOutcome::Exiting`], and now knows its exit status.
+    Exited(JobId, JobOutcome),
+    /// `by` names the person, for the driver's error and the record.
+    Kill { driver: Incarnation, by: String },
+    /// The jobs that the head has in memory. The answer never waits for storage.
+    Recent,
+    /// The newest jobs that have ended, from the history too. `job` is a name, or the start of an id.
+    Past { job: Option<String>, count: u32 },
+    /// The last saved lines of the newest job that `job` names.
+    SavedLog { job: String, task: Option<String>, lines: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FromLedger {
+    /// The job's driver is to stop, and other nodes are to end every process of the job.
+    Killed { job: JobId, by: String },
+    /// Answers anything but `Reports`. It is JSON, because the history is.
+    Answer(String),
+}
+
+/// All that one node has counted for a job so far. A report replaces the last one, so it is safe to repeat or lose one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobReport {
+    pub job: JobId,
+    /// Only the driver's node gives this and the outcome.
+    pub description: Option<JobDescription>,
+    pub outcome: Option<JobOutcome>,
+    /// By the tasks' name.
+    pub functions: Vec<(String, FunctionCounts)>,
+    /// When a task of the job last printed on this node.
+    pub printed_at: Option<Moment>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobDescription {
+    pub name: String,
+    pub user: String,
+    pub account: String,
+    pub hostname: String,
+    pub pid: u32,
+    pub started: Moment,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JobOutcome {
+    Succeeded,
+    /// With the error.
+    Failed(String),
+    /// With who did it.
+    Killed(String),
+    /// The driver's process is exiting. Python does not tell its exit handlers the status, so that comes later.
+    Exiting,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FunctionCounts {
+    /// Of the tasks that were submitted on the node.
+    pub progress: Progress,
+    /// Of the attempts that ran on it.
+    pub effort: Effort,
+}
+
+impl std::ops::AddAssign for FunctionCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.progress += other.progress;
+        self.effort += other.effort;
+    }
+}

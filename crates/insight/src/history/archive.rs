@@ -1,0 +1,201 @@
+//! The files under `--history`. `docs/history.md` describes them.
+//!
+//! A record's file name has the job's start, its id and a hash of its name. So a search reads only the files that it returns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use tenure_core::{JobId, NodeId, Window};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::record::{FORMAT, Record};
+use super::storage::Storage;
+use crate::logs::{Line, Log};
+use crate::words;
+
+/// So many old records are looked at in one step, between which newer ones are saved.
+const PRUNED_AT_ONCE: usize = 8;
+
+pub(super) struct Archive {
+    storage: Storage,
+    /// The records that exist. `None` until they have been listed.
+    index: Option<BTreeSet<Key>>,
+    /// The last record that pruning has looked at, since they were listed.
+    pruned_to: Key,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    started_ms: u64,
+    job: JobId,
+    name_hash: u64,
+}
+
+/// Records, and what kept others from being read.
+#[derive(Default)]
+pub(super) struct Found {
+    pub records: Vec<Record>,
+    pub troubles: Vec<String>,
+}
+
+impl Archive {
+    pub fn new(storage: Storage) -> Self {
+        Self { storage, index: None, pruned_to: Key::default() }
+    }
+
+    /// The next call lists the records again, and so finds those that another head has saved.
+    pub fn forget_index(&mut self) {
+        (self.index, self.pruned_to) = (None, Key::default());
+    }
+
+    pub fn save(&mut self, job: JobId, record: &Record) -> io::Result<()> {
+        let key = Key::of(job, record);
+        self.storage.write(&key.path(), &(serde_json::to_string_pretty(record)? + "\n"))?;
+        self.index()?.insert(key);
+        Ok(())
+    }
+
+    /// What has been saved of the same job.
+    pub fn saved(&mut self, job: JobId, record: &Record) -> io::Result<Option<Record>> {
+        let key = self.index()?.get(&Key::of(job, record)).copied();
+        Ok(self.read(key.as_slice())?.records.pop())
+    }
+
+    /// The newest records of jobs that have this name or an id that starts so, apart from those of `running`.
+    pub fn search(
+        &mut self,
+        job: Option<&str>,
+        count: usize,
+        running: &BTreeSet<JobId>,
+    ) -> io::Result<Found> {
+        let hash = job.map(|name| xxh3_64(name.as_bytes()));
+        let id_start = job.filter(|text| text.bytes().all(|it| it.is_ascii_hexdigit()));
+        let is_wanted = |key: &Key| {
+            hash.is_none_or(|hash| hash == key.name_hash)
+                || id_start.is_some_and(|start| key.job.to_string().starts_with(start))
+        };
+        let keys =
+            self.index()?.iter().rev().copied().filter(|key| is_wanted(key) && !running.contains(&key.job));
+        let keys: Vec<_> = keys.take(count).collect();
+        self.read(&keys)
+    }
+
+    /// Adds a file to a job's log, and returns its path and size.
+    pub fn append_log(&mut self, job: JobId, lines: &[Line]) -> io::Result<(String, usize)> {
+        let text: String =
+            lines.iter().map(|line| Ok(serde_json::to_string(line)? + "\n")).collect::<io::Result<_>>()?;
+        let path = format!("logs/{job}/{:.0}.jsonl", words::now() * 1e6);
+        self.storage.write(&path, &text).map(|()| (path, text.len()))
+    }
+
+    pub fn remove(&mut self, path: &str) -> io::Result<()> {
+        self.storage.remove(path)
+    }
+
+    /// The last lines of the newest job that `job` names, if there is one.
+    pub fn log(&mut self, job: &str, task: Option<&str>, count: usize) -> io::Result<Option<Log>> {
+        let Some(record) = self.search(Some(job), 1, &BTreeSet::new())?.records.pop() else {
+            return Ok(None);
+        };
+        let folder = format!("logs/{}", record.id);
+        let (mut files, mut lines, mut bytes) = (self.storage.names(&folder)?, Vec::new(), 0);
+        // A new head saves again all that each node still has. So an older file counts only for earlier lines.
+        let mut oldest = BTreeMap::new();
+        while lines.len() < count
+            && bytes < Window::MAX_BYTES
+            && let Some(name) = files.pop()
+        {
+            let path = format!("{folder}/{name}");
+            let text = self.storage.read(std::slice::from_ref(&path))?.pop().flatten().unwrap_or_default();
+            let seen_from = oldest.clone();
+            for json in text.lines().rev() {
+                let line: Line = serde_json::from_str(json)
+                    .map_err(|error| io::Error::other(format!("{path} is damaged: {error}")))?;
+                let is_new = seen_from.get(&line.node).is_none_or(|&from| line.at < from);
+                oldest.insert(
+                    line.node.clone(),
+                    line.at.min(oldest.get(&line.node).copied().unwrap_or(f64::MAX)),
+                );
+                if is_new && lines.len() < count && bytes < Window::MAX_BYTES && line.is_of(task) {
+                    bytes += json.len() as u64;
+                    lines.push(line);
+                }
+            }
+        }
+        lines.reverse();
+        Ok(Some(Log::saved(lines, bytes >= Window::MAX_BYTES)))
+    }
+
+    /// Removes a few of the jobs that ended before `cutoff`. A file that it cannot read is left alone.
+    pub fn prune(&mut self, cutoff: f64) -> io::Result<()> {
+        let from = self.pruned_to;
+        let later = self.index()?.range(from..).filter(|&&key| key > from);
+        let old: Vec<_> = later
+            .take_while(|key| (key.started_ms as f64) < cutoff * 1e3)
+            .take(PRUNED_AT_ONCE)
+            .copied()
+            .collect();
+        for key in old {
+            if self.read(&[key])?.records.pop().is_some_and(|record| record.until < cutoff) {
+                // The record goes last, since nothing else leads to the log.
+                self.storage.remove(&format!("logs/{}", key.job))?;
+                self.storage.remove(&key.path())?;
+                self.index()?.remove(&key);
+            }
+            self.pruned_to = key;
+        }
+        Ok(())
+    }
+
+    fn index(&mut self) -> io::Result<&mut BTreeSet<Key>> {
+        if self.index.is_none() {
+            self.index =
+                Some(self.storage.names("jobs")?.iter().filter_map(|name| Key::parse(name)).collect());
+        }
+        Ok(self.index.get_or_insert_default())
+    }
+
+    fn read(&mut self, keys: &[Key]) -> io::Result<Found> {
+        let (paths, mut found) = (Vec::from_iter(keys.iter().map(Key::path)), Found::default());
+        for (text, path) in self.storage.read(&paths)?.into_iter().zip(paths) {
+            match text.as_deref().map(parse) {
+                Some(Ok(record)) => found.records.push(record),
+                Some(Err(why)) => found.troubles.push(format!("{path} is left out: {why}.")),
+                None => {}
+            }
+        }
+        Ok(found)
+    }
+}
+
+fn parse(text: &str) -> Result<Record, String> {
+    let damaged = |error| format!("it is damaged ({error})");
+    let value: serde_json::Value = serde_json::from_str(text).map_err(damaged)?;
+    match value["format"].as_u64() {
+        Some(format) if format > FORMAT.into() => {
+            Err(format!("it has format {format}, which needs a later release"))
+        }
+        _ => serde_json::from_value(value).map_err(damaged),
+    }
+}
+
+impl Key {
+    fn of(job: JobId, record: &Record) -> Self {
+        Self { started_ms: (record.started * 1e3) as u64, job, name_hash: xxh3_64(record.name.as_bytes()) }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (started, rest) = name.strip_suffix(".json")?.split_once('-')?;
+        let (job, name_hash) = rest.split_once('-')?;
+        let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        Some(Self {
+            started_ms: started.parse().ok()?,
+            job: JobId::of_driver(NodeId(hex(job)?)),
+            name_hash: hex(name_hash)?,
+        })
+    }
+
+    fn path(&self) -> String {
+        format!("jobs/{}-{}-{:016x}.json", self.started_ms, self.job, self.name_hash)
+    }
+}

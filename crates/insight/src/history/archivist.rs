@@ -1,0 +1,238 @@
+//! The thread that keeps the history: it saves the ledger's jobs and their logs, searches them, and removes old ones.
+//!
+//! Only this thread ever waits for the storage. A job that cannot be saved stays in the ledger and is tried again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tenure_core::{JobId, Moment, NodeId};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use super::archive::{Archive, Found};
+use super::entry::Entry;
+use super::ledger::Entries;
+use super::storage::Storage;
+use crate::{Cluster, Log, words};
+
+const ROUND_EVERY: Duration = Duration::from_millis(250);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+const LIST_EVERY: Duration = Duration::from_secs(600);
+/// Less than a command waits for the head.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+const WAITING_REQUESTS: usize = 64;
+/// Beyond this, the oldest files of a job's log are removed.
+const LOG_BYTES: usize = 64 << 20;
+const SECONDS_IN_A_DAY: f64 = 86_400.0;
+
+/// Where jobs are recorded, and for how long.
+pub struct History {
+    storage: Storage,
+    days: f64,
+}
+
+impl History {
+    /// Fails only for a bad address or a missing library. The storage itself may be away.
+    pub fn open(address: String, days: f64, interpreter: PathBuf) -> io::Result<Self> {
+        Ok(Self { storage: Storage::open(interpreter, address)?, days })
+    }
+}
+
+impl std::fmt::Debug for History {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(self.storage.address())
+    }
+}
+
+type Request = Box<dyn FnOnce(&mut Keeper) + Send>;
+
+pub(super) struct Archivist {
+    pub address: String,
+    requests: SyncSender<Request>,
+}
+
+impl Archivist {
+    pub fn start(History { storage, days }: History, entries: Entries, cluster: Cluster) -> io::Result<Self> {
+        let (address, (requests, taken)) =
+            (storage.address().to_owned(), mpsc::sync_channel(WAITING_REQUESTS));
+        let (archive, listed) = (Archive::new(storage), Instant::now());
+        let keeper = Keeper { archive, days, entries, cluster, logs: BTreeMap::new(), listed, failure: None };
+        thread::Builder::new().name("tenure-history".into()).spawn(move || keeper.run(&taken))?;
+        Ok(Self { address, requests })
+    }
+
+    pub async fn search(&self, job: Option<String>, count: usize) -> Found {
+        let found = self.ask(move |keeper| keeper.search(job.as_deref(), count)).await;
+        found.unwrap_or_else(|why| Found {
+            records: Vec::new(),
+            troubles: vec![format!("Saved jobs are left out: {why}.")],
+        })
+    }
+
+    pub async fn log(&self, job: String, task: Option<String>, lines: usize) -> Result<Option<Log>, String> {
+        self.ask(move |keeper| {
+            keeper.save_due_jobs()?;
+            keeper.archive.log(&job, task.as_deref(), lines)
+        })
+        .await
+    }
+
+    pub fn flush(&self) {
+        let (done, is_done) = mpsc::channel();
+        if self.requests.try_send(Box::new(move |keeper| drop(done.send(keeper.save_due_jobs())))).is_err()
+            || !matches!(is_done.recv_timeout(ANSWER_PATIENCE), Ok(Ok(())))
+        {
+            warn!("stopping, though the latest jobs may not have been saved in {}", self.address);
+        }
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Keeper) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, String> {
+        let (answer, answered) = oneshot::channel();
+        let request = move |keeper: &mut Keeper| {
+            if !answer.is_closed() {
+                drop(answer.send(question(keeper)));
+            }
+        };
+        drop(self.requests.try_send(Box::new(request)));
+        match timeout(ANSWER_PATIENCE, answered).await {
+            Ok(Ok(answer)) => {
+                answer.map_err(|error| format!("the history at {} cannot be read: {error}", self.address))
+            }
+            _ => Err(format!("the history at {} did not answer within {ANSWER_PATIENCE:?}", self.address)),
+        }
+    }
+}
+
+/// The thread's own state.
+struct Keeper {
+    archive: Archive,
+    days: f64,
+    entries: Entries,
+    cluster: Cluster,
+    logs: BTreeMap<JobId, SavedLog>,
+    listed: Instant,
+    /// Why the last round failed, if it did.
+    failure: Option<String>,
+}
+
+#[derive(Default)]
+struct SavedLog {
+    /// For each node, by its own clock, the date of the first line that has yet to be saved.
+    next: BTreeMap<NodeId, Moment>,
+    /// Paths and sizes, oldest first.
+    files: VecDeque<(String, usize)>,
+}
+
+impl Keeper {
+    fn run(mut self, requests: &Receiver<Request>) {
+        let mut next_round = Instant::now();
+        loop {
+            match requests.recv_timeout(next_round.saturating_duration_since(Instant::now())) {
+                Ok(request) => request(&mut self),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= next_round {
+                let failure = self.do_round().err().map(|error| error.to_string());
+                match (&failure, &self.failure) {
+                    (Some(error), None) => warn!("cannot write the history, so jobs wait in memory: {error}"),
+                    (None, Some(_)) => info!("the history is being written again"),
+                    _ => {}
+                }
+                next_round = Instant::now() + if failure.is_some() { RETRY_AFTER } else { ROUND_EVERY };
+                self.failure = failure;
+            }
+        }
+    }
+
+    fn do_round(&mut self) -> io::Result<()> {
+        if self.listed.elapsed() >= LIST_EVERY {
+            self.listed = Instant::now();
+            self.archive.forget_index();
+        }
+        // A standby has no jobs. It must not list the history yet, or it would miss the last leader's newest records.
+        if self.entries.lock().is_empty() {
+            return Ok(());
+        }
+        self.save_due_jobs()?;
+        self.archive.prune(words::now() - self.days * SECONDS_IN_A_DAY)
+    }
+
+    fn search(&mut self, job: Option<&str>, count: usize) -> io::Result<Found> {
+        let running = self.jobs_where(|entry| entry.is_described() && !entry.state().has_ended());
+        let mut found = self.archive.search(job, count, &running)?;
+        let unsaved = |why| {
+            format!("The latest jobs have yet to be saved, since the history cannot be written: {why}.")
+        };
+        found.troubles.extend(self.failure.as_ref().map(unsaved));
+        Ok(found)
+    }
+
+    fn jobs_where(&self, is_wanted: impl Fn(&Entry) -> bool) -> BTreeSet<JobId> {
+        self.entries.lock().iter().filter(|(_, entry)| is_wanted(entry)).map(|(&job, _)| job).collect()
+    }
+
+    /// The records go first, because a log may have to wait for a node that does not answer.
+    fn save_due_jobs(&mut self) -> io::Result<()> {
+        for job in self.jobs_where(|entry| entry.is_due_to_be_saved()) {
+            self.save_record(job)?;
+        }
+        let entries = self.entries.lock();
+        self.logs.retain(|job, _| entries.contains_key(job));
+        drop(entries);
+        self.save_logs()
+    }
+
+    fn save_record(&mut self, job: JobId) -> io::Result<()> {
+        let entries = self.entries.clone();
+        let first =
+            entries.lock().get(&job).filter(|entry| entry.saved.is_none()).and_then(|it| it.record(job));
+        // An earlier head may have counted the work of nodes that have died since.
+        if let Some(earlier) = first.map(|record| self.archive.saved(job, &record)).transpose()?.flatten() {
+            entries.lock().entry(job).and_modify(|entry| entry.raise_floor(earlier.functions));
+        }
+        let made = Instant::now();
+        let Some(record) = entries.lock().get(&job).and_then(|entry| entry.record(job)) else {
+            return Ok(());
+        };
+        self.archive.save(job, &record)?;
+        entries.lock().entry(job).and_modify(|entry| entry.saved = Some((made, record.state)));
+        Ok(())
+    }
+
+    fn save_logs(&mut self) -> io::Result<()> {
+        let jobs = self.jobs_where(|entry| entry.is_log_due());
+        // One survey serves them all, so a node that does not answer is waited for once.
+        let Some(Ok(mut survey)) = (!jobs.is_empty()).then(|| self.cluster.survey()) else { return Ok(()) };
+        for job in jobs {
+            let began = Instant::now();
+            let Some(printers) = self.entries.lock().get(&job).map(|entry| entry.printers.clone()) else {
+                continue;
+            };
+            let log = self.logs.entry(job).or_default();
+            let mut next = printers
+                .keys()
+                .map(|&node| (node, log.next.get(&node).copied().unwrap_or_default()))
+                .collect();
+            let lines = survey.new_lines(job, &mut next);
+            if !lines.is_empty() {
+                log.files.push_back(self.archive.append_log(job, &lines)?);
+            }
+            log.next.extend(next);
+            let is_done = |node, at| printers.get(&node) == Some(&at) && !survey.was_silent(node);
+            self.entries.lock().entry(job).and_modify(|entry| entry.on_log_saved(began, is_done));
+            while log.files.len() > 1 && log.files.iter().map(|(_, size)| size).sum::<usize>() > LOG_BYTES {
+                self.archive.remove(&log.files[0].0)?;
+                log.files.pop_front();
+            }
+        }
+        Ok(())
+    }
+}

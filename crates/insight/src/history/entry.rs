@@ -1,0 +1,235 @@
+//! One job in the head's memory: what its driver and the nodes have reported, and what follows from that.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tenure_core::{JobDescription, JobId, JobOutcome, JobReport, Moment, NodeId, OTHER_TASKS, Verdict};
+
+use super::record::{Record, State, Totals};
+use crate::words;
+
+const FUNCTIONS: usize = 256;
+/// A verdict may overtake the driver's last report, which comes on another connection.
+const OUTCOME_PATIENCE: Duration = Duration::from_secs(2);
+/// How long Python may take to finalise, between leaving the cluster and exiting.
+const EXIT_PATIENCE: Duration = Duration::from_secs(30);
+/// A driver that stays silent for this long is called lost. If it comes back even so, it is running again.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(600);
+/// A job is saved often while it is young or has just ended, and otherwise at the longer of these intervals.
+const SAVE_INTERVALS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+
+pub(super) struct Entry {
+    /// `None` until the driver has reported. Nodes also report jobs that ended before this head started.
+    description: Option<JobDescription>,
+    outcome: Option<(JobOutcome, Instant)>,
+    verdict: Option<(Verdict, Instant)>,
+    /// When the driver gave its outcome, or had its verdict.
+    ended: Option<f64>,
+    /// Each function's place in the rows of `by_node`.
+    places: BTreeMap<String, usize>,
+    /// Dead nodes stay, so that their work still counts.
+    by_node: BTreeMap<NodeId, Vec<Totals>>,
+    /// The counts are at least these: what an earlier head had saved, or the sum of a `by_node` that has been dropped.
+    floor: BTreeMap<String, Totals>,
+    /// The nodes on which its tasks have printed since the last save.
+    pub printers: BTreeMap<NodeId, Moment>,
+    log_saved: Instant,
+    created: Instant,
+    pub changed: Instant,
+    /// When the last record that is in the history was made, and the state in it.
+    pub saved: Option<(Instant, State)>,
+}
+
+impl Entry {
+    pub fn new() -> Self {
+        let (description, outcome, verdict, ended, places, by_node, floor, printers, saved) =
+            Default::default();
+        let [log_saved, created, changed] = [Instant::now(); 3];
+        Self {
+            description,
+            outcome,
+            verdict,
+            ended,
+            places,
+            by_node,
+            floor,
+            printers,
+            log_saved,
+            created,
+            changed,
+            saved,
+        }
+    }
+
+    pub fn on_report(&mut self, node: NodeId, report: JobReport) {
+        self.changed = Instant::now();
+        self.description = report.description.or(self.description.take());
+        self.printers.extend(report.printed_at.map(|at| (node, at)));
+        report.outcome.into_iter().for_each(|outcome| self.end(outcome));
+        let mut row = Vec::new();
+        for (name, counts) in report.functions {
+            let next = self.places.len();
+            let has_room = next < FUNCTIONS || self.places.contains_key(&name);
+            let place = *self.places.entry(if has_room { name } else { OTHER_TASKS.into() }).or_insert(next);
+            row.resize(row.len().max(place + 1), Totals::default());
+            row[place] = row[place].plus(counts.into());
+        }
+        // A node's tables are bounded, so it may have forgotten some of what it once reported.
+        let kept = self.by_node.entry(node).or_default();
+        kept.resize(kept.len().max(row.len()), Totals::default());
+        kept.iter_mut().zip(row).for_each(|(kept, new)| *kept = kept.at_least(new));
+    }
+
+    /// The first definite outcome stands. So a killed driver that then fails with the error is still recorded as killed.
+    pub fn end(&mut self, outcome: JobOutcome) {
+        if matches!(self.outcome, None | Some((JobOutcome::Exiting, _))) {
+            (self.outcome, self.changed) = (Some((outcome, Instant::now())), Instant::now());
+            self.ended.get_or_insert_with(words::now);
+        }
+    }
+
+    /// `None` says that the driver is alive, perhaps again.
+    pub fn on_verdict(&mut self, verdict: Option<Verdict>) {
+        (self.verdict, self.changed) = (verdict.map(|it| (it, Instant::now())), Instant::now());
+        if self.outcome.is_none() {
+            self.ended = verdict.map(|_| words::now());
+        }
+    }
+
+    /// Returns false if the job had already ended in another way.
+    pub fn kill(&mut self, by: String) -> bool {
+        if self.outcome.is_none() {
+            self.end(JobOutcome::Killed(by));
+        }
+        self.killer().is_some()
+    }
+
+    pub fn is_due_to_be_saved(&self) -> bool {
+        self.is_described()
+            && self.saved.is_none_or(|(at, state)| match self.state() {
+                now if now != state => true,
+                now if now.has_ended() => self.changed >= at,
+                _ => self.has_interval_passed(at),
+            })
+    }
+
+    pub fn is_log_due(&self) -> bool {
+        let is_final = || self.state().has_ended() && self.changed >= self.log_saved;
+        !self.printers.is_empty()
+            && self.saved.is_some()
+            && (is_final() || self.has_interval_passed(self.log_saved))
+    }
+
+    /// `began` is when `printers` was read for this save.
+    pub fn on_log_saved(&mut self, began: Instant, is_done: impl Fn(NodeId, Moment) -> bool) {
+        self.printers.retain(|&node, &mut at| !is_done(node, at));
+        self.log_saved = began;
+    }
+
+    fn has_interval_passed(&self, since: Instant) -> bool {
+        since.elapsed() >= (since - self.created).clamp(SAVE_INTERVALS.0, SAVE_INTERVALS.1)
+    }
+
+    pub fn killer(&self) -> Option<&str> {
+        if let Some((JobOutcome::Killed(by), _)) = &self.outcome { Some(by) } else { None }
+    }
+
+    pub fn is_described(&self) -> bool {
+        self.description.is_some()
+    }
+
+    pub fn raise_floor(&mut self, functions: BTreeMap<String, Totals>) {
+        raise(&mut self.floor, functions);
+    }
+
+    /// Keeps only the sums, for a job of which no more reports are expected.
+    pub fn compact(&mut self) {
+        if !self.by_node.is_empty() {
+            self.floor = self.functions();
+            (self.by_node, self.places) = Default::default();
+        }
+    }
+
+    pub fn state(&self) -> State {
+        self.standing().0
+    }
+
+    pub fn record(&self, job: JobId) -> Option<Record> {
+        let (state, reason) = self.standing();
+        let record = Record::new(job, self.description.clone()?, state);
+        let until = self.ended.unwrap_or(record.until);
+        Some(Record { until, reason: reason.map(String::from), functions: self.functions(), ..record })
+    }
+
+    fn standing(&self) -> (State, Option<&str>) {
+        match (&self.outcome, self.verdict) {
+            (Some((JobOutcome::Succeeded, _)), _) => (State::Succeeded, None),
+            (Some((JobOutcome::Failed(error), _)), _) => (State::Failed, Some(error)),
+            (Some((JobOutcome::Killed(by), _)), _) => (State::Killed, Some(by)),
+            (Some((JobOutcome::Exiting, at)), _) if at.elapsed() >= EXIT_PATIENCE => {
+                (State::Lost, Some("Its driver began to exit, and has not reported its exit status."))
+            }
+            (None, Some((Verdict::Gone, at))) if at.elapsed() >= OUTCOME_PATIENCE => {
+                (State::Lost, Some("Its driver ended without saying how, as after a signal or a crash."))
+            }
+            (None, Some((Verdict::Silent, at))) => (
+                if at.elapsed() < SILENCE_PATIENCE { State::Silent } else { State::Lost },
+                Some("Its driver has stopped answering. Its machine may be down, asleep or cut off."),
+            ),
+            _ => (State::Running, None),
+        }
+    }
+
+    fn functions(&self) -> BTreeMap<String, Totals> {
+        let sum = |place: usize| {
+            self.by_node
+                .values()
+                .filter_map(|row| row.get(place))
+                .fold(Totals::default(), |sum, it| sum.plus(*it))
+        };
+        let mut functions = self.floor.clone();
+        raise(&mut functions, self.places.iter().map(|(name, &place)| (name.clone(), sum(place))));
+        functions
+    }
+}
+
+fn raise(functions: &mut BTreeMap<String, Totals>, to: impl IntoIterator<Item = (String, Totals)>) {
+    for (name, totals) in to {
+        let kept = functions.entry(name).or_default();
+        *kept = kept.at_least(totals);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_core::{Effort, FunctionCounts};
+
+    use super::*;
+
+    fn report(runs: u64) -> JobReport {
+        let counts =
+            FunctionCounts { effort: Effort { runs, ..Effort::default() }, ..FunctionCounts::default() };
+        JobReport { functions: vec![("price".into(), counts)], ..JobReport::default() }
+    }
+
+    #[test]
+    fn repeated_stale_and_late_reports_count_nothing_twice() {
+        let mut entry = Entry::new();
+        for (node, runs) in [(1, 5), (1, 7), (2, 3), (1, 7), (1, 2)] {
+            entry.on_report(NodeId(node), report(runs));
+        }
+        assert_eq!(entry.functions()["price"].runs, 10);
+        entry.compact();
+        entry.on_report(NodeId(1), report(7));
+        assert_eq!(entry.functions()["price"].runs, 10);
+    }
+
+    #[test]
+    fn a_silent_driver_that_comes_back_is_running_again() {
+        let mut entry = Entry::new();
+        entry.on_verdict(Some(Verdict::Silent));
+        assert_eq!(entry.state(), State::Silent);
+        entry.on_verdict(None);
+        assert_eq!((entry.state(), entry.ended), (State::Running, None));
+    }
+}

@@ -1,0 +1,22 @@
+//! The head's record of jobs: how each has ended, and what its tasks have done.
+//!
+//! | Module | Has |
+//! |---|---|
+//! | `record` | one job, in the stored format |
+//! | `entry`, `ledger` | the running and recent jobs, in the head's memory |
+//! | `archivist` | the thread that saves them, so that slow storage holds up nothing else |
+//! | `archive`, `storage` | the files under `--history`, and the process that reads and writes them |
+//! | `past` | `tenure jobs --past` |
+
+mod archive;
+mod archivist;
+mod entry;
+mod ledger;
+mod past;
+mod record;
+mod storage;
+
+pub use archivist::History;
+pub use ledger::Ledger;
+pub use past::Past;
+pub(crate) use record::{Record, State};

@@ -1,0 +1,150 @@
+//! What is known of one job. It is a stored format, which `docs/history.md` describes.
+//!
+//! Every later release must open it. So a field may be added, with a default, and none may be removed or given another meaning.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
+
+use crate::words;
+
+pub(super) const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub format: u32,
+    pub id: String,
+    pub name: String,
+    pub user: String,
+    pub account: String,
+    pub hostname: String,
+    pub pid: u32,
+    /// Times are seconds since 1970.
+    pub started: f64,
+    /// When it ended. For a job that is running or lost, when it was last known to be running.
+    pub until: f64,
+    pub state: State,
+    /// The error of a job that has failed, who killed one, or how one was lost.
+    pub reason: Option<String>,
+    pub functions: BTreeMap<String, Totals>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum State {
+    Running,
+    /// Its driver was declared dead for its silence, and may yet come back.
+    Silent,
+    Succeeded,
+    Failed,
+    Killed,
+    /// Its driver has ended without telling the head how.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub submitted: u64,
+    pub succeeded: u64,
+    pub failed: u64,
+    pub rebuilt: u64,
+    pub runs: u64,
+    pub busy_seconds: f64,
+}
+
+impl Record {
+    /// It has no tasks yet.
+    pub fn new(job: JobId, description: JobDescription, state: State) -> Self {
+        let JobDescription { name, user, account, hostname, pid, started } = description;
+        let (id, started, until) = (job.to_string(), words::seconds(started), words::now());
+        let (reason, functions) = Default::default();
+        Self {
+            format: FORMAT,
+            id,
+            name,
+            user,
+            account,
+            hostname,
+            pid,
+            started,
+            until,
+            state,
+            reason,
+            functions,
+        }
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.functions.values().fold(Totals::default(), |sum, each| sum.plus(*each))
+    }
+
+    pub fn seconds(&self) -> f64 {
+        (self.until - self.started).max(0.0)
+    }
+
+    /// Whether `text` is its name or the start of its id.
+    pub fn is_called(&self, text: &str) -> bool {
+        self.name == text || self.id.starts_with(text)
+    }
+}
+
+impl State {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Running | Self::Silent)
+    }
+
+    pub fn word(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
+    /// A sentence for a job that did not succeed. Of an error it has the first line, which names the exception.
+    pub fn explain(self, id: &str, reason: &str) -> String {
+        let reason = words::printable(reason.lines().next().unwrap_or_default());
+        match self {
+            Self::Killed => format!("Job {id} was killed by {reason}."),
+            Self::Failed => format!("Job {id} failed: {reason}"),
+            _ => format!("Job {id} is {}: {reason}", self.word()),
+        }
+    }
+}
+
+impl Totals {
+    pub fn plus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_add, self.busy_seconds + other.busy_seconds)
+    }
+
+    pub fn at_least(self, other: Self) -> Self {
+        self.combine(other, u64::max, self.busy_seconds.max(other.busy_seconds))
+    }
+
+    pub fn progress(self) -> Progress {
+        let Self { submitted, succeeded, failed, rebuilt, .. } = self;
+        Progress { submitted, succeeded, failed, rebuilt }
+    }
+
+    fn combine(self, other: Self, by: fn(u64, u64) -> u64, busy_seconds: f64) -> Self {
+        Self {
+            submitted: by(self.submitted, other.submitted),
+            succeeded: by(self.succeeded, other.succeeded),
+            failed: by(self.failed, other.failed),
+            rebuilt: by(self.rebuilt, other.rebuilt),
+            runs: by(self.runs, other.runs),
+            busy_seconds,
+        }
+    }
+}
+
+impl From<FunctionCounts> for Totals {
+    fn from(FunctionCounts { progress, effort }: FunctionCounts) -> Self {
+        let Progress { submitted, succeeded, failed, rebuilt } = progress;
+        Self {
+            submitted,
+            succeeded,
+            failed,
+            rebuilt,
+            runs: effort.runs,
+            busy_seconds: effort.busy_us as f64 / 1e6,
+        }
+    }
+}
