@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
 use crate::signal::{Gate, Signal};
-use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
+use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Seq, Sizes};
 pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
 use loaded_names::LoadedNames;
@@ -289,7 +289,7 @@ impl Borrows {
     /// asked for.
     pub fn on_owner_gone(&mut self, owner: OwnerId, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&owner.node) else { return };
-        for (_, loan) in lender.loans.iter_mut().filter(|(result, _)| result.owner == owner) {
+        for (_, loan) in lender.loans.range_mut(owner.result(Seq(0))..=owner.result(Seq(u64::MAX))) {
             if loan.state == State::Listed {
                 loan.state = State::Refused(Refusal::OwnerLost);
             }
@@ -310,8 +310,8 @@ impl Borrows {
 
     /// Stops making the driver wait for the handles inside a value, which its hold on that value still covers.
     fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
-        let claims = self.lenders.get(&node).into_iter().flat_map(|lender| lender.loans.values());
-        for &claim in claims.flat_map(|loan| &loan.claims) {
+        let Some(lender) = self.lenders.get(&node) else { return };
+        for &claim in lender.asked.iter().flatten().flat_map(|result| &lender.loans[result].claims) {
             if let Some(Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }) =
                 self.gates.get(claim)
             {
@@ -324,7 +324,9 @@ impl Borrows {
     /// and those for a name, whose hold stays unconfirmed. The others go on, since it may return and free results.
     pub fn on_silent_lender(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         self.presume_lost(node, cx);
-        for (&result, loan) in self.lenders.get_mut(&node).into_iter().flat_map(|lender| &mut lender.loans) {
+        let Some(lender) = self.lenders.get_mut(&node) else { return };
+        for &result in lender.asked.iter().flatten() {
+            let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
             let State::Asked { claims: covered } = &mut loan.state else { continue };
             let is_name = |claim| matches!(self.gates.get(claim), Some(Gate::Reply { process, by_name: true, .. }) if is_told(process));
             let is_over = |claim| loan.holds == 0 || is_name(claim);

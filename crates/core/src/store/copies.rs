@@ -9,7 +9,7 @@
 //! random order, which splits the free space into millions of ranges before it joins them again.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Bound;
 
@@ -62,7 +62,7 @@ pub(super) struct Copy {
 pub(super) struct Copies {
     by_owner: Map<OwnerId, Owned>,
     /// The copies of owners that are gone. No lookup finds them, but they keep their extents until they are freed.
-    discarded: VecDeque<Owned>,
+    discarded: VecDeque<(OwnerId, Owned)>,
     lines: Lines,
 }
 
@@ -73,7 +73,16 @@ struct Lines {
     cached_on_disk: Line,
     spare_on_disk: Line,
     archived_on_disk: Line,
+    seconds: BTreeSet<Second>,
     lasting_bytes: u64,
+}
+
+/// A second copy. Those on the disk sort first, and neighbours together, so that the room which they free is in one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Second {
+    is_in_memory: bool,
+    offset: u64,
+    pub id: CopyId,
 }
 
 /// Oldest first.
@@ -109,6 +118,15 @@ impl Copy {
         self.kind == Kind::Orphan
     }
 
+    fn as_second(&self, id: CopyId) -> Option<Second> {
+        let Self { extent, kind, .. } = self;
+        (*kind == Kind::Second).then(|| Second {
+            is_in_memory: !extent.is_on_disk(),
+            offset: extent.offset,
+            id,
+        })
+    }
+
     /// Its size, if its store may not drop it.
     fn lasting_bytes(&self) -> u64 {
         if matches!(self.kind, Kind::Primary | Kind::Second) { self.extent.len } else { 0 }
@@ -133,11 +151,14 @@ impl Copies {
     /// Returns the copy that it replaces.
     pub fn insert(&mut self, id: CopyId, mut copy: Copy) -> Option<Copy> {
         self.lines.add(id, &mut copy);
+        let second = copy.as_second(id);
         let owned = self.by_owner.entry(id.result.owner).or_default();
         owned.bytes += copy.extent.len;
         let mut replaced = owned.copies.insert((id.result.seq, id.checksum), copy)?;
         owned.bytes -= replaced.extent.len;
-        self.lines.remove(&mut replaced);
+        self.lines.remove(id, &mut replaced);
+        // The two have one entry in that index if they have the same extent.
+        self.lines.seconds.extend(second);
         Some(replaced)
     }
 
@@ -146,7 +167,9 @@ impl Copies {
         self.lines.leave(copy);
         let before = copy.primary_bytes();
         self.lines.lasting_bytes -= copy.lasting_bytes();
+        copy.as_second(id).map(|second| self.lines.seconds.remove(&second));
         copy.kind = kind;
+        self.lines.seconds.extend(copy.as_second(id));
         self.lines.lasting_bytes += copy.lasting_bytes();
         if let Some(share) = self.lines.shares.get_mut(&copy.job) {
             share.primary_bytes = share.primary_bytes - before + copy.primary_bytes();
@@ -161,24 +184,26 @@ impl Copies {
         if owned.copies.is_empty() {
             self.by_owner.remove(&id.result.owner);
         }
-        self.lines.remove(&mut copy);
+        self.lines.remove(id, &mut copy);
         Some(copy)
     }
 
     /// Their copies are gone at once, and [`Self::free_discarded`] gives back their room.
     pub fn discard_owners(&mut self, mut is_gone: impl FnMut(OwnerId) -> bool) {
-        self.discarded.extend(self.by_owner.extract_if(|&owner, _| is_gone(owner)).map(|(_, owned)| owned));
+        self.discarded.extend(self.by_owner.extract_if(|&owner, _| is_gone(owner)));
     }
 
     /// Frees one discarded copy. Returns whether there was any.
     pub fn free_discarded(&mut self, extents: &mut Extents) -> bool {
-        let Some(owned) = self.discarded.front_mut() else { return false };
+        let Some((owner, owned)) = self.discarded.front_mut() else { return false };
         count_visit();
-        let (_, mut copy) = owned.copies.pop_first().expect("an owner with no copies is not listed");
+        let ((seq, checksum), mut copy) =
+            owned.copies.pop_first().expect("an owner with no copies is not listed");
+        let id = CopyId { result: owner.result(seq), checksum };
         if owned.copies.is_empty() {
             self.discarded.pop_front();
         }
-        self.lines.remove(&mut copy);
+        self.lines.remove(id, &mut copy);
         extents.unpin(copy.extent);
         true
     }
@@ -221,6 +246,11 @@ impl Copies {
     /// It may name some that have been discarded.
     pub fn archived_on_disk(&self) -> impl Iterator<Item = CopyId> {
         self.lines.archived_on_disk.values().copied()
+    }
+
+    /// The second copies that sort after `last`. It may name some that have been discarded.
+    pub fn seconds_after(&self, last: Option<Second>) -> impl Iterator<Item = Second> {
+        self.lines.seconds.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).copied()
     }
 
     /// The owners with the most bytes here, in either tier.
@@ -278,12 +308,14 @@ impl Copies {
     }
 
     pub fn validate(&self, extents: &Extents) {
-        let discarded = self.discarded.iter().flat_map(|owned| owned.copies.values());
+        let discarded = self.discarded.iter().flat_map(|(_, owned)| owned.copies.values());
         let all: Vec<_> = self.iter().map(|(_, copy)| copy).chain(discarded).collect();
         let in_memory = all.iter().map(|copy| copy.extent).filter(|extent| !extent.is_on_disk());
         assert_eq!(in_memory.map(|extent| extent.len).sum::<u64>(), self.bytes_in_memory());
 
-        let Lines { shares, cached_on_disk, spare_on_disk, archived_on_disk, lasting_bytes } = &self.lines;
+        let Lines { shares, cached_on_disk, spare_on_disk, archived_on_disk, seconds, lasting_bytes } =
+            &self.lines;
+        assert_eq!(all.iter().filter(|copy| copy.kind == Kind::Second).count(), seconds.len());
         assert_eq!(all.iter().map(|copy| copy.lasting_bytes()).sum::<u64>(), *lasting_bytes);
         let lines = shares.values().flat_map(|share| &share.lines);
         let in_line: usize =
@@ -330,6 +362,7 @@ fn find(by_owner: &mut Map<OwnerId, Owned>, id: CopyId) -> Option<&mut Copy> {
 impl Lines {
     fn add(&mut self, id: CopyId, copy: &mut Copy) {
         self.lasting_bytes += copy.lasting_bytes();
+        self.seconds.extend(copy.as_second(id));
         if !copy.extent.is_on_disk() {
             let share = self.shares.entry(copy.job).or_default();
             share.bytes += copy.extent.len;
@@ -339,7 +372,8 @@ impl Lines {
         self.join(id, copy);
     }
 
-    fn remove(&mut self, copy: &mut Copy) {
+    fn remove(&mut self, id: CopyId, copy: &mut Copy) {
+        copy.as_second(id).map(|second| self.seconds.remove(&second));
         self.lasting_bytes -= copy.lasting_bytes();
         self.leave(copy);
         if let Some(share) = self.shares.get_mut(&copy.job).filter(|_| !copy.extent.is_on_disk()) {

@@ -4,59 +4,65 @@
 //! the owner, who finds the copy another node and then lets go of it here (`owner/copies/seconds.rs`).
 //! During a fault that may pass, only local owners are told, since they know of it and will give up no copy.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::copies::Kind;
+use super::copies::{Kind, Second};
 use super::object_table::ObjectTable;
 use crate::context::Context;
-use crate::{CopyId, Message, Time};
+use crate::{Message, Time};
 
-/// Owners are asked for this many copies at most at a time, and have this long to act before they are asked for more.
+/// At most this many copies are visited at a time, and their owners have this long to act before they are asked for more.
 const BATCH: usize = 4096;
 const BATCH_EVERY: Duration = Duration::from_millis(50);
 
-/// Listing the second copies visits every copy, so it is done no more often than this.
-const LIST_EVERY: Duration = Duration::from_secs(1);
+/// An owner is asked about one copy no more often than this.
+const PASS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Crowding {
-    /// The last is asked for first.
-    unasked: Vec<CopyId>,
-    next_list: Time,
+    /// How far the pass over the second copies has got, if one has begun.
+    last: Option<Second>,
+    next_pass: Time,
     next_batch: Time,
-    /// Whether there were second copies when they were last listed.
-    pub has_hope: bool,
+    /// Whether the latest pass has found a copy to ask about.
+    has_asked: bool,
 }
 
 impl Crowding {
+    /// Whether some owner may yet give room back.
+    pub fn has_hope(&self) -> bool {
+        self.has_asked || self.last.is_some()
+    }
+
     /// Asks for about this much room. Call it for as long as somebody waits for room.
     pub fn ask_for(&mut self, bytes: u64, objects: &ObjectTable, cx: &mut Context) {
         if cx.now < self.next_batch {
             return;
         }
         self.next_batch = cx.now + BATCH_EVERY;
-        let (me, may_fault_pass) = (cx.me.node, objects.may_fault_pass(cx.now));
-        let extent_of = |id: CopyId| {
-            let second =
-                objects.copies.get(id).filter(|copy| copy.kind == Kind::Second && !objects.is_stuck(id));
-            second.filter(|_| id.result.owner.node == me || !may_fault_pass).map(|copy| copy.extent)
-        };
-        if self.unasked.is_empty() && cx.now >= self.next_list {
-            self.unasked.extend(objects.copies.of_owners(|_| true).filter(|&id| extent_of(id).is_some()));
-            // Those on the disk go first, and neighbours together, so that what they free is in one piece.
-            self.unasked
-                .sort_by_cached_key(|&id| extent_of(id).map(|it| (it.is_on_disk(), Reverse(it.offset))));
-            (self.next_list, self.has_hope) = (cx.now + LIST_EVERY, !self.unasked.is_empty());
+        self.last = self.last.filter(|_| objects.copies.seconds_after(self.last).next().is_some());
+        if self.last.is_none() {
+            if cx.now < self.next_pass {
+                return;
+            }
+            (self.next_pass, self.has_asked) = (cx.now + PASS_EVERY, false);
         }
-        let (mut count, mut asked_bytes) = (0, 0);
-        while count < BATCH
-            && asked_bytes < bytes
-            && let Some(id) = self.unasked.pop()
-        {
-            let Some(extent) = extent_of(id) else { continue };
-            cx.send(id.result.owner.node, Message::Crowded(id));
-            (count, asked_bytes) = (count + 1, asked_bytes + extent.len);
+        let (me, may_fault_pass) = (cx.me.node, objects.may_fault_pass(cx.now));
+        let (mut seconds, mut asked_bytes) = (objects.copies.seconds_after(self.last), 0);
+        for _ in 0..BATCH {
+            self.last = seconds.next();
+            let Some(Second { id, .. }) = self.last else { return };
+            if let Some(copy) = objects.copies.get(id)
+                && copy.kind == Kind::Second
+                && !objects.is_stuck(id)
+                && (id.result.owner.node == me || !may_fault_pass)
+            {
+                cx.send(id.result.owner.node, Message::Crowded(id));
+                (self.has_asked, asked_bytes) = (true, asked_bytes + copy.extent.len);
+            }
+            if asked_bytes >= bytes {
+                return;
+            }
         }
     }
 }

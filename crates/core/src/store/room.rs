@@ -230,7 +230,7 @@ impl Room {
     /// Has second copies moved elsewhere. Returns how long an applicant should wait for room.
     fn ask_owners_for(&mut self, size: u64, objects: &ObjectTable, cx: &mut Context) -> Duration {
         self.crowding.ask_for(size + self.margin(), objects, cx);
-        if self.crowding.has_hope { PATIENCE_WITH_OWNERS } else { PATIENCE }
+        if self.crowding.has_hope() { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
     /// Drops discarded, restored, archived and cached copies until `size` fits, and returns whether it does.
@@ -299,7 +299,7 @@ impl Room {
             capacity: self.budget,
             largest,
             is_disk_at_fault: objects.is_disk_at_fault && size <= self.budget,
-            awaits_owners: self.crowding.has_hope && size <= self.budget,
+            awaits_owners: self.crowding.has_hope() && size <= self.budget,
         }
     }
 }

@@ -8,6 +8,7 @@
 //! them to other nodes, and goes beyond the share if there is none.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use super::arrivals::Arrivals;
@@ -30,11 +31,29 @@ pub(super) struct Shares {
     bytes: u64,
     /// What the disk would have free without them, if it has said.
     room_bytes: Option<u64>,
-    next_review: Time,
+    /// What the disk has said is free, until a review has added what the mirrors take of it.
+    measured_free_bytes: Option<u64>,
+    review: Option<Review>,
+    reviewed_at: Time,
     /// What the disk would have free without any of this store's copies, if it has said.
     disk_bytes: Option<u64>,
     /// What those copies took when they last filled the disk, and when that was.
     filled: Option<(u64, Time)>,
+}
+
+/// A pass over the mirrors, one at each step.
+#[derive(Clone, Copy, Debug)]
+struct Review {
+    pass: Pass,
+    last: Option<CopyId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Pass {
+    /// Forgets the mirrors that have gone, and adds up those that are on the disk.
+    Counting { on_disk_bytes: u64 },
+    /// Drops those beyond the share. One that is being read stays, and so does one that its owner has come to rely on.
+    Dropping,
 }
 
 impl Shares {
@@ -57,40 +76,65 @@ impl Shares {
         fits
     }
 
-    pub fn on_disk_measured(&mut self, free_bytes: u64, objects: &ObjectTable, now: Time) {
-        let extents = self.sizes.keys().filter_map(|&id| Some(objects.copies.get(id)?.extent));
-        let on_disk: u64 = extents.filter(|extent| extent.is_on_disk()).map(|extent| extent.len).sum();
-        self.room_bytes = Some(free_bytes.saturating_add(on_disk));
+    pub fn on_disk_measured(&mut self, free_bytes: u64, objects: &ObjectTable) {
+        self.measured_free_bytes = Some(free_bytes);
         self.disk_bytes = Some(free_bytes.saturating_add(objects.extents.disk_bytes()));
-        self.next_review = now;
     }
 
-    /// Forgets the mirrors that have gone, and drops those beyond the share. One that is being read stays, and so does
-    /// one that its owner has come to rely on.
-    pub fn review_if_due(&mut self, arrivals: &Arrivals, objects: &mut ObjectTable, cx: &mut Context) {
-        if objects.is_disk_full(cx.now) && objects.was_filled_lately(cx.now) {
-            self.filled = Some((objects.extents.disk_bytes(), cx.now));
+    pub fn begin_review_if_due(&mut self, objects: &ObjectTable, now: Time) {
+        if objects.is_disk_full(now) && objects.was_filled_lately(now) {
+            self.filled = Some((objects.extents.disk_bytes(), now));
         }
-        if cx.now < self.next_review {
-            return;
+        let rest = if self.measured_free_bytes.is_some() { Duration::ZERO } else { REVIEW_EVERY };
+        if now >= self.reviewed_at + rest + REVIEW_DELAY_PER_MIRROR * self.sizes.len() as u32 {
+            self.review.get_or_insert(Review { pass: Pass::Counting { on_disk_bytes: 0 }, last: None });
         }
-        self.sizes.retain(|&id, _| objects.copies.get(id).is_some() || arrivals.hops(id).is_some());
-        self.bytes = self.sizes.values().sum();
-        self.next_review = cx.now + REVIEW_EVERY + REVIEW_DELAY_PER_MIRROR * self.sizes.len() as u32;
-        let Some(limit) = self.room_bytes.map(|room| room / 2).filter(|&limit| self.bytes > limit) else {
+    }
+
+    /// Reviews one mirror. Returns whether there was anything to do.
+    pub fn step(&mut self, arrivals: &Arrivals, objects: &mut ObjectTable, cx: &mut Context) -> bool {
+        let Some(Review { mut pass, last }) = self.review.take() else { return false };
+        let after = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let Some((&id, &size)) = self.sizes.range(after).next() else {
+            self.end_pass(pass, objects, cx);
+            return self.review.is_some();
+        };
+        let copy = objects.copies.get(id).map(|copy| (copy.kind, copy.extent));
+        let on_disk = copy.filter(|(_, extent)| extent.is_on_disk());
+        let is_gone = match (&mut pass, on_disk) {
+            (Pass::Counting { on_disk_bytes }, _) => {
+                *on_disk_bytes += on_disk.map_or(0, |(_, extent)| extent.len);
+                copy.is_none() && arrivals.hops(id).is_none()
+            }
+            (Pass::Dropping, Some((Kind::Spare, extent)))
+                if self.is_beyond_share() && objects.extents.pins(extent) == 1 =>
+            {
+                objects.drop_and_report(id, cx);
+                true
+            }
+            (Pass::Dropping, _) => false,
+        };
+        if is_gone {
+            self.sizes.remove(&id);
+            self.bytes -= size;
+        }
+        self.review = Some(Review { pass, last: Some(id) });
+        true
+    }
+
+    fn end_pass(&mut self, pass: Pass, objects: &mut ObjectTable, cx: &mut Context) {
+        self.reviewed_at = cx.now;
+        let Pass::Counting { on_disk_bytes } = pass else {
+            objects.extents.trim_disk(cx);
             return;
         };
-        self.sizes.retain(|&id, size| {
-            let spare =
-                objects.copies.get(id).filter(|copy| copy.kind == Kind::Spare).map(|copy| copy.extent);
-            let must_go = self.bytes > limit
-                && spare.is_some_and(|extent| extent.is_on_disk() && objects.extents.pins(extent) == 1);
-            if must_go {
-                objects.drop_and_report(id, cx);
-                self.bytes -= *size;
-            }
-            !must_go
-        });
-        objects.extents.trim_disk(cx);
+        if let Some(free_bytes) = self.measured_free_bytes.take() {
+            self.room_bytes = Some(free_bytes.saturating_add(on_disk_bytes));
+        }
+        self.review = self.is_beyond_share().then_some(Review { pass: Pass::Dropping, last: None });
+    }
+
+    fn is_beyond_share(&self) -> bool {
+        self.room_bytes.is_some_and(|room| self.bytes > room / 2)
     }
 }
