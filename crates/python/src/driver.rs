@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, JobId, OwnerId, Platform, ProcessId, Reply, to_units};
+use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, ProcessId, Reply, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, Secret};
@@ -19,10 +19,11 @@ use tenure_node::{Driver, NodeOptions, RunningNode, StartError, Stopped};
 
 use crate::channel::{Channel, Mailbox, SIGNAL_CHECK};
 use crate::disruption::{self, Disruption};
-use crate::errors::{ClusterConnectionError, TenureError};
+use crate::errors::{ClusterConnectionError, JobKilledError, TenureError};
 use crate::fork::Generation;
 use crate::offers::Offers;
 use crate::session::Session;
+use crate::text::short_name;
 
 /// Long enough for a head that is starting or failing over, and short enough for a mistyped address.
 const HEAD_PATIENCE: Duration = Duration::from_secs(8);
@@ -36,6 +37,7 @@ pub struct Options<'a> {
     pub cpus: Option<f64>,
     pub resources: Vec<(String, f64)>,
     pub store_bytes: Option<u64>,
+    pub name: Option<&'a str>,
     pub weight: f64,
     pub setup: &'a [u8],
 }
@@ -61,6 +63,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
                 host,
                 port: 0,
                 keeping: Keeping::Nowhere,
+                history: None,
                 credentials: credentials.clone(),
             })
             .map_err(could_not_start)?;
@@ -68,12 +71,14 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         }
     };
     let (mailbox, offers) = (Arc::<Mailbox>::default(), Arc::<Offers>::default());
+    let name = options.name.map(str::to_owned).or_else(|| variable("TENURE_JOB_NAME"));
+    let name = short_name(&name.unwrap_or_else(|| program(py)));
     let node = tenure_node::start(NodeOptions {
         port: options.port,
         cpus,
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
-        program: crate::text::short_name(&program(py)),
+        program: name.clone(),
         platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
         checks_reachability: head.is_none(),
@@ -86,8 +91,13 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         _ => could_not_start(error),
     })?;
 
+    let user: Arc<str> = short_name(&variable("TENURE_USER").unwrap_or_else(|| user(py))).into();
     let job = Job {
         id: JobId::of_driver(node.id()),
+        name: name.into(),
+        account: user.clone(),
+        user,
+        priority: None,
         weight: to_units(options.weight),
         setup: options.setup.into(),
     };
@@ -95,6 +105,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
     offers.open(node.requests().clone());
     let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
+    node.own_job().job.get_or_init(|| Arc::clone(&session.job));
     let (head, generation) = (Mutex::new(head), Generation::current());
     let embedded =
         Embedded { cluster: Cluster { heads, credentials }, offers, node, head, mailbox, generation };
@@ -105,6 +116,26 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
 }
 
 impl Embedded {
+    /// Says how the job is ending, unless that has been said or it has been killed. Returns whether it counted.
+    pub fn set_outcome(&self, outcome: JobOutcome) -> bool {
+        self.generation.is_current() && self.node.own_job().outcome.set(outcome).is_ok()
+    }
+
+    /// Leaves the job's outcome to this process's exit status. An embedded head will be gone by then.
+    pub fn end_with_process(&self, uncaught: Option<String>) {
+        if self.set_outcome(JobOutcome::Exiting) && self.head.lock().is_none() {
+            crate::exit_status::report_at_exit(
+                self.cluster.clone(),
+                JobId::of_driver(self.node.id()),
+                uncaught,
+            );
+        }
+    }
+
+    pub fn was_killed(&self) -> bool {
+        matches!(self.node.own_job().outcome.get(), Some(JobOutcome::Killed(_)))
+    }
+
     /// Returns once the workers are dead and the files are gone.
     pub fn stop(&self) {
         if self.generation.is_current() {
@@ -136,6 +167,12 @@ impl Driver for Postman {
     }
 
     fn closed(&mut self, why: &Stopped) {
+        if let Stopped::Killed { by } = why {
+            let why = format!(
+                "This job was killed by {by}, with `tenure kill`. Its tasks have ended and its results are gone."
+            );
+            return self.mailbox.close_with(why, JobKilledError::new_err);
+        }
         self.mailbox.close(match why {
             Stopped::Asked => AFTER_SHUTDOWN.to_owned(),
             why => format!("This driver's session has ended: {why}. Call tenure.init() to start another."),
@@ -152,6 +189,16 @@ fn program(py: Python<'_>) -> String {
         Some(name) if !name.starts_with('-') => name.into_owned(),
         _ => "python".to_owned(),
     }
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// The login name, or the number of a user that has none, as in many containers.
+fn user(py: Python<'_>) -> String {
+    let login = || py.import("getpass")?.call_method0("getuser")?.extract();
+    login().unwrap_or_else(|_| rustix::process::getuid().as_raw().to_string())
 }
 
 pub fn interpreter(py: Python<'_>) -> PyResult<PathBuf> {

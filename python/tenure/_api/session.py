@@ -8,7 +8,7 @@ import threading
 from collections.abc import Mapping, Sequence
 
 from tenure import _state
-from tenure._api import task_output
+from tenure._api import job_outcome, task_output
 from tenure._api.options import Options, check_amount, check_resources
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
@@ -46,6 +46,7 @@ def init(
     configure_logging: bool = True,
     logging_level: int | str | None = None,
     logging_format: str | None = None,
+    name: str | None = None,
     weight: float = 1.0,
     check: Sequence[str] = (),
     keep: bool | None = None,
@@ -66,6 +67,7 @@ def init(
         configure_logging: Whether the next two apply.
         logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
         logging_format: The format of what they log, as for `logging.basicConfig`.
+        name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
         weight: This job's share of a busy cluster, relative to other jobs.
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
@@ -109,6 +111,7 @@ def init(
             cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
+            name=_label("name", name),
             weight=_positive("weight", weight),
             setup=setup.encode(),
         )
@@ -127,11 +130,18 @@ def shutdown() -> None:
         code, sender.current = sender.current, None
         _state.forget()
         try:
+            job_outcome.note_shutdown(leaving)
             leaving.close()
         finally:  # Ctrl-C ends its wait for repeated tasks.
             if code is not None:
                 code.stop()
             notices.finish()
+
+
+def _shut_down_at_exit() -> None:
+    if current is not None:
+        job_outcome.note_exit(current)
+    shutdown()
 
 
 def finish_executors() -> None:
@@ -195,6 +205,14 @@ def _log_level(level: int | str | None) -> int | None:
     return number
 
 
+def _label(option: str, value: str | None) -> str | None:
+    if value is not None and not isinstance(value, str):
+        raise TypeError(f"{option} must be a string, not {value!r}.")
+    if value is not None and not (value.strip() and value.isprintable()):
+        raise ValueError(f"{option} must be one line of printable text, not {value!r}.")
+    return value
+
+
 def _store_bytes(value: object) -> int:
     return int(_positive("object_store_memory", value))
 
@@ -226,6 +244,6 @@ def _after_fork_in_child() -> None:
 os.register_at_fork(
     before=_before_fork, after_in_parent=_after_fork_in_parent, after_in_child=_after_fork_in_child
 )
-atexit.register(shutdown)
+atexit.register(_shut_down_at_exit)
 atexit.register(finish_executors)
 imports.start_recording()
