@@ -19,9 +19,11 @@ def bring_down(how):
 def poison(how=signal.SIGKILL):
     bring_down(how)
 
-def error_of(ref):
+def error_of(ref, how=signal.SIGKILL):
+    # A frozen node's attempt may still be running, so each of the three after it waits for a lease to end.
+    leases = 3 * 25 if how == signal.SIGSTOP else 0
     try:
-        tenure.get(ref, timeout=80)
+        tenure.get(ref, timeout=80 + leases)
     except tenure.exceptions.WorkerCrashedError as error:
         return [type(error).__name__, str(error).split()[1]]
 
@@ -37,7 +39,7 @@ def run_on(site):
         pids = [node.process.pid for node in site.add_nodes(count, cpus=cpus)]
         folder = site.write("down/.keep").parent
         driver = site.start(PRELUDE.format(nodes=pids, folder=folder) + textwrap.dedent(script))
-        report = driver.read(120)
+        report = driver.read(120 + 3 * 25)
         down = [int(file.name) for file in folder.glob("[0-9]*")]
         for pid in filter(psutil.pid_exists, down):
             psutil.Process(pid).resume()
@@ -68,7 +70,7 @@ def test_task_that_kills_its_node_fails_before_it_has_killed_most_of_the_cluster
 
 @pytest.mark.parametrize("nodes", [5, 10], ids=["head in a minority", "with verdicts"])
 def test_task_that_freezes_its_node_fails_whatever_max_retries_says(run_on, nodes):
-    script = "report(error_of(tenure.remote(max_retries=-1)(poison).remote(signal.SIGSTOP)))"
+    script = "report(error_of(tenure.remote(max_retries=-1)(poison).remote(signal.SIGSTOP), signal.SIGSTOP))"
     assert run_on(nodes, script) == (["NodeCrashedError", "poison"], 4)
 
 
@@ -82,7 +84,7 @@ def test_other_calls_of_its_function_finish(run_on, how, count, seconds):
             time.sleep({seconds})
             return index
         refs = {{index: price.remote(index) for index in range({count})}}
-        error = error_of(refs.pop({count // 2}))
+        error = error_of(refs.pop({count // 2}), signal.{how})
         report([error, tenure.get(list(refs.values()), timeout=30) == list(refs)])
         """)  # fmt: skip
     assert report == [["NodeCrashedError", "price"], True]

@@ -38,6 +38,8 @@ pub(crate) struct Leases {
     resumed: Time,
     /// The attempts here, running or ended, whose children may be unfinished.
     parents: BTreeMap<SlotId, Parent>,
+    /// Those that have been given up. Their submitters may not wait for them, so their children's leases are not renewed.
+    revoked: BTreeSet<SlotId>,
     parent_of: BTreeMap<TaskId, SlotId>,
 }
 
@@ -205,6 +207,14 @@ impl Leases {
 
     pub fn remove_parent(&mut self, id: SlotId) {
         self.parents.remove(&id);
+        self.revoked.remove(&id);
+    }
+
+    /// The attempt has been given up. Its children are told only once its worker has exited, and then a few at a time.
+    pub fn revoke(&mut self, id: SlotId) {
+        if self.parents.contains_key(&id) {
+            self.revoked.insert(id);
+        }
     }
 
     /// Its children may run on without a lease from its submitter.
@@ -237,7 +247,7 @@ impl Leases {
             return Terms { is_confined, ..Terms::default() };
         }
         let covers = |(node, _)| self.by_submitter.get(&node).is_none_or(|lease| lease.covers_children);
-        let lag = if runner == cx.me.node || origin.is_none_or(covers) {
+        let lag = if !self.revoked.contains(&id) && (runner == cx.me.node || origin.is_none_or(covers)) {
             ((granted + LEASE) - (self.end_at_level_0(id) + FRESH_FOR)).min(LEASE)
         } else {
             LEASE
@@ -250,7 +260,8 @@ impl Leases {
     pub fn may_children_lag(&self, now: Time) -> bool {
         let is_whole =
             |it: &Lease| it.covers_children && it.lagging.is_empty() && now + LEASE <= it.end + FRESH_FOR;
-        !self.submitters_of_parents().all(|node| self.by_submitter.get(&node).is_some_and(is_whole))
+        !self.revoked.is_empty()
+            || !self.submitters_of_parents().all(|node| self.by_submitter.get(&node).is_some_and(is_whole))
     }
 
     /// Each comes once, and takes one search however many parents it has.
