@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -15,12 +16,14 @@ from cluster import program
 import tenure
 from support import privileges
 from support.clusters import free_port, own_loopback
-from support.looking import ask, chromium, fetch
+from support.looking import ask, chromium, fetch, say
 from support.processes import Program, command
+from support.scenes.histories import run_job
 from support.tasks import add, echo, fail, finish, gated, get, make
 from support.trace import eventually
 
 PAGES = ["", "main.js", "metrics", "api/status", "api/jobs", "api/memory", "api/logs", "api/timeline"]
+PAGES += ["api/past", "api/tasks"]
 
 # Multiplies the real nodes of each status on its way into the page.
 A_THOUSAND_NODES = """
@@ -30,7 +33,8 @@ A_THOUSAND_NODES = """
         const node = (await (await realFetch(url)).json()).nodes.find((each) => each.cpus);
         const copy = (_, n) => ({
             ...node, id: n.toString(16).padStart(16, "0"), hostname: `rack${Math.floor(n / 40)}-${n % 40}`,
-            alive: n % 97 != 0, cpus: 32, cpus_in_use: Math.floor(n / 40) == 7 ? 1 : 20 + (n * 7) % 13,
+            alive: n % 97 != 0, missing: n % 97 == 0,
+            cpus: 32, cpus_in_use: Math.floor(n / 40) == 7 ? 1 : 20 + (n * 7) % 13,
         });
         return Response.json({ nodes: Array.from({ length: 1000 }, copy) });
     };
@@ -119,6 +123,49 @@ def test_the_overview_follows_a_job_and_a_nodes_death(cluster, page, trace):
     page.wait_for(".cell.dead", "dead")
     page.photograph("overview")
     del refs
+
+
+def test_only_a_node_that_is_missed_has_a_red_tile(cluster, page):
+    drained, crashed, _ = cluster.start(3)
+    page.browser.get(tenure.dashboard_url())
+    node = get(
+        tenure.remote(lambda: tenure.get_runtime_context().get_node_id()).options(**drained.pin).remote()
+    )
+    say(cluster, "drain", node)
+    page.wait_for("h2", "2 alive, 0 dead")
+    crashed.kill()
+    page.wait_for("h2", "1 alive, 1 dead")
+    assert "\ntenure_nodes_missing 1\n" in fetch(tenure.dashboard_url() + "metrics")[1]
+    cluster.add_node(cpus=2)
+    page.wait_for("h2", "2 alive, 0 dead")
+    assert len(page.evaluate(".cell")) == 2
+
+
+def test_each_count_leads_to_its_tasks_and_their_errors_are_text(cluster, page, trace):
+    cluster.start()
+    markup = "<img src=x onerror=alert(1)>"
+    finish(fail.remote(ValueError(markup)), tenure.remote(time.sleep).remote(0.1))
+    held_up = echo.remote(gated.remote(trace, "gate"))
+    for kind, text in [("failed", markup), ("slowest", "sleep"), ("running", "waits for its input")]:
+        page.browser.get(tenure.dashboard_url() + "#overview")
+        page.click(f"tr.job a[href*='list={kind}']")
+        page.wait_for("tr.item", text)
+        assert page.evaluate("img") == []
+        page.photograph(f"tasks-{kind}")
+    del held_up
+
+
+def test_a_name_leads_to_its_runs_and_the_stage_that_was_slow_is_marked(cluster, page, script):
+    cluster.start()
+    stage = "tenure.get(tenure.remote(time.sleep).options(name='<i>constructor').remote({}))\n"
+    run_job(cluster, script, stage.format(0))
+    run_job(cluster, script, stage.format(4) + "raise KeyError('<img src=x>')")
+    page.browser.get(tenure.dashboard_url())
+    page.click("a[href$='job=nightly']")
+    eventually(lambda: page.evaluate("tr.line:has(.badge) td")[:1] == ["<i>constructor"], "the slow stage")
+    page.wait_for("summary", "KeyError: '<img src=x>'")
+    assert page.evaluate("img, i") == []
+    page.photograph("history")
 
 
 def test_a_thousand_nodes_fit_on_a_screen_and_one_can_be_found(cluster, page):

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, value_parser};
-use tenure_core::ResultId;
+use tenure_core::{ResultId, TaskList};
 use tenure_head::{Endpoints, EtcdOptions};
 use tenure_link::Heads;
 
@@ -58,6 +58,31 @@ pub(crate) enum Look {
         /// Only the last so many
         #[arg(long, short = 'n', default_value_t = 50, requires = "past", value_parser = value_parser!(u32).range(..=10_000))]
         count: u32,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// List the running, slowest, failed and waiting tasks, with their arguments
+    Tasks {
+        /// Only these lists: running, slowest, failed or waiting
+        #[arg(value_name = "LIST", value_parser = task_list)]
+        lists: Vec<TaskList>,
+        #[command(flatten)]
+        job: OfJob,
+        /// Only the tasks of this name, or the one whose first result has this handle
+        #[arg(long)]
+        task: Option<String>,
+        /// At most so many in each list
+        #[arg(long, short = 'n', default_value_t = 10, value_parser = value_parser!(u32).range(1..=1000))]
+        count: u32,
+        #[command(flatten)]
+        asking: Asking,
+    },
+    /// Show where a running task has got to. Its node needs py-spy
+    Stack {
+        /// Its handle, or a name for the task of that name that has been running longest
+        task: String,
+        #[command(flatten)]
+        job: OfJob,
         #[command(flatten)]
         asking: Asking,
     },
@@ -253,6 +278,10 @@ fn host(text: &str) -> Result<IpAddr, String> {
     found
         .map(|address| address.ip())
         .ok_or("give an IP address or a name of this machine, with no port".into())
+}
+
+fn task_list(text: &str) -> Result<TaskList, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "give running, slowest, failed or waiting")
 }
 
 fn cpus(text: &str) -> Result<f64, &'static str> {

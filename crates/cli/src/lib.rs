@@ -69,7 +69,7 @@ fn dispatch(
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?, interpreter),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
-        Command::Look(look) => look::run(look, credentials()?),
+        Command::Look(look) => look::run(look, credentials()?, &interpreter),
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
         Command::Kill(options) => kill::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),

@@ -3,22 +3,33 @@
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 use std::net::Ipv4Addr;
+use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use serde::Serialize;
-use tenure_core::JobId;
-use tenure_insight::{Cluster, Dashboard, Survey};
+use tenure_core::{JobId, TaskQuery};
+use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey};
 use tenure_link::Credentials;
 
 use crate::arguments::{Asking, Look, OfJob, Target};
 use crate::local;
 
-pub(crate) fn run(look: Look, credentials: Credentials) -> Result<()> {
+pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> Result<()> {
     match look {
         Look::Status(Asking { target, json }) => show(&target.cluster(credentials)?.status()?, json),
         Look::Jobs { asking: Asking { target, json }, past, job, count } => {
             let mut survey = target.cluster(credentials)?.survey()?;
             if past { show(&survey.past(job, count)?, json) } else { show(&survey.jobs()?, json) }
+        }
+        Look::Tasks { asking: Asking { target, json }, lists, job, task, count } => {
+            let (mut survey, job) = survey_of(target, job, credentials)?;
+            let query = TaskQuery { job, task: task.as_deref().map(Into::into), count, with_arguments: true };
+            let tasks = survey.tasks(if lists.is_empty() { &ALL_TASK_LISTS } else { &lists }, &query);
+            show(&tasks.with_arguments(interpreter), json)
+        }
+        Look::Stack { asking: Asking { target, json }, job, task } => {
+            let (mut survey, job) = survey_of(target, job, credentials)?;
+            show(&survey.stack(job, &task)?, json)
         }
         Look::Memory { asking: Asking { target, json }, job } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;

@@ -83,6 +83,14 @@ impl<'a> Arguments<'a> {
         postcard::from_bytes(args).ok().flatten()
     }
 
+    /// For showing a call whose encoding may have been cut short. If it was, `rest` is empty.
+    pub fn read_start(start: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(start).ok().or_else(|| {
+            let (lineage, slots, keywords) = postcard::from_bytes(start).ok()?;
+            Some(Self { lineage, slots, keywords, mentions: Vec::new(), rest: Rest::Empty })
+        })
+    }
+
     /// Each keyword then has a slot, and each use of an input has one of the `input_count`.
     pub fn read(args: &'a [u8], input_count: usize) -> Result<Self, Malformed> {
         let arguments: Self = postcard::from_bytes(args)?;

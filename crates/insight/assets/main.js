@@ -4,8 +4,9 @@ import { history } from "./history.js";
 import { logs, memory } from "./lists.js";
 import { overview } from "./overview.js";
 import { result } from "./result.js";
+import { tasks } from "./tasks.js";
 
-const pages = new Map(Object.entries({ overview, history, memory, logs, result }));
+const pages = new Map(Object.entries({ overview, tasks, history, memory, logs, result }));
 let showing = new AbortController();
 
 function show() {

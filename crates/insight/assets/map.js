@@ -81,7 +81,8 @@ export function nodeMap() {
   return {
     element: card(["Nodes", totals], html("div", { class: "controls" }, legend, measure, filter), grid, details),
     update(members) {
-      nodes = members.filter((node) => node.cpus > 0 || !node.has_driver);
+      // A node that was drained or has been replaced needs no attention.
+      nodes = members.filter((node) => node.missing || (node.alive && (node.cpus > 0 || !node.has_driver)));
       nodes.sort((a, b) => byName(a.hostname, b.hostname) || byName(a.address, b.address));
       draw();
     },

@@ -91,10 +91,17 @@ function plots() {
   ];
 }
 
-function progress({ submitted, succeeded, failed, pending, rebuilt }) {
+// Each count leads to its list, of the tasks that `filter` names.
+function progress({ submitted, succeeded, failed, pending, rebuilt }, filter) {
   const share = (count) => count / (submitted || 1);
-  const done = `${number(succeeded)} / ${number(submitted)}`;
-  return [bar(["ready", share(succeeded)], ["failed", share(failed)]), done, ...[pending, failed, rebuilt].map(number)];
+  const listed = (count, list) => (count ? link("tasks", { list, ...filter }, number(count)) : "0");
+  return [
+    bar(["ready", share(succeeded)], ["failed", share(failed)]),
+    [listed(succeeded, "slowest"), ` / ${number(submitted)}`],
+    listed(pending, "running,waiting"),
+    listed(failed, "failed"),
+    number(rebuilt),
+  ];
 }
 
 function jobRows(job) {
@@ -107,12 +114,17 @@ function jobRows(job) {
     " · ",
     timeline,
   ];
-  const counts = job.tasks ? progress(job.tasks) : [faint(`${number(job.runs)} runs`), "", "", "", ""];
+  const counts = job.tasks ? progress(job.tasks, { job: job.id }) : [faint(`${number(job.runs)} runs`), "", "", "", ""];
   const largest = job.lines.toSorted((a, b) => b.tasks.submitted - a.tasks.submitted).slice(0, LINES_SHOWN);
   const lines = job.lines.filter((line) => largest.includes(line));
   return [
     ["job", jobName(job), html("span", { title: job.reason ?? "" }, badge(job.state), age), ...counts, span(job.busy_seconds), links],
-    ...lines.map((line) => ["line", line.maker ?? "?", place(line), ...progress(line.tasks)]),
+    ...lines.map((line) => [
+      "line",
+      line.maker ?? "?",
+      place(line),
+      ...progress(line.tasks, { job: job.id, task: line.maker ?? "" }),
+    ]),
   ];
 }
 

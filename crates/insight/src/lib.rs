@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `survey` | nothing: it carries the questions |
 //! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
-//! | `status`, `jobs`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
+//! | `status`, `jobs`, `tasks`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
 //! | `history` | `jobs --past`, from the record that the head keeps |
 //! | `kill` | `tenure kill` |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
@@ -24,6 +24,7 @@ mod metrics;
 mod newest;
 mod status;
 mod survey;
+mod tasks;
 mod timeline;
 mod words;
 
@@ -35,5 +36,6 @@ pub use logs::Log;
 pub use memory::Memory;
 pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
+pub use tasks::{ALL_TASK_LISTS, Stack, Tasks};
 pub use timeline::Timeline;
 pub use words::Amount;

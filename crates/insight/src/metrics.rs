@@ -38,6 +38,12 @@ impl Display for Metrics {
         introduce(f, "nodes", "Nodes that are alive, and that have lately died. Drivers are not counted.")?;
         writeln!(f, "tenure_nodes{{state=\"alive\"}} {}", tally(true, false).count())?;
         writeln!(f, "tenure_nodes{{state=\"dead\"}} {}", tally(false, false).count())?;
+        introduce(
+            f,
+            "nodes_missing",
+            "Those of the dead that neither left by choice nor have been replaced.",
+        )?;
+        writeln!(f, "tenure_nodes_missing {}", nodes.iter().filter(|it| it.missing).count())?;
         introduce(f, "jobs", "Jobs that are running.")?;
         writeln!(f, "tenure_jobs {}", tally(true, true).count())?;
         for (name, help, read) in OF_EACH_NODE {

@@ -32,6 +32,8 @@ pub struct NodeStatus {
     pub incarnation: u32,
     pub alive: bool,
     pub verdict: Option<Verdict>,
+    /// It is dead, did not leave by choice, and has not been replaced.
+    pub missing: bool,
     pub draining: Option<Remains>,
     /// One for each job that has excluded it.
     pub excluded: Vec<ExclusionStatus>,
@@ -131,6 +133,7 @@ impl NodeStatus {
             incarnation: member.peer.incarnation.number,
             alive: member.verdict.is_none(),
             verdict: member.verdict,
+            missing: usage.is_missing,
             draining: usage.draining,
             excluded: Vec::new(),
             address: member.peer.address,

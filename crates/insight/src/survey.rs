@@ -20,7 +20,7 @@ use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
-use crate::{Past, Status};
+use crate::{Past, Status, words};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const AT_ONCE: usize = 128;
@@ -50,6 +50,10 @@ pub enum Error {
     NoRunningJob(String),
     #[error("several running jobs match {:?}; give one of their ids: {}", .0, .1.join(", "))]
     SeveralRunningJobs(String, Vec<String>),
+    #[error("no running task has the name or handle {0:?}; `tenure tasks` lists them{1}")]
+    NoRunningTask(String, String),
+    #[error("cannot get the stack from {0}: {1}")]
+    NoStack(String, String),
     #[error("{0}")]
     History(String),
 }
@@ -150,6 +154,12 @@ impl Survey {
 
     pub(crate) fn profile(&self, node: NodeId) -> Option<&Profile> {
         self.member(node)?.profile.as_deref()
+    }
+
+    /// The node, as a sentence names it.
+    pub(crate) fn place(&self, node: NodeId) -> String {
+        let host = self.profile(node).map(|profile| format!(" ({})", profile.hostname));
+        format!("node {}{}", words::short(node), host.unwrap_or_default())
     }
 
     pub(crate) fn is_alive(&self, node: NodeId) -> bool {

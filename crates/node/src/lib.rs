@@ -24,6 +24,7 @@ mod phase;
 mod reachability;
 mod running;
 mod shell;
+mod stacks;
 mod stderr;
 mod suspension;
 mod watch;

@@ -402,7 +402,7 @@ impl Client {
 
     /// A line is sent as soon as it is whole, so that it survives a crash that follows.
     fn print(&self, py: Python<'_>, data: &[u8], to_stderr: bool) {
-        if let Some(lines) = self.activity.print(data, to_stderr) {
+        if let Some(lines) = self.activity.print(data, to_stderr, &self.session.channel) {
             py.detach(|| self.session.channel.send(Request::Print(lines)));
         }
     }

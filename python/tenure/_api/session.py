@@ -65,7 +65,8 @@ def init(
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
         configure_logging: Whether the next two apply.
-        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
+        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`. The
+            default is the level that this process's has now.
         logging_format: The format of what they log, as for `logging.basicConfig`.
         name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
         weight: This job's share of a busy cluster, relative to other jobs.
@@ -103,6 +104,7 @@ def init(
         if configure_logging:
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
+            setup = setup._replace(drivers_logging_level=logging.root.level)
         main_module.note_start_of_driver()
         surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
         driver = Client.start_driver(

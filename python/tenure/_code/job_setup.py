@@ -4,6 +4,7 @@ It travels with every function, so it names parcels rather than carrying them.
 """
 
 import json
+import logging
 import os
 import re
 import sys
@@ -40,6 +41,7 @@ class Setup(NamedTuple):
     log_to_driver: bool
     logging_level: int | None = None
     logging_format: str | None = None
+    drivers_logging_level: int = logging.WARNING
     keep: bool | None = None
 
     @classmethod

@@ -94,9 +94,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     main_module.install(loaded.definitions)
     worker.forward_descriptors(setup.log_to_driver)
     task_output.forward_streams(worker.client)
-    if setup.logging_level is not None or setup.logging_format is not None:
-        log_format = setup.logging_format or logging.BASIC_FORMAT
-        logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
+    _configure_logging(setup)
     _trace_descent_of_threads()
     signals.die_of_shutdown()
     _fencing.install(worker.await_lease)
@@ -105,6 +103,17 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
     _handle_interrupts(worker)
+
+
+def _configure_logging(setup: Setup) -> None:
+    if setup.drivers_logging_level != logging.WARNING:
+        # No handler is added, since a module's or a task's own `basicConfig` would then do nothing.
+        logging.root.setLevel(setup.drivers_logging_level)
+        if logging.lastResort is not None:
+            logging.lastResort.setLevel(min(setup.drivers_logging_level, logging.WARNING))
+    if setup.logging_level is not None or setup.logging_format is not None:
+        log_format = setup.logging_format or logging.BASIC_FORMAT
+        logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
 
 
 def _handle_interrupts(worker: Worker) -> None:

@@ -3,24 +3,37 @@
 //! Each record is bounded, and forgets its oldest. None shows in `Debug` text, so two nodes that would
 //! behave alike still print alike, whatever their pasts.
 
+mod failures;
 mod history;
 mod sites;
+mod slowest;
 mod spans;
 
 use std::collections::VecDeque;
 use std::fmt;
 
+pub(crate) use failures::Failures;
 pub(crate) use history::History;
 pub(crate) use sites::{Retired, Sites};
+pub(crate) use slowest::Slowest;
 pub(crate) use spans::{Spans, Stint};
 
-use crate::{Moment, Time};
+use crate::{Attempt, Moment, Template, Time};
 
 #[derive(Clone, Default)]
 pub(crate) struct Diagnostics {
     pub history: History,
     pub spans: Spans,
     pub retired: Retired,
+    pub slowest: Slowest,
+    pub failures: Failures,
+}
+
+impl Diagnostics {
+    pub fn note_run(&mut self, stint: Stint, attempt: &Attempt, template: &Template) {
+        self.slowest.note(&stint, attempt, template);
+        self.spans.note(stint, template);
+    }
 }
 
 impl fmt::Debug for Diagnostics {

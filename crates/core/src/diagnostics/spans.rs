@@ -69,7 +69,7 @@ impl Stint {
         }
     }
 
-    fn took_us(&self) -> u64 {
+    pub(super) fn took_us(&self) -> u64 {
         self.until.micros.saturating_sub(self.began.micros)
     }
 }

@@ -10,6 +10,7 @@ mod bulletin;
 pub mod election;
 mod feeds;
 mod liveness;
+mod losses;
 mod quorum;
 mod quorum_check;
 
@@ -28,6 +29,7 @@ use crate::{
 use bulletin::Bulletin;
 use feeds::{Feeds, Holding, Turn};
 use liveness::{Contact, Liveness};
+use losses::Losses;
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -107,6 +109,7 @@ pub struct Head {
     routes: Map<NodeId, ConnectionId>,
     /// The members that this head has told to drain, and that have not said goodbye.
     drains: Set<NodeId>,
+    losses: Losses,
     remembrance: Duration,
     forget_at: Time,
     /// Who was quiet at the last tick, and for how long.
@@ -146,6 +149,7 @@ impl Head {
             allocator,
             routes: Map::default(),
             drains: Set::default(),
+            losses: Losses::default(),
             liveness,
             stage,
             listeners: BTreeMap::new(),
@@ -274,6 +278,7 @@ impl Head {
                 self.listeners.remove(&connection);
                 self.drains.remove(&sender.node);
                 self.condemn(sender, Verdict::Gone);
+                self.losses.excuse(sender.node);
             }
             (ToHead::Heartbeat { .. } | ToHead::Demand(_), Some(sender))
                 if self.is_given_up(connection, sender) => {}
@@ -490,6 +495,7 @@ impl Head {
                 self.roster.raise(&horizon);
                 let forgotten = self.roster.forget(|_| false);
                 self.drains.retain(|&node| self.roster.get(node).is_some());
+                self.losses.on_forgotten(&self.roster);
                 self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
         }
@@ -516,6 +522,7 @@ impl Head {
     fn usage_of(&self, line: &Member) -> Usage {
         let node = line.peer.incarnation.node;
         let mut usage = self.liveness.usage(node);
+        usage.is_missing = self.losses.contains(node);
         if line.verdict == Some(Verdict::Gone) && self.drains.contains(&node) {
             usage.draining = Some(Remains { tasks: 0, copies: 0, owned: 0, submitted: 0 });
         }
@@ -588,6 +595,7 @@ impl Head {
         if let Some(peer) = self.roster.peer(incarnation.node).filter(|peer| peer.incarnation == incarnation)
         {
             self.learn(Member { peer, profile: None, verdict: Some(verdict) });
+            self.losses.on_died(incarnation.node, &self.roster);
         }
     }
 
@@ -603,6 +611,9 @@ impl Head {
             self.liveness.enrol(peer);
         }
         let line = self.roster.get(node).expect("it has just been merged");
+        if change.joined {
+            self.losses.on_joined(line, &self.roster);
+        }
         self.liveness.on_roster_line(line);
         self.allocator.on_roster_line(line);
         self.bulletin.post(line.clone());

@@ -10,8 +10,8 @@ use super::state::OwnerState;
 use super::tasks::{Phase, Task};
 use crate::diagnostics::{Calendar, History};
 use crate::{
-    Condition, Cursor, Dossier, Happening, Holding, JobId, Page, Progress, Recipe, ResultId, Seq, Set, Site,
-    Sketch, Step, Stock, TaskSeq, Use, UseKind, Volume,
+    Condition, Cursor, Dossier, Happening, Holding, JobId, Label, Page, Progress, Recipe, ResultId, Seq, Set,
+    Site, Sketch, Step, Stock, TaskQuery, TaskRow, TaskSeq, TaskState, Use, UseKind, Volume,
 };
 
 /// How many entries and handles one page looks at.
@@ -91,6 +91,33 @@ impl Owners {
             ROW_WORK * (stocks.len() - rows)
         });
         Page { items: stocks.into_values().collect(), next }
+    }
+
+    /// The tasks that wait for an input, or for room on any node.
+    pub fn waiting(&self, query: &TaskQuery, from: Cursor) -> Page<TaskRow> {
+        let mut items = Vec::new();
+        let may_have_any = self
+            .living
+            .values()
+            .any(|it| it.pending_tasks() > 0 && query.job.is_none_or(|job| job == it.job()));
+        let visit = |state: &OwnerState, seq| {
+            let id = state.results.owner.task(TaskSeq::of_first_output(seq));
+            if let Some(task @ Task { template, args, .. }) = state.tasks.get(id.seq)
+                && query.matches(state.results.job, &template.name, id)
+                && let Some(step @ (Step::AwaitsInput(_) | Step::AwaitsRoom)) = step(state, task)
+            {
+                items.push(TaskRow::new(
+                    id,
+                    Label::of(template),
+                    args,
+                    TaskState::Unsent(step, template.needs.clone()),
+                ));
+                return ROW_WORK;
+            }
+            0
+        };
+        let next = may_have_any.then(|| self.walk(from, visit)).flatten();
+        Page { items, next }
     }
 
     pub fn progress(&self) -> impl Iterator<Item = (JobId, Option<Arc<Site>>, Progress)> {

@@ -1,11 +1,14 @@
 //! The workers and their attempts, as an inquirer sees them.
 
 use super::Runner;
-use super::slot::{Slot, Stage};
+use super::slot::{Leader, Slot, Stage};
 use super::worker::{State, Worker};
 use crate::context::Context;
 use crate::diagnostics::{Calendar, Stint};
-use crate::{AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId};
+use crate::signal::SlotId;
+use crate::{
+    AttemptStage, Ending, Label, ProcessId, Span, SpanEnd, TaskId, TaskList, TaskQuery, TaskRow, TaskState,
+};
 
 impl Runner {
     pub fn running_name(&self, process: ProcessId) -> Option<String> {
@@ -23,6 +26,29 @@ impl Runner {
 
     pub fn stage_of(&self, task: TaskId, calendar: Calendar) -> Option<AttemptStage> {
         let id = self.slots.find(|_, slot| slot.attempt.task == task).into_iter().max()?;
+        self.stage_of_slot(id, calendar)
+    }
+
+    /// The attempts that are running here, or that wait here. One that follows another is listed by its owner.
+    pub fn task_rows(&self, list: TaskList, query: &TaskQuery, calendar: Calendar) -> Vec<TaskRow> {
+        let row = |id| {
+            let (Slot { attempt, template, leader, .. }, stage) =
+                (self.slots.get(id)?, self.stage_of_slot(id, calendar)?);
+            let its_list = match stage {
+                AttemptStage::Running { .. } => TaskList::Running,
+                _ if *leader != Leader::Met || stage == AttemptStage::Reporting => return None,
+                _ => TaskList::Waiting,
+            };
+            let state = || TaskState::OnNode(stage, template.needs.clone());
+            (its_list == list)
+                .then(|| TaskRow::new(attempt.task, Label::of(template), &attempt.args, state()))
+        };
+        let matching =
+            self.slots.find(|_, it| query.matches(it.template.job.id, &it.template.name, it.attempt.task));
+        matching.into_iter().filter_map(row).collect()
+    }
+
+    fn stage_of_slot(&self, id: SlotId, calendar: Calendar) -> Option<AttemptStage> {
         Some(match self.slots.get(id)?.stage {
             Stage::Following => AttemptStage::Following,
             Stage::Fetching { missing, .. } => AttemptStage::Fetching { inputs: missing as u32 },
@@ -45,7 +71,7 @@ impl Runner {
             && let Some(slot) = self.running_on(worker)
         {
             let stint = Stint::new(&slot.attempt, process, worker.since, cx.now, SpanEnd::WorkerDied);
-            cx.diagnostics.spans.note(stint, &slot.template);
+            cx.diagnostics.note_run(stint, &slot.attempt, &slot.template);
         }
     }
 

@@ -10,15 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Checksum, Dossier, JobId, Moment, Newest, OwnerId, Printed, ProcessId, ResultId, Seq, Site, TaskId,
-    Window,
+    TaskList, TaskQuery, TaskRow, Window,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Inquiry {
-    /// For the core. The shell answers the others.
+    /// The core answers this and `Tasks`, and the shell the others.
     Tables(Question),
     Workers,
     Logs(LogQuery, Window),
+    /// Only the waiting tasks take more than one page.
+    Tasks(TaskList, TaskQuery, Cursor),
+    Stack(TaskId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,8 @@ reports! {
     Spans(Newest<Span>),
     Workers(Vec<(ProcessId, u32)>),
     Logs(Logs),
+    Tasks(Page<TaskRow>),
+    Stack(Result<String, String>),
 }
 
 /// How far a walk through the tables of a node's owners has got. The default is the start.

@@ -177,6 +177,8 @@ pub struct Usage {
     pub exclusions: Vec<(Exclusion, Duration)>,
     /// Its workers that have lately died with results. The head tells the members that cannot reach this node.
     pub dead_owners: Vec<ProcessId>,
+    /// Set by the head, in a status: the node died without leaving by choice, and no new one has replaced it.
+    pub is_missing: bool,
 }
 
 /// What a draining node has yet to be rid of.

@@ -10,6 +10,7 @@ mod limits;
 mod membership;
 mod message;
 mod site_table;
+mod task_list;
 mod window;
 
 pub use allocation::*;
@@ -20,4 +21,5 @@ pub use limits::*;
 pub use membership::*;
 pub use message::*;
 pub use site_table::*;
+pub use task_list::*;
 pub use window::*;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use serde::Serialize;
+use tenure_core::{TaskList, TaskQuery};
 use tenure_link::Credentials;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -20,13 +21,14 @@ use tokio::time::{sleep, timeout};
 use self::http::Response;
 pub use self::http::Visit;
 use crate::metrics::Metrics;
-use crate::{Cluster, Error};
+use crate::{ALL_TASK_LISTS, Cluster, Error};
 
 /// How many answers of each kind exist at once, from when a thread starts to work one out until it is sent.
 const AT_ONCE: usize = 4;
 const VISIT_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const LOG_LINES: u32 = 500;
+const TASKS: u32 = 50;
 const PAST_JOBS: u32 = 50;
 
 macro_rules! assets {
@@ -43,6 +45,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     "map.js": "text/javascript",
     "lists.js": "text/javascript",
     "history.js": "text/javascript",
+    "tasks.js": "text/javascript",
     "result.js": "text/javascript",
 };
 
@@ -137,6 +140,14 @@ fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Erro
         "api/memory" => json(&survey.memory(job?)),
         "api/timeline" => json(&survey.timeline(job?)),
         "api/logs" => json(&survey.logs(named, visit.parameter("task").map(String::from), LOG_LINES)?),
+        "api/tasks" => {
+            let task = visit.parameter("task").map(Into::into);
+            let is_wanted = |list: &TaskList| {
+                visit.parameter("list").is_none_or(|it| it.contains(&format!("{list:?}").to_lowercase()))
+            };
+            let lists = Vec::from_iter(ALL_TASK_LISTS.into_iter().filter(is_wanted));
+            json(&survey.tasks(&lists, &TaskQuery { job: job?, task, count: TASKS, with_arguments: false }))
+        }
         "api/past" => json(&survey.past(named.map(String::from), PAST_JOBS)?),
         "api/explain" => match visit.parameter("handle").unwrap_or_default().parse() {
             Ok(result) => json(&survey.explain(result)),

@@ -10,7 +10,6 @@ use tenure_link::DialError;
 
 use crate::Survey;
 use crate::survey::{ROWS, Witness};
-use crate::words::short;
 
 pub(super) struct Evidence<'a> {
     pub survey: &'a Survey,
@@ -97,8 +96,7 @@ impl<'a> Evidence<'a> {
     }
 
     pub fn node(&self, node: NodeId) -> String {
-        let host = self.survey.profile(node).map(|profile| format!(" ({})", profile.hostname));
-        format!("node {}{}", short(node), host.unwrap_or_default())
+        self.survey.place(node)
     }
 
     pub fn process(&self, id: OwnerId) -> String {

@@ -25,6 +25,7 @@ use self::history::Event;
 pub(crate) use self::history::exit;
 use self::holders::{Copy, Holder};
 use self::standing::State;
+pub(crate) use self::standing::{amounts, failed, room};
 use crate::Survey;
 use crate::survey::Unanswered;
 use crate::words::{self, Origin, count};

@@ -2,11 +2,13 @@
 
 use serde::{Serialize, Serializer};
 use tenure_core::{
-    AttemptStage, Cause, Condition, Exit, Failure, NodeId, OwnerId, Recipe, Resources, Sketch, Step, Verdict,
+    AttemptStage, Cause, Condition, Exit, Failure, NodeId, OwnerId, Recipe, Resources, ResultId, Sketch,
+    Step, Verdict,
 };
 
 use super::evidence::Evidence;
 use super::history;
+use crate::Survey;
 use crate::words::{self, Amount, Origin, bytes, count};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +67,9 @@ pub(super) fn summary(evidence: &Evidence) -> (State, String) {
     };
     let state = State::of(sketch);
     let text = match (state, &sketch.condition) {
-        (_, Condition::Failed(failure)) => format!("has failed: {}.", failed(evidence, failure)),
+        (_, Condition::Failed(failure)) => {
+            format!("has failed: {}.", failed(evidence.result, failure, &evidence.node(failure.node)))
+        }
         (State::Ready, Condition::Inline { size } | Condition::Stored { size, .. }) => {
             format!("is ready, and takes {}.", bytes(*size))
         }
@@ -98,14 +102,14 @@ fn without_entry(evidence: &Evidence) -> (State, &'static str) {
     }
 }
 
-fn failed(evidence: &Evidence, Failure { result, task, node, cause, .. }: &Failure) -> String {
-    let subject = match (task, *result == evidence.result) {
+/// Why the result `of` has failed. `node` names where the failure began.
+pub(crate) fn failed(of: ResultId, Failure { result, task, cause, .. }: &Failure, node: &str) -> String {
+    let subject = match (task, *result == of) {
         (Some(task), true) => format!("task {task}"),
         (Some(task), false) => format!("task {task} (result {result})"),
         (None, true) => "it".to_owned(),
         (None, false) => format!("result {result}, which it needs,"),
     };
-    let node = evidence.node(*node);
     let what = match cause {
         Cause::Raised { summary, .. } => {
             let headline = summary.split(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -167,14 +171,13 @@ fn obstacle(evidence: &Evidence, recipe: &Recipe) -> Option<String> {
         Step::AwaitsInput(input) => {
             format!("its input {input}, which another process owns: explain that next")
         }
-        Step::AwaitsRoom => room(evidence, &recipe.needs),
+        Step::AwaitsRoom => room(evidence.survey, &recipe.needs),
         Step::SentTo(node) => attempt(evidence, node, &recipe.needs),
         Step::Securing(node) => format!("its owner's node to fetch the value from {}", evidence.node(node)),
     })
 }
 
-fn room(evidence: &Evidence, needs: &Resources) -> String {
-    let survey = evidence.survey;
+pub(crate) fn room(survey: &Survey, needs: &Resources) -> String {
     let profiles = survey.living().filter_map(|node| survey.profile(node));
     match profiles.filter(|profile| profile.resources.can_run(needs)).count() as u64 {
         0 => format!("a node that offers {}. No live node does: start one, or ask for less", amounts(needs)),
@@ -205,7 +208,7 @@ fn attempt(evidence: &Evidence, runner: NodeId, needs: &Resources) -> String {
     }
 }
 
-fn amounts(needs: &Resources) -> String {
+pub(crate) fn amounts(needs: &Resources) -> String {
     let named = needs.named.iter().map(|(name, &units)| format!("{name}={}", Amount(units)));
     [format!("CPU={}", Amount(needs.cpu))].into_iter().chain(named).collect::<Vec<_>>().join(", ")
 }

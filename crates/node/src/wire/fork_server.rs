@@ -15,8 +15,9 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{
-    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, getsid, kill_process,
-    kill_process_group, nice, pidfd_open, set_parent_process_death_signal, setpgid, setsid, waitid, waitpid,
+    PTracer, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, getsid,
+    kill_process, kill_process_group, nice, pidfd_open, set_parent_process_death_signal, set_ptracer,
+    setpgid, setsid, waitid, waitpid,
 };
 use tenure_core::timing::HICCUP;
 use tenure_core::{Exit, ProcessId};
@@ -217,6 +218,7 @@ struct Forked {
 }
 
 struct Newborn {
+    node: Option<Pid>,
     server: Pid,
     channel: UnixStream,
     turnstile: OwnedFd,
@@ -229,9 +231,9 @@ impl Birth {
         let (node_end, worker_end) = UnixStream::pair()?;
         let (_, turnstile) = Turnstile::create()?;
         let crash_log = memfd_create("tenure-crash-log", MemfdFlags::CLOEXEC)?;
-        let server = getpid();
+        let (node, server) = (getppid(), getpid());
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
-            return Ok(Self::InWorker(Newborn { server, channel: worker_end, turnstile, crash_log }));
+            return Ok(Self::InWorker(Newborn { node, server, channel: worker_end, turnstile, crash_log }));
         };
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
@@ -251,6 +253,8 @@ impl Newborn {
         // A sandbox may refuse either, and a worker does its job without them.
         let _ = nice(WORKER_NICENESS);
         let _ = fs::write("/proc/self/oom_score_adj", WORKER_OOM_SCORE);
+        // Under Yama only an ancestor may read this process, and the py-spy of `tenure stack` is a child of the node.
+        let _ = self.node.map(|node| set_ptracer(PTracer::ProcessID(node)));
         let [memory, spill, pass] =
             attached.try_into().map_err(|_| io::Error::other("too many open files to map the store"))?;
         Ok(WorkerKit {

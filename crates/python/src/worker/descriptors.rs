@@ -78,6 +78,7 @@ impl Pipes {
             Ok(0) | Err(_) => return false,
             Ok(count) => self.send(self.lines.write(&data[..count], stream == 1), stream),
         }
+        self.lines.show_progress(stream == 1, || self.activity.printer(stream == 1, &self.channel));
         true
     }
 

@@ -309,7 +309,9 @@ fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, 
         }
     }
     exceptions::cover(state, seq, &failure, services);
-    services.cx.note_task(state.results.owner.task(seq), Happening::Failed);
+    let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
+    services.cx.note_task(id, Happening::Failed);
+    services.cx.diagnostics.failures.note(services.cx.now, id, &task.template, &task.args, &failure);
     ending::end_run(state, seq, RunEnd::Failed(how), services);
 }
 
