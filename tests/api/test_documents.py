@@ -20,6 +20,7 @@ PAGES = [
     "docs/api.md",
     "docs/coming-from-ray.md",
     "docs/observing.md",
+    "docs/overnight.md",
 ]
 LINKED = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("changes/*.md")]
 

@@ -24,6 +24,7 @@ storage.write("x/y/file", b"012", memoryview(b"3456"))
 storage.write("x/y2", b"")
 assert storage.read("x/y/file") == b"0123456" and storage.read("x/y2") == b""
 assert storage.under("x").read("y/file", 2, 3) == b"234" and storage.read("x/y/file", 5, 9) == b"56"
+assert storage.read("x/y/file", 7, 1) == storage.read("x/y2", 0, 1) == b"" and storage.read("x/y/file", 0, 1) == b"0"
 assert (storage.names(), storage.names("x"), storage.names("x/y2")) == (["x"], ["y", "y2"], [])
 
 def create(number):

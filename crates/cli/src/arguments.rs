@@ -11,6 +11,8 @@ use tenure_core::{ResultId, TaskList};
 use tenure_head::{Endpoints, EtcdOptions};
 use tenure_link::Heads;
 
+use crate::overnight::Overnight;
+
 /// Run and inspect a tenure cluster.
 #[derive(Debug, Parser)]
 #[command(name = "tenure", bin_name = "tenure", version)]
@@ -41,6 +43,8 @@ pub(crate) enum Command {
     Kill(Kill),
     #[command(flatten)]
     Look(Look),
+    #[command(flatten)]
+    Overnight(Overnight),
 }
 
 #[derive(Debug, Subcommand)]

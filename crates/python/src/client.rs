@@ -9,7 +9,9 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
-use tenure_core::{Cancellation, Cover, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, WorkerGroup};
+use tenure_core::{
+    Cancellation, Cover, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, Whereabouts, WorkerGroup,
+};
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
@@ -42,6 +44,8 @@ pub struct Client {
     role: Role,
     notices: Mutex<Notices>,
 }
+
+type Place = (Option<u64>, u64);
 
 enum Role {
     Driver(Box<Embedded>),
@@ -226,6 +230,21 @@ impl Client {
             handle.parse().map_err(|error| PyValueError::new_err(format!("{handle:?}: {error}.")))?;
         self.open_session()?.catch_up(py)?;
         insight::explain(py, &self.cluster(py)?, result)
+    }
+
+    /// The node and the size of each value. A failed result has `None`, and one whose place is unknown has no node.
+    fn whereabouts(&self, py: Python<'_>, handles: Vec<Py<ObjectRef>>) -> PyResult<Vec<Option<Place>>> {
+        let results: Vec<_> = handle::live(&handle::mentions(&handles)?).collect();
+        let channel = &self.open_session()?.channel;
+        let reply = channel.ask(py, None, |request| Request::Whereabouts(request, results))?;
+        let Reply::Whereabouts(_, found) = reply else { unreachable!("{reply:?} answers a Whereabouts") };
+        let mut found = found.into_iter();
+        let place = |mention: Mention| match mention.live().and_then(|_| found.next())? {
+            Whereabouts::At { node, size } => Some((Some(node.0), size)),
+            Whereabouts::Unknown => Some((None, 0)),
+            Whereabouts::Failed => None,
+        };
+        Ok(handle::mentions(&handles)?.into_iter().map(place).collect())
     }
 
     fn timeline(&self, py: Python<'_>) -> PyResult<String> {

@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import Any
 
-from tenure._api import session
+from tenure._api import runs, session
 from tenure._native import Client
 
 
@@ -47,6 +47,11 @@ class RuntimeContext:
 
     def __init__(self, client: Client) -> None:
         self._client = client
+
+    @property
+    def resumed(self) -> bool:
+        """Whether this is a driver that has taken up the run of an earlier launch."""
+        return runs.launch is not None and runs.launch.is_resumed
 
     def get_job_id(self) -> str:
         return self._client.job_id

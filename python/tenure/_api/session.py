@@ -8,7 +8,7 @@ import threading
 from collections.abc import Mapping, Sequence
 
 from tenure import _state
-from tenure._api import job_outcome, task_output
+from tenure._api import job_outcome, runs, task_output
 from tenure._api.options import Options, check_amount, check_resources
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
@@ -50,6 +50,8 @@ def init(
     weight: float = 1.0,
     check: Sequence[str] = (),
     keep: bool | None = None,
+    resume: runs.Resume = None,
+    resume_despite: Sequence[str] = (),
     **ignored: object,
 ) -> None:
     """Joins a cluster as a driver, or starts one on this machine that ends with this process.
@@ -72,10 +74,14 @@ def init(
         weight: This job's share of a busy cluster, relative to other jobs.
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
+        resume: A shared folder or `s3://bucket/prefix`, at which `checkpoint` saves results for a later
+            launch of this script. `True` takes the address from `TENURE_RUN`.
+        resume_despite: What may differ from the earlier launches, by the names that a `ResumeError` gives.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 
     Raises:
         ClusterConnectionError: The cluster is unreachable, or has another secret or version.
+        ResumeError: The run has other code or packages, or a live driver, or its storage fails.
     """
     global current, _notices
     if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
@@ -119,11 +125,23 @@ def init(
         )
         sender.current = sender.Sender(driver, env, installed)
         current, _notices = driver, task_output.Notices(driver)
+        try:
+            runs.launch = runs.begin(driver, env, resume, resume_despite)
+        except BaseException:
+            shutdown()
+            raise
     joblib_hook.introduce()
 
 
 def shutdown() -> None:
     """Leaves the cluster. Pending tasks are cancelled and handles become unusable, but views stay valid."""
+    try:
+        runs.end()
+    finally:  # Ctrl-C ends its wait for the last checkpoints.
+        _leave()
+
+
+def _leave() -> None:
     global current, _notices
     with _lock:
         if current is None or _notices is None:

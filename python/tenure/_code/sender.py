@@ -67,7 +67,7 @@ class Sender:
         self._names: set[str] = set()
         self._names_offered: set[str] = set()
         self._loaded_by_workers: set[str] = set()
-        self._frozen: set[str] = set()
+        self.frozen: set[str] = set()
         self._reloads, self._data = reloads.Reloads(), PackageData()
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
@@ -133,7 +133,7 @@ class Sender:
         """A worker gives up a module of its node's for the driver's only as it starts."""
         for name in sorted(new_names & self._loaded_by_workers):
             self._serve_module(f"module/{name}")
-            if name in self._frozen:
+            if name in self.frozen:
                 raise RuntimeError(
                     f"This job's workers have loaded their node's module {name}, and this driver has since "
                     "got its own. Call tenure.shutdown() and tenure.init(), or add its folder to sys.path "
@@ -141,7 +141,7 @@ class Sender:
                 )
 
     def _is_sent(self, name: str) -> bool:
-        return name in self._frozen or name in self._names_sent
+        return name in self.frozen or name in self._names_sent
 
     def _offer(self, archive: Archive) -> None:
         archive.offer(self._client)
@@ -185,7 +185,7 @@ class Sender:
     def _offer_source(self, name: str, source: Source) -> None:
         self._client.offer(f"module/{name}", source.encode())
         self._names.add(name)
-        self._frozen.add(name)
+        self.frozen.add(name)
 
     def _source_of(self, name: str, spec: ModuleSpec) -> Source | None:
         """`None` if the module is not local. Only then may a worker import the node's own."""
@@ -295,7 +295,7 @@ class Sender:
             with contextlib.suppress(Exception):
                 if spec is not None:
                     self._freeze(name, spec)
-            if name not in self._frozen:
+            if name not in self.frozen:
                 self._client.offer(key, b"null")
 
 

@@ -1,7 +1,13 @@
 """Files in an S3 bucket, through fsspec. Credentials and the endpoint come from AWS's usual settings."""
 
+import asyncio
 import contextlib
-from collections.abc import Iterator, Sequence
+import errno
+import functools
+import os
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from tenure._storage.base import Bytes, Storage
@@ -11,12 +17,20 @@ try:
 except ImportError as error:
     raise ImportError("An s3:// address needs s3fs on every machine: pip install 'tenure[s3]'.") from error
 
+_DELETIONS_PER_REQUEST = 1000
+
 
 class Bucket(Storage):
     def read(self, path: str, start: int = 0, size: int | None = None) -> bytes:
         with self._at(path) as (s3, key):
-            part = {} if size is None and not start else {"start": start, "end": size and start + size}
-            data: bytes = b"" if size == 0 else s3.cat_file(key, **part)
+            try:
+                data: bytes = (
+                    b"" if size == 0 else s3.cat_file(key, start=start or None, end=size and start + size)
+                )
+            except OSError as error:
+                if error.errno != errno.EINVAL or s3.size(key) > start:
+                    raise
+                return b""  # S3 refuses a range that starts past the end.
             return data
 
     def write(self, path: str, *pieces: Bytes) -> None:
@@ -44,16 +58,41 @@ class Bucket(Storage):
     def remove(self, path: str) -> None:
         with self._at(path) as (s3, key):
             # `rm` would take a `*` or a `[` in the address for a pattern, and remove other files.
-            for each in s3.find(key):
-                s3.rm_file(each)
+            files = [{"Key": it.partition("/")[2]} for it in s3.find(key)]
+            for at in range(0, len(files), _DELETIONS_PER_REQUEST):
+                some = {"Objects": files[at : at + _DELETIONS_PER_REQUEST], "Quiet": True}
+                answer = s3.call_s3("delete_objects", Bucket=key.partition("/")[0], Delete=some)
+                if errors := answer.get("Errors"):
+                    raise OSError(errors[0].get("Message"))
 
     @contextlib.contextmanager
     def _at(self, path: str) -> Iterator[tuple[Any, str]]:
         """Gives the file system and the key, and turns the client's many kinds of error into `OSError`."""
         address = f"{self.address}/{path}".rstrip("/")
         try:
-            yield s3fs.S3FileSystem(use_listings_cache=False), address.removeprefix("s3://")
+            yield _file_system(os.getpid()), address.removeprefix("s3://")
         except OSError as error:
             raise type(error)(f"{address}: {error.strerror or error}") from error
         except Exception as error:
             raise OSError(f"{address}: {error}") from error
+
+
+class _Inline(ThreadPoolExecutor):
+    """Makes each call at once. A real pool refuses calls as Python exits, and a driver still writes then."""
+
+    def submit(self, function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future[Any]:
+        future = Future[Any]()
+        try:
+            future.set_result(function(*args, **kwargs))
+        except Exception as error:
+            future.set_exception(error)
+        return future
+
+
+@functools.cache
+def _file_system(pid: int) -> Any:
+    """It has an event loop of its own, which leaves the program's use of fsspec as it is."""
+    loop = asyncio.SelectorEventLoop()
+    loop.set_default_executor(_Inline())
+    threading.Thread(target=loop.run_forever, name="tenure-s3", daemon=True).start()
+    return s3fs.S3FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)

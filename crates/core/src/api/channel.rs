@@ -137,6 +137,8 @@ pub enum Request {
     },
     /// The state that makes this worker one of its group has these handles, and only its exit ends those holds.
     GroupHandles(Vec<ResultId>),
+    /// Answered at once by `Whereabouts`. It fetches nothing and rebuilds nothing.
+    Whereabouts(RequestId, Vec<ResultId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -286,6 +288,20 @@ pub enum Reply {
     },
     /// The node is draining, or the pool has ended. Run the finalizers, wait for the threads that are not daemons, and exit.
     Finish,
+    /// One for each result asked about.
+    Whereabouts(RequestId, Vec<Whereabouts>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Whereabouts {
+    /// This node has the oldest copy.
+    At {
+        node: NodeId,
+        size: u64,
+    },
+    Failed,
+    /// The result is pending or lost, or its owner is on another node.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

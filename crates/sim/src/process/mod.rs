@@ -270,7 +270,7 @@ impl Process {
             Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. } | Warning::Unreachable(_)) => {
                 Ok(())
             }
-            reply @ (Reply::Wanted(..) | Reply::Supplied { .. }) => {
+            reply @ (Reply::Wanted(..) | Reply::Supplied { .. } | Reply::Whereabouts(..)) => {
                 Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))
             }
         }

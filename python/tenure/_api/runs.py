@@ -1,0 +1,38 @@
+"""What a session needs to know of `tenure._resume`, which is built on this package."""
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from typing import Protocol, TypeVar
+
+from tenure._code.runtime_env import RuntimeEnv
+from tenure._native import Client
+
+T = TypeVar("T")
+
+Resume = str | os.PathLike[str] | bool | None
+
+
+class Launch(Protocol):
+    is_resumed: bool
+
+    def checkpoint(
+        self, name: str, function: Callable[..., T], args: tuple[object, ...], kwargs: Mapping[str, object]
+    ) -> T: ...
+
+    def finish(self) -> None: ...
+
+    def close(self) -> None: ...
+
+
+launch: Launch | None = None
+"""Only a driver with a run has one."""
+
+begin: Callable[[Client, RuntimeEnv, Resume, Sequence[str]], Launch | None]
+"""`tenure._resume` sets it as it is imported."""
+
+
+def end() -> None:
+    global launch
+    leaving, launch = launch, None
+    if leaving is not None:
+        leaving.close()

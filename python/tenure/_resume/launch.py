@@ -1,0 +1,161 @@
+"""This driver's launch of a run."""
+
+import os
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from tenure._api.remote import remote
+from tenure._code.runtime_env import RuntimeEnv
+from tenure._native import Client, ObjectRef
+from tenure._resume import draws, manifest, values
+from tenure._resume.index import File, Index
+from tenure._resume.inputs import InputReader, Inputs
+from tenure._resume.lease import LeaseKeeper
+from tenure._resume.loader import Loader
+from tenure._resume.manifest import Manifest
+from tenure._resume.notices import warn
+from tenure._resume.run import Claim, Run
+from tenure._resume.saver import Named, Saver
+from tenure._storage import open_address
+from tenure.exceptions import ResumeError
+
+_LEAVING_S = 15.0
+"""For how long a driver that is leaving waits for its last saves, and then for its last writes."""
+
+
+class Launch:
+    def __init__(
+        self, client: Client, env: RuntimeEnv, address: str | os.PathLike[str], despite: Sequence[str]
+    ) -> None:
+        self._client, self._despite, self._pid = client, frozenset(despite), os.getpid()
+        self._run = Run(open_address(address))
+        self._manifest = Manifest(self._run, env, self._despite)
+        self._failure: str | None = None
+        self._is_finished = False
+        self._has_checked_a_worker = False
+        with self._run.explaining_errors("open"):
+            self._claim = self._begin()
+        self._names, self._lock = set[str](), threading.Lock()
+        folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
+        self._loader = Loader(folder)
+        self._reader = InputReader(os.path.dirname(manifest.script_path()))
+        self._lease = LeaseKeeper(
+            self._run, self._claim, len(self._index.entries), lambda: self._stop(self._why_superseded())
+        )
+        self._saver = Saver(client, folder, self._manifest, self._lease.append, self._review)
+
+    def _begin(self) -> Claim:
+        run, last = self._run, self._run.last_claim()
+        if last is not None and (driver := run.live_driver(last)) is not None:
+            raise ResumeError(
+                f"The run at {run.storage.address} has a live driver: process {driver.pid} on {driver.host}. "
+                "Wait for that one, stop it, or use another address."
+            )
+        self.is_resumed = last is not None and not last.is_end
+        self._index = index = Index(run.storage, last if self.is_resumed else None)
+        if self.is_resumed:
+            self._manifest.inherit(index.manifest)
+            if any(it["alive"] for it in self._client.nodes()):
+                self._check_a_worker()
+        claim = Claim.after(last)._replace(
+            manifest=dict(self._manifest.entries), segments=[*index.segments.items()]
+        )
+        if not run.make(claim):
+            raise ResumeError(f"Another driver has just launched the run at {run.storage.address}.")
+        run.renew(claim, len(index.entries))
+        if not self.is_resumed:
+            run.delete_values(before=claim.number)  # The driver that closed the last run may have died first.
+        if index.damage is not None:
+            warn(f"{index.damage}. Its checkpoints, and all that were saved later, will be computed again.")
+        return claim
+
+    def _check_a_worker(self) -> None:
+        """A task would wait for a node to join, and `init` must not. So the first load may do this."""
+        asking = remote(num_cpus=0, verify=False, backup=True, name="list_packages")(manifest.packages_here)
+        self._manifest.check_worker(self._client.get([asking.remote()], None)[0])
+        self._has_checked_a_worker = True
+
+    def checkpoint(
+        self, name: str, function: Callable[..., Any], args: tuple[object, ...], kwargs: Mapping[str, object]
+    ) -> Any:
+        self._check_not_stopped()
+        if self._is_finished:
+            raise RuntimeError(f"The checkpoint {name!r} comes after finish_run().")
+        with self._lock:
+            if name in self._names:
+                raise ValueError(
+                    f"This launch has a checkpoint named {name!r} already. Each needs its own name."
+                )
+            self._names.add(name)
+        try:
+            inputs, generators = self._reader.read(function, args, kwargs)
+            if (saved := self._index.entries.get(name)) is not None:
+                return self._skip(*saved, inputs, generators)
+            before = draws.states_of(generators)
+            if not isinstance(handle := function(*args, **kwargs), ObjectRef):
+                kind = type(handle).__name__
+                raise TypeError(
+                    f"The function of the checkpoint {name!r} must return a handle, not a {kind}."
+                )
+            self._saver.add(Named(name, handle, inputs, draws.since(before, generators) if before else None))
+            return handle
+        except BaseException:
+            self._names.discard(name)
+            raise
+
+    def _skip(self, file: File, position: int, inputs: Inputs, generators: Mapping[str, Any]) -> Any:
+        name, _, _, _, key, own, drawn = file.entries[position]
+        if not self._has_checked_a_worker:
+            self._check_a_worker()
+        self._manifest.check_modules()
+        differences = inputs.differences(key, self._index.common_inputs[key], own)
+        if differences and (unlike := [it for it in differences if it not in self._despite]):
+            problem = (
+                f"The checkpoint {name!r} was saved with other inputs than it has now: {'; '.join(unlike)}."
+            )
+            raise manifest.refusal(self._run, problem, unlike)
+        if drawn:
+            draws.repeat(drawn, generators)
+        return self._loader.handle(file, position)
+
+    def finish(self) -> None:
+        self._check_not_stopped()
+        self._manifest.note_sent_modules()
+        with self._run.explaining_errors("close"):
+            if self._run.is_superseded(self._claim) or not self._run.close(self._claim):
+                raise ResumeError(self._why_superseded())
+        self._is_finished = True
+        self._saver.stop(patience_s=0)
+
+    def close(self) -> None:
+        """It comes before the client closes, so that the results that are ready can still be saved."""
+        if os.getpid() == self._pid:
+            try:
+                self._saver.stop(_LEAVING_S)
+            finally:
+                self._lease.release(self._is_finished, values.PATIENCE_S if self._is_finished else _LEAVING_S)
+
+    def _check_not_stopped(self) -> None:
+        if self._failure is not None:
+            raise ResumeError(self._failure)
+        if os.getpid() != self._pid:
+            raise RuntimeError("A run belongs to the driver that launched it, and this is a forked child.")
+
+    def _review(self) -> None:
+        """The saver's thread calls it between its rounds."""
+        self._reader.let_go()
+        try:
+            self._manifest.note_sent_modules()
+        except ResumeError as error:
+            self._stop(str(error))
+
+    def _stop(self, failure: str) -> None:
+        """Ends the session from another thread. Every call then raises, also one that waits."""
+        self._failure = failure
+        warn(failure)
+        self._client.note_outcome(failure, is_exiting=False)
+        self._client.close()
+
+    def _why_superseded(self) -> str:
+        return f"A later launch has taken over the run at {self._run.storage.address}, so this driver stops."

@@ -1,0 +1,162 @@
+"""The tasks that save values and load them.
+
+A saved value is a standard pickle that names nothing of tenure's, so that any later release can load it. The
+runtime's own pickler keeps more of some objects, so a value is saved only if its pickle loads as its equal.
+"""
+
+import io
+import os
+import pickle
+import time
+from types import FunctionType
+from typing import Any, NamedTuple
+
+from tenure import _native
+from tenure._resume import manifest
+from tenure._resume.run import claim_path
+from tenure._storage import Storage, open_address
+from tenure.exceptions import ResumeError
+
+PATIENCE_S = 300.0
+"""For how long storage may fail before saving stops, or a load raises."""
+
+RETRY_S = 1.0
+
+Place = tuple[int, int, str]
+"""Where a value starts in its file, its size, and its checksum."""
+
+
+class Folder(NamedTuple):
+    """Where the tasks of one launch write."""
+
+    address: str
+    launch: int
+    path: str
+
+    def open(self) -> Storage:
+        """A machine that has not mounted a shared folder would otherwise write to its own disk."""
+        (storage := open_address(self.address)).read(claim_path(self.launch), 0, 1)
+        return storage
+
+
+class Saved(NamedTuple):
+    path: str
+    places: list[Place | str]
+    """For each value, its place, or else why it cannot be saved."""
+    classes: dict[int, dict[str, type]]
+    """By the position of a value, the script's classes that it needs."""
+    packages: dict[str, str]
+
+
+def _checksum(data: bytes) -> str:
+    return _native.checksum(data)[:16]
+
+
+def save(folder: Folder, *values: object) -> Saved | str:
+    """Writes the values to one new file. If the storage fails, it returns why."""
+    saved = Saved(f"{folder.path}/values/{os.urandom(16).hex()}", [], {}, manifest.packages_here())
+    pickles, start = [], 0
+    for position, value in enumerate(values):
+        try:
+            data, classes = _dump(value)
+        except MemoryError:
+            raise
+        except Exception as error:
+            saved.places.append(str(error) or type(error).__name__)
+            continue
+        pickles.append(data)
+        saved.places.append((start, len(data), _checksum(data)))
+        saved.classes.update({position: classes} if classes else {})
+        start += len(data)
+    try:
+        folder.open().write(saved.path, *pickles)
+    except OSError as error:
+        return f"on {os.uname().nodename}, {error}"
+    return saved
+
+
+def load(folder: Folder, name: str, path: str, places: list[Place], classes: dict[str, type]) -> object:
+    """Loads a value, or several that are next to each other. `name` is that of the one that was asked for."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            # The folder may have been away during the first read, and be back by the second.
+            pickles = _read(open_address(folder.address), path, places) or _read(folder.open(), path, places)
+            if not pickles:
+                folder.open().write(f"{folder.path}/damaged/{path.rpartition('/')[2]}", b"")
+            break
+        except OSError as error:
+            if time.monotonic() > deadline:
+                raise ResumeError(f"Cannot load the checkpoint {name!r}: {error}") from error
+            time.sleep(RETRY_S)
+    if not pickles:
+        raise ResumeError(
+            f"The checkpoint {name!r} is in {folder.address}/{path}, which is damaged or missing. Launch the "
+            "script again. It will compute that value again, and all that were saved after it."
+        )
+    loaded = [_Unpickler(it, classes).load() for it in pickles]
+    return loaded if len(loaded) > 1 else loaded[0]
+
+
+def intact(data: bytes, offset: int, places: list[Place]) -> list[bytes] | None:
+    """The pickles in a part of a file that starts at the offset. `None` if any is damaged."""
+    pickles = [data[start - offset : start - offset + size] for start, size, _ in places]
+    return pickles if [*map(_checksum, pickles)] == [it for *_, it in places] else None
+
+
+def _read(storage: Storage, path: str, places: list[Place]) -> list[bytes] | None:
+    start, end = places[0][0], places[-1][0] + places[-1][1]
+    try:
+        return intact(storage.read(path, start, end - start), start, places)
+    except FileNotFoundError:
+        return None
+
+
+def _dump(value: object) -> tuple[bytes, dict[str, type]]:
+    pickler = _Pickler(file := io.BytesIO())
+    pickler.dump(value)
+    data = file.getvalue()
+    if not pickler.is_plain and _native.digest(_Unpickler(data, pickler.classes).load()) != _native.digest(
+        value
+    ):
+        raise pickle.PicklingError("pickle does not keep all of it")
+    return data, pickler.classes
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, protocol=5)
+        self.classes: dict[str, type] = {}
+        self.is_plain = True
+        """Whether it has met only built-in data and NumPy's own arrays, which pickle is known to keep."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        is_definition = kind is FunctionType or issubclass(kind, type)
+        package = str((obj if is_definition else kind).__module__).partition(".")[0]
+        if package == "tenure":
+            what = "a handle" if kind is _native.ObjectRef else f"tenure's own {kind.__name__}"
+            raise pickle.PicklingError(f"it contains {what}")
+        if not is_definition:
+            self.is_plain &= (kind.__module__, kind.__name__) == (
+                "numpy",
+                "ndarray",
+            ) or kind.__module__ == "numpy.dtypes"
+        elif package == "__main__":
+            name = obj.__qualname__
+            if kind is FunctionType or "<" in name or self.classes.setdefault(name, obj) is not obj:
+                raise pickle.PicklingError(
+                    f"it contains the script's {name}, which no later launch could find"
+                )
+        return NotImplemented
+
+
+class _Unpickler(pickle.Unpickler):
+    """A worker does not run the script, so it is given the script's classes."""
+
+    def __init__(self, data: bytes, classes: dict[str, type]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._classes = classes
+
+    def find_class(self, module: str, name: str) -> Any:
+        return self._classes[name] if module == "__main__" else super().find_class(module, name)
