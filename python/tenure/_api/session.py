@@ -8,7 +8,7 @@ import threading
 from collections.abc import Mapping, Sequence
 
 from tenure import _state
-from tenure._api import job_outcome, task_output
+from tenure._api import job_outcome, runs, task_output
 from tenure._api.options import Options, check_amount, check_resources
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
@@ -50,6 +50,8 @@ def init(
     weight: float = 1.0,
     check: Sequence[str] = (),
     keep: bool | None = None,
+    resume: runs.Resume = None,
+    resume_despite: Sequence[str] = (),
     **ignored: object,
 ) -> None:
     """Joins a cluster as a driver, or starts one on this machine that ends with this process.
@@ -65,16 +67,21 @@ def init(
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
         configure_logging: Whether the next two apply.
-        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`.
+        logging_level: The level of the root logger in this job's workers, such as `logging.INFO`. The
+            default is the level that this process's has now.
         logging_format: The format of what they log, as for `logging.basicConfig`.
         name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
         weight: This job's share of a busy cluster, relative to other jobs.
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
+        resume: A shared folder or `s3://bucket/prefix`, at which `checkpoint` saves results for a later
+            launch of this script. `True` takes the address from `TENURE_RUN`.
+        resume_despite: What may differ from the earlier launches, by the names that a `ResumeError` gives.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 
     Raises:
         ClusterConnectionError: The cluster is unreachable, or has another secret or version.
+        ResumeError: The run has other code or packages, or a live driver, or its storage fails.
     """
     global current, _notices
     if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
@@ -103,6 +110,7 @@ def init(
         if configure_logging:
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
+            setup = setup._replace(drivers_logging_level=logging.root.level)
         main_module.note_start_of_driver()
         surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
         driver = Client.start_driver(
@@ -117,11 +125,23 @@ def init(
         )
         sender.current = sender.Sender(driver, env, installed)
         current, _notices = driver, task_output.Notices(driver)
+        try:
+            runs.launch = runs.begin(driver, env, resume, resume_despite)
+        except BaseException:
+            shutdown()
+            raise
     joblib_hook.introduce()
 
 
 def shutdown() -> None:
     """Leaves the cluster. Pending tasks are cancelled and handles become unusable, but views stay valid."""
+    try:
+        runs.end()
+    finally:  # Ctrl-C ends its wait for the last checkpoints.
+        _leave()
+
+
+def _leave() -> None:
     global current, _notices
     with _lock:
         if current is None or _notices is None:
