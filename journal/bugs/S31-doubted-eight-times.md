@@ -1,4 +1,6 @@
-# S31: outputs that were given up eight times wait for a dead node's verdict (open)
+# S31: outputs that were given up eight times wait for a dead node's verdict (fixed)
+
+Closed by [leases](../leases.md): no result waits for another attempt any more.
 
 No value was wrong.
 

@@ -1,4 +1,6 @@
-# S32: a result waits for another attempt that is not running (open)
+# S32: a result waits for another attempt that is not running (fixed)
+
+Closed by [leases](../leases.md): no result waits for another attempt any more.
 
 No value was wrong.
 
