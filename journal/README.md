@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [state-digests](state-digests.md) | The digests, the exact check at each call, and their fuzzer. |
 | [script-copies](script-copies.md) | What is checked of the copies of a script's globals. |
 | [surroundings](surroundings.md) | The environment, the directory, libraries' settings, and the guard on repeated imports. |
+| [checked-copies](checked-copies.md) | The same rule for the script's globals, classes and arguments. |
 | [pools-and-state](pools-and-state.md) | The same rule for the Executor, joblib and Dask. |
 | [state-tests](state-tests.md), [state-independent-programs](state-independent-programs.md) | How the tests were converted, and 83 programs by a model that wrote none of the code. |
 

@@ -1,4 +1,4 @@
-"""All three connectors take their caller's state at the first call, and check it as tasks do."""
+"""All three connectors give each call its caller's state, and check it as tasks do."""
 
 import os
 import signal
@@ -131,36 +131,99 @@ def test_an_import_sees_the_initializers_environment_only_if_the_standard_pool_s
     run(main, way)
 
 
-def test_an_executor_keeps_the_modules_of_its_first_call_in_workers_that_start_later(run):
+def test_a_call_that_is_tried_again_has_the_modules_of_its_submit(run):
     main = """
         def read_and_exit():
             if not (mark := pathlib.Path(__file__ + ".died")).exists():
                 mark.touch(), os._exit(1)
             return config.read()
-        config.RATE = 2
         with tenure.Executor(2) as pool:
-            assert pool.submit(config.read).result() == (2, 1)
-            config.RATE = config.SHOCKS["rate"] = 3
-            assert pool.submit(read_and_exit).result() == (2, 1)
+            calls = [pool.submit(it) for config.RATE, it in enumerate([read_and_exit, config.read] * 2)]
+        assert [it.result() for it in calls] == [(0, 1), (1, 1), (2, 1), (3, 1)]
         """
     run(main)
 
 
-@pytest.mark.parametrize("change", ["config.RATE = 3", "config.SHOCKS['rate'] = 3"])
-def test_an_open_executor_warns_once_of_a_change_that_it_does_not_see(run, change):
+# Each has the change, what a call reads, and what an error must name.
+CHANGES = {
+    "assignment": ("config.RATE = number", "config.RATE", "config.RATE"),
+    "sent value": ("config.SHOCKS['rate'] = number", "config.SHOCKS['rate']", "config.SHOCKS"),
+    "set-up": ("tenure.setup(calendar.setfirstweekday, number)", "calendar.firstweekday()", "set-ups"),
+    "environment": ("os.environ['DAY'] = str(number)", "int(os.environ['DAY'])", "os.environ.DAY"),
+    "decimal": ("decimal.getcontext().prec = number", "decimal.getcontext().prec", "decimal"),
+    "numpy": ("numpy.set_printoptions(number)", "numpy.get_printoptions()['precision']", "numpy"),
+    "directory": (
+        "os.makedirs(it := f'{__file__}.{number}', exist_ok=True), os.chdir(it)",
+        "int(os.getcwd()[-1])",
+        "directory",
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", CHANGES)
+def test_an_open_pool_follows_a_change_and_one_with_a_single_worker_raises(run, kind):
+    change, read, name = CHANGES[kind]
     main = f"""
-        import warnings
+        import calendar, decimal, numpy
         tenure.send("config.SHOCKS")
-        with tenure.Executor(2) as pool, warnings.catch_warnings(record=True) as caught:
-            warnings.simplefilter("always")
-            for _ in range(2):
-                config.RATE = 2
-                pool.submit(int).result()
-            assert not caught
-            {change}
-            assert [pool.submit(config.read).result() for _ in range(2)] == [(2, 1)] * 2
-        [warning] = caught
-        assert {change[:11]!r} in str(warning.message) and warning.filename == __file__
+        def begin(): sys.has_begun = True
+        def read(): return sys.has_begun and {read}
+        calls, batches, only = [], [], []
+        with tenure.Executor(2, begin) as pool, tenure.Executor(1, begin) as one:
+            with joblib.Parallel(2, backend="tenure", initializer=begin) as open_parallel:
+                for number in (3, 4):
+                    {change}
+                    calls.append(pool.submit(read)), only.append(one.submit(read))
+                    batches += open_parallel([joblib.delayed(read)()])
+        assert [it.result() for it in calls] == batches == [3, 4]
+        assert only[0].result() == 3
+        assert type(error := only[1].exception()) is StateError and {name!r} in str(error), error
+        """
+    run(main)
+
+
+def test_a_pools_only_worker_goes_on_once_the_change_is_undone(run):
+    main = """
+        with tenure.Executor(1) as pool:
+            calls = [pool.submit(os.getpid) for config.RATE in (2, 3, 2)]
+            import sklearn, sqlite3, pandas  # These set variables and filters, which is no change.
+            assert calls[0].result() == calls[2].result() == pool.submit(os.getpid).result()
+        assert calls[1].exception().variables == ["config.RATE"]
+        """
+    run(main)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_open_pool_raises_after_a_change_that_does_not_travel(run, workers):
+    main = f"""
+        with tenure.Executor({workers}) as pool:
+            assert pool.submit(config.read).result() == (1, 1)
+            config.load(2)
+            assert pool.submit(config.read).exception().variables == ["config.SHOCKS"]
+        """
+    run(main)
+
+
+def test_the_workers_of_an_earlier_state_end_while_their_pool_is_open(run):
+    main = """
+        import time
+        with tenure.Executor(2) as pool:
+            first, _ = [pool.submit(os.getpid).result() for config.RATE in (2, 3)]
+            while os.path.exists(f"/proc/{first}"): time.sleep(0.02)
+        """
+    run(main)
+
+
+def test_a_call_from_a_callback_has_the_programs_decimal_context(run):
+    main = """
+        import decimal, queue, time
+        decimal.getcontext().prec, later, gate = 5, queue.Queue(), pathlib.Path(__file__ + ".open")
+        def wait():
+            while not gate.exists(): time.sleep(0.02)
+        with tenure.Executor(1) as pool:
+            pool.submit(wait).add_done_callback(lambda _: later.put(pool.submit(decimal.getcontext)))
+            gate.touch()
+            assert later.get().result().prec == 5
         """
     run(main)
 
@@ -212,6 +275,23 @@ def test_a_function_of_the_script_that_a_module_holds_is_the_one_that_the_calls_
         def read(): return config.PRICE is price, config.HOOKS.index(hook), config.BY_NAME["a"] is named
         config.PRICE, config.HOOKS, config.BY_NAME = price, [int, hook], {"a": named}
         assert executor(read) == (True, 1, True)
+        """
+    run(main)
+
+
+def test_so_is_one_that_a_module_holds_inside_other_objects(run):
+    main = """
+        import functools, types
+        @functools.cache
+        def price(day): return day
+        def hook(): pass
+        def read():
+            desk = config.DESK
+            price(1), desk.pricers["bond"][0](1)
+            return price.cache_info().hits, desk.hook is desk.bound.func is hook, desk.names[hook]
+        pricers, bound = {"bond": (price,)}, functools.partial(hook)
+        config.DESK = types.SimpleNamespace(pricers=pricers, hook=hook, bound=bound, names={hook: "a"})
+        assert executor(read) == (1, True, "a")
         """
     run(main)
 

@@ -10,7 +10,7 @@ from cluster import wait_until
 
 from support.marks import REPRODUCTION
 from support.processes import is_running
-from support.remedies import as_set_up, cases, send, setup
+from support.remedies import as_set_up, cases, edit, send, setup
 
 pytestmark = REPRODUCTION
 
@@ -228,8 +228,6 @@ LIMITS = {
     "loop_of_graphs_that_draw": 1,  # Every worker starts a module's seeded generator alike.
     "generator_of_a_fitted_model": 1,
     "global_that_a_module_looks_up_in_main": 1,  # A worker does not run the script.
-    "count_after_a_new_attribute_of_its_function": [1, 2, 1],  # A function that has changed is a new copy.
-    "registration_after_a_pool_has_begun": 1,  # A pool takes the modules' state at its first call.
 }
 """What the programs give that meet a limit of running in several processes."""
 
@@ -426,6 +424,12 @@ REMEDIES = cases(
             "model.price",
         ),
         "defaultdict_with_a_constructor_of_its_own": send("model.TOTALS"),
+        "count_after_a_new_attribute_of_its_function": edit('step.note = "counts"', "", "__main__.step"),
+        "registration_after_a_pool_has_begun": edit(
+            "    model.price.register(int, lambda trade: 5)",
+            "tenure.setup(model.price.register, int, lambda trade: 5)\nwith Pool(1) as pool:",
+            "model.price",
+        ),
         "deque_of_connections": send("model.IDLE"),
         "late_import_beside_a_long_list": send("reader.ROWS"),
     },

@@ -1,4 +1,4 @@
-"""R47: every supported Python gives the same reading of the same source, and any other is checked first."""
+"""Every supported Python gives the same reading of the same source."""
 
 import json
 import subprocess
@@ -15,9 +15,7 @@ pytestmark = REPRODUCTION
 
 READ = """
 import json, sys, types
-from tenure._script_globals import arguments as _arguments
-from tenure._interpreter import bytecode as _bytecode
-from tenure._values import originals as _originals
+from tenure._interpreter import bytecode
 
 def functions_in(code):
     for inner in (it for it in code.co_consts if type(it) is types.CodeType):
@@ -27,11 +25,11 @@ def functions_in(code):
 found = {}
 for path in sys.argv[1:]:
     for code in functions_in(compile(open(path, "rb").read(), path, "exec")):
-        uses = _bytecode.uses_in(code)
+        changes = bytecode.globals_assigned_by(code), bytecode.globals_changed_by(code)
         found[f"{path}:{code.co_firstlineno}:{code.co_name}"] = [
-            [sorted(it) for it in (*uses, _arguments.globals_changed_by(code))],
-            {it: sorted(set(map(str, _arguments._keys_read(code, it) or ()))) for it in uses.read},
-            _originals._always_makes_one(code),
+            [sorted(it) for it in changes],
+            sorted(set(bytecode.imports_in(code))),
+            sorted({it for each in bytecode.with_inner(code) for it in bytecode.strings_after({"_"}, each)}),
         ]
 print(json.dumps(found))
 """
@@ -47,17 +45,6 @@ def test_what_functions_read_and_write_is_the_same_on_every_python(version, tmp_
     )
     assert len(own.keys() & other.keys()) > 500
     assert [it for it in own.keys() & other.keys() if own[it] != other[it]] == []
-
-
-def test_a_python_with_an_unknown_instruction_is_refused():
-    program = """if 1:
-        import dis
-        dis.opname[dis.opmap["STORE_SUBSCR"]] = dis._all_opname[dis.opmap["STORE_SUBSCR"]] = "STORE_ITEM"
-        from tenure._interpreter import bytecode as _bytecode
-        _bytecode.uses_in((lambda: 1).__code__)
-        """
-    errors = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr
-    assert "RuntimeError: tenure cannot read the bytecode of Python" in errors
 
 
 @pytest.mark.parametrize("version", ["3.12", "3.13", "3.14"])

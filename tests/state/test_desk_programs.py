@@ -187,7 +187,6 @@ MAY_RAISE = {
 FIRST_RUN = "test_a_program_is_right_or_raises_state_error"
 
 OPEN_CASES = {
-    f"{FIRST_RUN}[spread_ladder_in_one_executor]": "Q1",
     f"{FIRST_RUN}[script_holds_a_part_of_a_module]": "Q2",
     f"{FIRST_RUN}[common_random_numbers]": "Q3",
     f"{FIRST_RUN}[configuration_found_by_name]": "Q4",

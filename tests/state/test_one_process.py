@@ -1344,10 +1344,10 @@ PROGRAMS = {
         see(call(lambda it: isinstance(it, numbers.Number), Euros()))
     """,
     "a thread has the hook while another loads a class": """
-        import numbers, sys, threading
+        import csv, sys, threading
         class Meta(type):
             def __init__(cls, name, bases, body):  # It runs again, and has another thread act just then.
-                numbers.Number.register(cls)
+                csv.register_dialect(name)
                 if name == "Bond":
                     thread = threading.Thread(target=lambda: setattr(sys, "other", Meta("Other", bases, {})))
                     thread.start(), thread.join()
@@ -1607,6 +1607,93 @@ PROGRAMS = {
         fault()
         see(describe(get(result)))
     """,
+    "a result that is a function sees the task's change": """
+        MARKET = {"rate": 0}
+        rate = remote(lambda: lambda: MARKET["rate"]).remote()
+        see(call(lambda rate: MARKET.update(rate=1) or rate(), rate))
+    """,
+    "a result has an unused method that reads what the task assigns": """
+        import numpy as np
+        RATE = 0
+        class Book:
+            def mean(self): return RATE
+        def average(book):
+            global RATE
+            RATE = 1
+            return np.ones(2).mean()
+        see(call(average, remote(lambda: Book()).remote()))
+    """,
+    "a result's method sees what the task assigns": """
+        RATE = 0
+        class Bond:
+            def price(self): return RATE
+        def stressed(bond):
+            global RATE
+            RATE = 1
+            return bond.price()
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "and so does its operator": """
+        RATE = 0
+        class Bond:
+            def __mul__(self, size): return RATE * size
+        def stressed(bond):
+            global RATE
+            RATE = 1
+            return bond * 2
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
+    "a task fetches a result after it has changed a global": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def price(self): return MARKET["rate"]
+        made = remote(lambda: Bond()).remote()
+        see(call(lambda bonds: MARKET.update(rate=1) or get(bonds[0]).price(), [made]))
+    """,
+    "a result keeps the global that the task changes": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def __init__(self): self.market = MARKET
+            def price(self): return MARKET["rate"]
+        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), remote(lambda: Bond()).remote()))
+    """,
+    "a result's maker and its reader change one global": """
+        MARKET = {"rate": 0}
+        class Bond:
+            def price(self): return MARKET["rate"]
+        made = remote(lambda: MARKET.update(name="base") or Bond()).remote()
+        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), made))
+    """,
+    "a hook tells copyreg through a table": """
+        import copyreg
+        TABLES = [lambda cls: copyreg.pickle(cls, lambda it: (int, ()))]
+        class Amount:
+            def __init_subclass__(cls):
+                for add in TABLES: add(cls)
+        class Euros(Amount): pass
+        see(call(lambda: Euros in copyreg.dispatch_table))
+    """,
+    "a parent resets a counter through its child's helper": """
+        COUNT = 0
+        def count(is_reset):
+            global COUNT
+            COUNT = 0 if is_reset else COUNT + 1
+            return COUNT
+        child = remote(lambda: count(False))
+        parent = remote(lambda: count(True) or get(child.remote()))
+        see([get(parent.remote()) for _ in range(4)])
+    """,
+    "a result's method sees an assignment that the task takes back": """
+        RATE = 0.0
+        class Bond:
+            def price(self): return 100 / (1 + RATE)
+        def stressed(bond):
+            global RATE
+            RATE = 0.25
+            price, RATE = bond.price(), 0.0
+            return price
+        see(call(stressed, remote(lambda: Bond()).remote()))
+    """,
 }
 
 
@@ -1704,20 +1791,6 @@ LIMITS = {
     """,
         [False],
     ),
-    "a result's method has the globals of the task that made it": (
-        """
-        RATE = 0.0
-        class Bond:
-            def price(self): return 100 / (1 + RATE)
-        def stressed(bond):
-            global RATE
-            RATE = 0.25
-            price, RATE = bond.price(), 0.0
-            return price
-        see(call(stressed, remote(lambda: Bond()).remote()))
-    """,
-        [100],
-    ),
 }
 
 
@@ -1730,22 +1803,6 @@ def test_a_limit_of_running_in_several_processes(site, name):
 
 
 STILL_DIFFERENT = {
-    "W39-function": """
-        MARKET = {"rate": 0}
-        rate = remote(lambda: lambda: MARKET["rate"]).remote()
-        see(call(lambda rate: MARKET.update(rate=1) or rate(), rate))
-    """,
-    "W39-name": """
-        import numpy as np
-        RATE = 0
-        class Book:
-            def mean(self): return RATE
-        def average(book):
-            global RATE
-            RATE = 1
-            return np.ones(2).mean()
-        see(call(average, remote(lambda: Book()).remote()))
-    """,
     "W106-attribute": """
         import mimetypes
         def set_up():
@@ -1794,16 +1851,6 @@ STILL_DIFFERENT = {
         child = remote(lambda function: function())
         see(call(lambda: [kind(), get(child.remote(kind))]))
     """,
-    "W112-reset": """
-        COUNT = 0
-        def count(is_reset):
-            global COUNT
-            COUNT = 0 if is_reset else COUNT + 1
-            return COUNT
-        child = remote(lambda: count(False))
-        parent = remote(lambda: count(True) or get(child.remote()))
-        see([get(parent.remote()) for _ in range(4)])
-    """,
     "W40": """
         import os
         open("override.csv", "w").close()
@@ -1815,8 +1862,6 @@ STILL_DIFFERENT = {
 ALWAYS_DIFFERENT = {
     "W106-attribute",
     "W106-global",
-    "W39-function",
-    "W39-name",
     "W40",
 }
 
@@ -1999,7 +2044,7 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
             run(lambda bond: MARKET.update(rate=0.25) or bond.price(), Bond()),
         ])
         """)
-    assert [driver.read(), driver.read()] == [["error"] * 3, [80, 3, 100, 100, 14, 80]], driver.output()
+    assert [driver.read(), driver.read()] == [["error", 2, 2], [80, 3, 100, 100, 14, 80]], driver.output()
 
 
 def test_a_put_value_inside_a_list_has_a_changed_table(site):
@@ -2015,56 +2060,6 @@ def test_a_put_value_inside_a_list_has_a_changed_table(site):
 
 
 NOT_SENT_WITH_A_CALL = {
-    "W39-refused": """
-        RATE = 0
-        class Bond:
-            def price(self): return RATE
-        def stressed(bond):
-            global RATE
-            RATE = 1
-            return bond.price()
-        see(call(stressed, remote(lambda: Bond()).remote()))
-    """,
-    "W39-operator": """
-        RATE = 0
-        class Bond:
-            def __mul__(self, size): return RATE * size
-        def stressed(bond):
-            global RATE
-            RATE = 1
-            return bond * 2
-        see(call(stressed, remote(lambda: Bond()).remote()))
-    """,
-    "W39-read": """
-        MARKET = {"rate": 0}
-        class Bond:
-            def price(self): return MARKET["rate"]
-        made = remote(lambda: Bond()).remote()
-        see(call(lambda bonds: MARKET.update(rate=1) or get(bonds[0]).price(), [made]))
-    """,
-    "W39-kept": """
-        MARKET = {"rate": 0}
-        class Bond:
-            def __init__(self): self.market = MARKET
-            def price(self): return MARKET["rate"]
-        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), remote(lambda: Bond()).remote()))
-    """,
-    "W39-maker": """
-        MARKET = {"rate": 0}
-        class Bond:
-            def price(self): return MARKET["rate"]
-        made = remote(lambda: MARKET.update(name="base") or Bond()).remote()
-        see(call(lambda bond: MARKET.update(rate=1) or bond.price(), made))
-    """,
-    "W176-table": """
-        import copyreg
-        TABLES = [lambda cls: copyreg.pickle(cls, lambda it: (int, ()))]
-        class Amount:
-            def __init_subclass__(cls):
-                for add in TABLES: add(cls)
-        class Euros(Amount): pass
-        see(call(lambda: Euros in copyreg.dispatch_table))
-    """,
     "W177": """
         ALIASES = {"a": "A"}
         def key(it): return it.label()
@@ -2304,14 +2299,9 @@ def test_a_modules_function_runs_where_its_module_cannot_be_imported(site, line)
 
 
 EXPECTED_ERRORS = {
-    "test_a_known_difference_from_one_process_is_gone[W39-name]": "came with another task's result",
     "test_a_known_difference_from_one_process_is_gone[W40]": "UnsentDataError",
     "test_a_module_is_imported_though_only_the_driver_has_the_file_that_an_argument_names": "FileNotFoundError",
     "test_a_task_has_the_rest_of_the_scripts_state[W177]": "a frozenset has keys whose class leads to it",
-    "test_a_task_has_the_rest_of_the_scripts_state[W39-kept]": "came with another task's result",
-    "test_a_task_has_the_rest_of_the_scripts_state[W39-maker]": "came with another task's result",
-    "test_a_task_has_the_rest_of_the_scripts_state[W39-read]": "came with another task's result",
-    "test_a_task_has_the_rest_of_the_scripts_state[W39-refused]": "came with another task's result",
 }
 
 
@@ -2319,6 +2309,21 @@ ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.E
 FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
 HISTORY = send("pricing.HISTORY")
 NEEDED = {
+    "a task fetches a result after it has changed a global": edit(
+        "get(bonds[0]).price(), [made]", "bonds.price(), made", "__main__.MARKET"
+    ),
+    "a result keeps the global that the task changes": edit(
+        "remote(lambda: Bond()).remote()", "Bond()", "__main__.MARKET"
+    ),
+    "a result's maker and its reader change one global": edit(
+        "price(), made", "price(), get(made)", "__main__.MARKET"
+    ),
+    "a new text or annotation of a helper does not restart a worker's count": edit(
+        "note.__doc__, note.__annotations__ =", "_ =", "__main__.note"
+    ),
+    "a function keeps its process id, its lock or a setting in an attribute": edit(
+        "pid(), lock(), rate(5)", "rate(5)", "__main__.pid.kept"
+    ),
     "an argument does not empty a file again if its variable says that it has": send("os.environ.HAS_REPORT"),
     "an argument whose method sets a variable has its caller's value": send("os.environ.MODE")
     + send("os.environ.RUN", "os.environ.WIDE").naming(),

@@ -246,6 +246,21 @@ def test_a_mapped_file_counts_by_its_contents_and_is_not_read_once_it_is_cut_sho
     assert "cut short" in caller.read()["first"].variables["X"].unreadable
 
 
+def test_rings_of_equal_objects_in_a_set_differ_by_their_lengths():
+    source = """
+        class Link: pass
+        LINKS = {Link() for _ in range(12)}
+        def join(length):
+            links = list(LINKS)
+            for at, link in enumerate(links):
+                link.next = links[at - at % length + (at + 1) % length]
+        join(6)
+        """
+    assert compare(source) == {}
+    for length in (3, 4, 12):
+        assert list(compare(source, change=f"first.join({length})")) == ["first.LINKS"]
+
+
 def test_sharing_is_compared_in_both_directions():
     parted = compare(
         "LOG = []", "import first; BOOK = {'rows': first.LOG}", change="second.BOOK['rows'] = []"

@@ -154,8 +154,3 @@ REMEDIES = {
     "test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again": local("batch.GENERATOR"),
     "test_a_decorated_task_draws_from_what_the_driver_has_seeded": send("batch.GENERATOR"),
 }
-
-
-OPEN_CASES = {
-    "test_a_put_keeps_its_object_after_the_global_has_been_given_another[equal]": "R143",
-}

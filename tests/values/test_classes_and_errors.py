@@ -485,8 +485,6 @@ def test_a_calls_exception_has_only_its_own_details(printed, way):
 
 
 OPEN_CASES = {
-    "test_a_global_whose_class_derives_from_a_librarys_is_like_the_original[defaultdict-executor]": "R168",
-    "test_a_global_whose_class_derives_from_a_librarys_is_like_the_original[generator-executor]": "R168",
     "test_a_module_beside_a_package_reads_that_packages_data[reader]": "R173",
 }
 

@@ -257,15 +257,6 @@ def test_a_module_that_only_a_graph_imports_sees_its_initializer(script, tmp_pat
     assert program.stdout.split() == ["5", "5"]
 
 
-OPEN_CASES = {
-    "test_a_put_shares_a_part_of_a_global_only_while_the_script_has_it_in_that_place": "R143",
-    "test_a_puts_class_shares_a_new_global_only_if_the_script_has_given_it_that_too": "R143",
-    "test_a_task_copies_an_object_as_the_script_has_told_copyreg[call]": "R191",
-    "test_a_task_copies_an_object_as_the_script_has_told_copyreg[in_a_pool]": "R191",
-    "test_the_method_of_an_argument_finds_numpys_nan_in_a_global": "R115",
-}
-
-
 REMEDIES = {
     "test_a_module_that_only_a_graph_imports_sees_its_initializer": local("rates.RATE"),
     "test_an_installed_packages_helper_sees_a_change_through_its_tasks_default": send("pricing.CURVE"),

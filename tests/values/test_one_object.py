@@ -292,11 +292,6 @@ def test_an_installed_packages_task_has_its_sentinel_for_a_default(site):
     assert driver.read() is True, driver.output()
 
 
-OPEN_CASES = {
-    "test_an_arguments_class_keeps_a_late_entry_of_a_large_global": "R143",
-}
-
-
 REMEDIES = {
     "test_each_worker_has_what_its_own_import_has_made": local("simulation.GENERATOR", "simulation.default"),
     "test_a_decorated_task_in_an_argument_has_the_workers_generator": local(

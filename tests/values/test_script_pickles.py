@@ -146,7 +146,7 @@ HOOKS = {
         class Bond(Product): pass
         check(lambda it: isinstance(it, numbers.Number), Bond())
         """,
-    "W176-keyword": """
+    "copyreg, in a hook with a keyword": """
         import copyreg
         KINDS = [copyreg]
         class Product:
@@ -155,7 +155,7 @@ HOOKS = {
         class Bond(Product, weight=2): pass
         check(lambda: Bond in copyreg.dispatch_table)
         """,
-    "W176-counter": """
+    "copyreg, in a hook with a counter": """
         import copyreg, itertools
         KINDS, IDS = [copyreg], itertools.count()
         class Product:
@@ -343,34 +343,34 @@ CIRCLES = {
             def __eq__(self, other): return self.key() == other.key()
         BANKS = [Bank(name) for name in "abcd"]
         """,
-    "W174-new": """
+    "a __new__": """
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank:
             number: int = 0
             def __new__(cls, *_): return super().__new__(cls)
         BANKS = [Bank(number) for number in range(4)]
         """,
-    "W174-reduce": """
+    "a __reduce__": """
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank:
             number: int = 0
             def __reduce__(self): return Bank, (), vars(self)
         BANKS = [Bank(number) for number in range(4)]
         """,
-    "W174-base": """
+    "a library's base": """
         import argparse
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank(argparse.Namespace): number: int = 0
         BANKS = [Bank(number) for number in range(4)]
         """,
-    "W174-list": """
+    "a list between them": """
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank:
             number: int = 0
             peers = property(lambda self: self.rings[0], lambda self, it: vars(self).update(rings=[it]))
         BANKS = [Bank(number) for number in range(4)]
         """,
-    "W174-objects": """
+    "other objects between them": """
         class Link:
             def __init__(self, to): self.to = to
         @dataclasses.dataclass(unsafe_hash=True)
@@ -382,7 +382,7 @@ CIRCLES = {
             def peers(self, banks): self.link = Link(Link(banks))
         BANKS = [Bank(number) for number in range(4)]
         """,
-    "W174-del": """
+    "a __del__": """
         @dataclasses.dataclass(unsafe_hash=True)
         class Bank:
             number: int = 0
@@ -693,7 +693,7 @@ COPIES = {
         OTHER = FRAME.copy()
         check(lambda: ROW.fill(1) or (GRID.sum(), FRAME.values.sum(), OTHER.values.sum()))
         """,
-    "W171-new": """
+    "a __new__ that counts under a condition": """
         class Trade:
             count = 0
             def __new__(cls):
@@ -820,7 +820,21 @@ def test_the_method_of_a_tasks_input_sees(script, what):
 
 
 AGREES = "test_a_put_value_agrees_with_the_script_after"
+HOOK = "test_a_hook_registers_a_class_with_a_library_through"
+CIRCLE = "test_keys_may_be_in_a_circle_with"
+WITH_ITS_NUMBER = "def __reduce__(self): return Bank, (self.number,), vars(self)"
 REMEDIES = {
+    f"{HOOK}[an attribute of the class]": edit(
+        "NAMES.append(cls.__name__)", "pass", "Product.__init_subclass__"
+    ),
+    f"{HOOK}[the library's own table]": edit("COUNT += 1", "pass", "Meta.__init__"),
+    f"{CIRCLE}[a __reduce__]": edit(
+        "def __reduce__(self): return Bank, (), vars(self)", WITH_ITS_NUMBER, "Bank"
+    ),
+    f"{CIRCLE}[a __del__]": edit("def __del__", f"{WITH_ITS_NUMBER}\n    def __del__", "Bank"),
+    "test_the_method_of_a_tasks_input_sees[a part of the global that the result has too]": local(
+        "__main__.MARKET"
+    ),
     "test_a_put_value_is_still_in_the_scripts_tables_after": edit(
         "tenure.put(Desk(name))", "Desk(name)", names="__main__.BY_NAME"
     ),
@@ -842,7 +856,7 @@ REMEDIES = {
 
 EXPECTED_ERRORS = {
     "test_a_task_can_use_the_scripts_model_of[ctypes]": "Could not pickle the function",
-    "test_a_task_can_use_the_scripts_model_of[msgspec]": "Unexpected keyword argument 'size'",
+    "test_a_task_can_use_the_scripts_model_of[msgspec]": "Struct types cannot define __slots__",
     "test_a_task_can_use_the_scripts_model_of[sqlalchemy]": "Could not pickle the function",
     "test_a_task_finds_the_scripts_definitions_by_name_for[W172-spawn]": "terminated abruptly",
     "test_a_task_finds_the_scripts_definitions_by_name_for[W172]": "'Trade'",

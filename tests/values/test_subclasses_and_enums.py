@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import send
+from support.remedies import local, send
 
 pytestmark = REPRODUCTION
 
@@ -117,11 +117,10 @@ def test_a_module_that_the_script_makes_does_not_lose_to_a_nodes(site, form):
         exec("def rate(): return 5" if {form == "functions"} else "RATE = 5; rate = lambda: RATE", vars({place}))
         try:
             report(tenure.get(tenure.remote(model.rate).remote()))
-        except ModuleNotFoundError:
-            report("refused")
+        except tenure.exceptions.StateError as error:
+            report(error.variables)
         """)
-    rate = driver.read()
-    assert rate in (5, "refused")
+    assert driver.read() == ["rates"]
 
 
 # Subclasses of the library's types
@@ -315,26 +314,12 @@ def test_a_derived_cached_property_may_keep_its_function_under_another_name(outc
 
 
 OPEN_CASES = {
-    "test_a_module_that_the_script_makes_does_not_lose_to_a_nodes[functions]": "R164",
-    "test_a_module_that_the_script_makes_does_not_lose_to_a_nodes[no_global]": "R164",
-    "test_a_task_has_the_library_that_the_script_has_only_a_stub_of[data]": "R164",
-    "test_a_deques_constructor_makes_anew_what_cannot_be_pickled[queue.Queue]": "R165",
-    "test_an_item_has_what_append_gave_it[position]": "R165",
-    "test_a_class_has_its_slots_although_its_metaclass_is_a_modules[kinds.Meta]": "R166",
     "test_an_enums_metaclass_may_use_a_lock[LOCK]": "R167",
-    "test_a_subclass_keeps_its_attribute_that_is_a_generator[counter]": "R168",
-    "test_a_subclass_keeps_its_attribute_that_is_a_generator[decimal]": "R168",
-    "test_a_subclass_keeps_its_attribute_that_is_a_generator[defaultdict]": "R168",
-    "test_a_subclass_keeps_its_attribute_that_is_a_generator[random]": "R168",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_task_has_the_library_that_the_script_has_only_a_stub_of[data]": "ModuleNotFoundError",
 }
 
 
 REMEDIES = {
+    "test_a_task_has_the_library_that_the_script_has_only_a_stub_of[data]": local("rates"),
     "test_an_object_in_a_modules_place_has_what_the_script_assigned[assigned]": send("rates.RATE"),
     "test_a_module_that_a_helper_replaces_has_the_same_classes[helper]": send("model.old"),
 }

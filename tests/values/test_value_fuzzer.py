@@ -308,7 +308,7 @@ def test_what_no_copy_could_stand_for_is_refused(route):
 
 def test_every_reducer_of_data_is_fuzzed_here():
     """Add a case above for a new one."""
-    of_data = _builtin_values._REDUCERS.keys() - _builtin_values._PARTS_OF_CODE - _builtin_values._VIEWS
+    of_data = _builtin_values._REDUCERS.keys() - _builtin_values._PARTS_OF_CODE - _builtin_values.VIEWS
     assert of_data == {io.TextIOWrapper, types.MappingProxyType, weakref.WeakSet}
     assert {name for _, name in _columns.REDUCERS} == {
         "ndarray",

@@ -5,6 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -212,7 +213,15 @@ def test_a_module_that_the_script_makes_gives_way_only_if_it_is_a_stub(site, bod
         exec({body!r}, vars(settings))
         try:
             report(tenure.get(tenure.remote(model.rate).remote()))
-        except ModuleNotFoundError:
+        except tenure.exceptions.StateError as error:
+            print(type(error).__name__, error, flush=True)
             report("refused")
         """)
     assert driver.read() == expected
+
+
+REMEDIES = {
+    "test_a_module_that_the_script_makes_gives_way_only_if_it_is_a_stub[def plot(): pass-1]": local(
+        "settings"
+    ),
+}

@@ -158,17 +158,14 @@ impl Walk {
             return Self { digest: sum(&refined(nodes, &visits, index, &colours)), visits };
         }
         // The members of a set have no order, so they are told apart by what they lead to and what leads to them.
-        let mut counts = count(colours.iter().copied());
-        loop {
-            colours = refined(nodes, &visits, index, &colours);
-            let before = std::mem::replace(&mut counts, count(colours.iter().copied())).len();
-            if counts.len() <= before {
-                break;
-            }
-        }
+        colours = stable(nodes, &visits, index, colours);
+        let counts = count(colours.iter().copied());
         let places = count(visits.iter().map(|it| it.place));
         for (visit, colour) in visits.iter_mut().zip(&colours).filter(|(it, _)| places[&it.place] > 1) {
             *visit = Visit { node: visit.node, place: *colour, parent: None, is_tied: counts[colour] > 1 };
+        }
+        if counts.len() < visits.len() {
+            colours = without_linked_ties(nodes, &visits, index, colours);
         }
         Self { digest: sum(&colours), visits }
     }
@@ -241,6 +238,65 @@ fn breadth_first(nodes: &[Node], root: NodeId, index: &mut [usize]) -> Vec<Visit
         level = level.end..visits.len();
     }
     visits
+}
+
+/// Refinement cannot tell one ring of six equal objects from two rings of three. So in each linked group that has
+/// equal ones, this marks one of them, until no group has any. Which one it marks makes no difference if they are
+/// truly alike. Otherwise two equal values may get different digests, but never the reverse.
+fn without_linked_ties(nodes: &[Node], visits: &[Visit], index: &[usize], mut colours: Vec<u64>) -> Vec<u64> {
+    let mut groups = vec![0; visits.len()];
+    loop {
+        groups = linked_groups(nodes, visits, index, &ties(&groups, &colours));
+        let mut marked = FxHashMap::default();
+        for (at, _) in ties(&groups, &colours).into_iter().enumerate().filter(|it| it.1) {
+            let least = marked.entry(groups[at]).or_insert(at);
+            *least = std::cmp::min_by_key(*least, at, |&it| colours[it]);
+        }
+        if marked.is_empty() {
+            return colours;
+        }
+        marked.into_values().for_each(|at| colours[at] = mix(colours[at], 1));
+        colours = stable(nodes, visits, index, colours);
+    }
+}
+
+/// For each object, whether another of its group has its colour.
+fn ties(groups: &[usize], colours: &[u64]) -> Vec<bool> {
+    let keys = groups.iter().zip(colours).map(|(&group, &colour)| mix(group as u64, colour));
+    let counts = count(keys.clone());
+    keys.map(|key| counts[&key] > 1).collect()
+}
+
+/// A number for each object. Tied objects that refer to each other get the same one.
+fn linked_groups(nodes: &[Node], visits: &[Visit], index: &[usize], is_tied: &[bool]) -> Vec<usize> {
+    fn leader_of(mut at: usize, leaders: &mut [usize]) -> usize {
+        while leaders[at] != at {
+            leaders[at] = leaders[leaders[at]];
+            at = leaders[at];
+        }
+        at
+    }
+
+    let mut leaders: Vec<usize> = (0..visits.len()).collect();
+    for (parent, visit) in visits.iter().enumerate().filter(|it| is_tied[it.0]) {
+        for child in nodes[visit.node].children.iter().map(|it| index[it.1]).filter(|&it| is_tied[it]) {
+            let joined = leader_of(child, &mut leaders);
+            leaders[joined] = leader_of(parent, &mut leaders);
+        }
+    }
+    (0..visits.len()).map(|at| leader_of(at, &mut leaders)).collect()
+}
+
+/// Refines the colours until that tells no more objects apart.
+fn stable(nodes: &[Node], visits: &[Visit], index: &[usize], mut colours: Vec<u64>) -> Vec<u64> {
+    let mut colour_count = count(colours.iter().copied()).len();
+    loop {
+        colours = refined(nodes, visits, index, &colours);
+        let before = std::mem::replace(&mut colour_count, count(colours.iter().copied()).len());
+        if colour_count <= before {
+            return colours;
+        }
+    }
 }
 
 /// One round of colour refinement: each colour takes in those of the object's children and parents.

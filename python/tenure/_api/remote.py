@@ -24,7 +24,7 @@ from tenure._functions import loaded
 from tenure._functions.sending import Sending, numbers
 from tenure._interpreter import expiry, lazy_annotations, unsupported
 from tenure._native import Client, Code, ObjectRef, Template
-from tenure._script_globals import keys, puts
+from tenure._script_globals import anchors, keys, puts
 from tenure._script_globals.watch import Watch
 from tenure._state import caller, history, references
 from tenure._values import classes
@@ -54,6 +54,7 @@ class _Function:
         self.given = puts.Given()
         """The variables that the script has changed since it `put` a value that mentions them."""
         self._inherited, self._own = self.given, puts.Brought()
+        self._anchored = anchors.Wanted()
         self.accepted_shapes: set[object] = set()
         self._pickled_in: object = None
         self._pickled: _Pickled | None = None
@@ -113,7 +114,7 @@ class _Function:
             return True
         if (call := puts.Call(records, arguments)).key in sending.checked:
             return True
-        if (given := call.to_give(sending.given, self._own, now)) != sending.given:
+        if (given := call.to_give(sending.given, self._own, now, sending.globals)) != sending.given:
             self.given, self.sending = given, None
             return False
         sending.checked.add(call.key)
@@ -126,6 +127,7 @@ class _Function:
         if (sending := self.sending) is None:
             return
         if sending.watch.has_changed():
+            sending.check_labels()
             # Even if the new value equals the old, since tasks may have changed their copies of that.
             self._drop_pickle()
         elif sending.is_outdated:
@@ -164,7 +166,7 @@ class _Function:
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
             self.given = puts.that_can_travel(self.given | self._inherited)
-            sending = Sending(self.function, self.given)
+            sending = Sending(self.function, self.given, self._anchored)
             code = Code(sending, self.name, self._identity, classes.now())
             if sending.may_be_reset:
                 # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
@@ -256,7 +258,7 @@ class RemoteFunction(Generic[Handles_co]):
             if not puts.by_handle or self._function.has_variables_for((*args, *kwargs.values()), known[1]):
                 check = known[1].is_current
                 check = check if new_from is None else functools.partial(check, new_from)
-                handles = client.submit(known[0], args, kwargs, check)
+                handles = known[1].submit(client.submit, known[0], args, kwargs, check)
                 if handles is NotImplemented and new_from is None:
                     new_from = next(numbers)
         return handles

@@ -19,7 +19,7 @@ from tenure._code import first_texts, folders, local, pins, questions, unsent
 from tenure._code.guard import Guard
 from tenure._code.packages import Differences
 from tenure._code.parcels import Parcel
-from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
+from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, MADE_BY_HAND, Source
 from tenure._code.unsent import missing, old_checkouts
 from tenure._native import Client, file_checksum
 
@@ -119,6 +119,9 @@ class Importer:
         source = self._unsent[top := name.partition(".")[0]]
         if (spec := self._find_in_parcels(name, path, target)) is not None:  # `runtime_env` has it.
             return spec
+        if source.why_not_sent == MADE_BY_HAND:
+            _refuse_unless_local(top)
+            return None
         stem = name.replace(".", "/")
         checksum = source.checksums.get(f"{stem}/__init__.py", source.checksums.get(f"{stem}.py"))
         location = source.shared_location() or ""
@@ -260,3 +263,15 @@ def _point_at_original(spec: ModuleSpec, place: _Place) -> None:
         _, slash, within = os.path.relpath(origin, place.import_path).partition("/")
         if os.path.exists(original := place.original + slash + within):
             spec.origin = original
+
+
+def _refuse_unless_local(module: str) -> None:
+    """A node's own module of that name may be an old one, or the library that the program has a stub of."""
+    from tenure._state import declarations, refusal  # That package needs this one.
+
+    if not declarations.is_local(module):
+        refusal.refuse(
+            f"The driver's module {module} was not sent: {MADE_BY_HAND} Give it one. If it is a stub, and "
+            f'tasks are to import the real one, add tenure.local("{module}").',
+            [module],
+        )

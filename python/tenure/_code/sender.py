@@ -27,15 +27,14 @@ import sys
 import threading
 import warnings
 from importlib.machinery import ModuleSpec, PathFinder
-from types import ModuleType
+from types import FunctionType, ModuleType
 from zipimport import zipimporter
 
 from tenure._code import first_texts, local, outputs, packages, pins, questions, reloads
 from tenure._code.package_data import PackageData
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.runtime_env import RuntimeEnv
-from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, Source
-from tenure._interpreter import main_module
+from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, MADE_BY_HAND, Source
 from tenure._native import Client, file_checksum
 
 _MODULE_LIMIT_BYTES = 64 << 20
@@ -43,7 +42,7 @@ _NOT_IN_WORKING_DIR = (
     "it is in runtime_env['working_dir'], which was packed without it. Either .gitignore or "
     "runtime_env['excludes'] leaves it out, or it was written after tenure.init()."
 )
-_MADE_BY_THE_SCRIPT = "the script has made it, so it has no file. Write it to one, or pass its values."
+_NOT_DATA = "PyCapsule", "module"
 # How long a driver that is leaving waits for a warning that has arrived to be shown.
 _STOP_TIMEOUT_S = 1
 
@@ -173,8 +172,8 @@ class Sender:
             spec = local.spec_of_replaced(name) or specs.get(name)
             if spec is not None and spec.name == name:
                 self._freeze(name, spec)
-            elif spec is None and not self._is_sent(name) and _is_scripts_own(sys.modules.get(name)):
-                self._offer_source(name, Source.unsent("", _MADE_BY_THE_SCRIPT, {}))
+            elif spec is None and not self._is_sent(name) and _is_made_by_hand(sys.modules.get(name)):
+                self._offer_source(name, Source.unsent("", MADE_BY_HAND, {}))
         reloads.suspects.update(specs)
         self._seen |= new
 
@@ -299,13 +298,14 @@ class Sender:
                 self._client.offer(key, b"null")
 
 
-def _is_scripts_own(module: object) -> bool:
-    """Whether the script has made it, with data. One with only functions stands in for a node's library."""
+def _is_made_by_hand(module: object) -> bool:
+    """With data or code of its own. Cython and SWIG make modules too, with nothing but native objects."""
     if type(module) is not ModuleType or "__file__" in vars(module):
         return False
     values = (it for name, it in vars(module).copy().items() if name[:1] != "_")
-    has_data = any(not callable(it) and type(it) is not ModuleType for it in values)
-    return has_data and any(it is module for it in main_module.script_globals().copy().values())
+    return any(
+        type(it) is FunctionType or not (callable(it) or type(it).__name__ in _NOT_DATA) for it in values
+    )
 
 
 def _check_size(files: dict[str, str]) -> None:

@@ -11,6 +11,7 @@ FOLDER_PREFIX = "folder/"
 """With this a worker asks about a folder that a task has put on `sys.path`."""
 LOADED_PREFIX = packages.REPORT_PREFIX + "loaded/"
 """With this a worker reports the top-level modules that it had loaded before it learned of its job."""
+MADE_BY_HAND = "the program has made it, so it has no file."
 
 
 class Source(NamedTuple):

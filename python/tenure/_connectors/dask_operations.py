@@ -16,7 +16,7 @@ from typing import Any
 from dask._task_spec import DataNode, GraphNode, Task
 from dask.utils import SerializableLock
 
-from tenure._values.writable import writes_to_shared_memory
+from tenure._values.shared_memory import writes_to_shared_memory
 
 _LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
 """The tasks of `dask.array.store` and of `to_hdf`."""

@@ -22,7 +22,7 @@ from tenure._api import results, session
 from tenure._api.options import TaskOptions
 from tenure._api.remote import RemoteFunction, remote
 from tenure._connectors import dask_operations, executor, pool_worker
-from tenure._connectors.pool import Pool, as_raised, await_workers
+from tenure._connectors.pool import Pool, as_raised
 from tenure._connectors.script.parcels import State
 from tenure._native import Completions, ObjectRef
 from tenure._values.writable import guarded, writable
@@ -59,8 +59,7 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
         check_finished(None)
         values = writable(results.get(list(outputs.values())))
         pool.end()
-        if pool.group is not None:
-            await_workers(session.client(), pool.group[0], with_threads)
+        pool.await_workers(session.client(), with_threads)
         return nested_get(keys, dict(zip(outputs, values, strict=True)))
     except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.

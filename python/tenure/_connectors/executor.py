@@ -27,7 +27,7 @@ from tenure._api.options import TaskOptions
 from tenure._api.remote import remote
 from tenure._connectors import lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Call, Pool, as_raised, await_workers, count_cpus
+from tenure._connectors.pool import Call, Pool, as_raised, count_cpus
 from tenure._connectors.script.parcels import State
 from tenure._native import ObjectRef
 from tenure._values import task_errors
@@ -109,7 +109,6 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         self._check_open()
-        self._pool.warn_of_late_changes()
         future: CallFuture[T] = CallFuture()
         _futures.interruptible(future)
         try:
@@ -169,6 +168,7 @@ class Executor(concurrent.futures.Executor):
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
     def _pack(self, call: functools.partial[Any]) -> Call:
+        self._pool.follow_caller(self._is_in_callback())
         return self._pool.pack(call)
 
     def _unsettled(self) -> list[CallFuture[Any]]:
@@ -206,8 +206,7 @@ class Executor(concurrent.futures.Executor):
 
     def _wait_for_workers(self) -> None:
         nodes, self._unfinished_on = self._unfinished_on, set()  # After Ctrl-C, the exit does not wait again.
-        if self._pool.group is not None:
-            await_workers(self._client, self._pool.group[0], nodes)
+        self._pool.await_workers(self._client, nodes)
 
     def _has_work(self) -> bool:
         return bool(self._queued or self._running)
@@ -271,7 +270,8 @@ class Executor(concurrent.futures.Executor):
             turn, home = only.next_turn(may_repeat=bool(task._options.retry_exceptions)), only.node
         handle = call.submit(task, turn, home=home)
         events = self._events
-        handle.future().add_done_callback(lambda outcome: events.put((future, outcome)))
+        # The call's workers must not end before it has.
+        handle.future().add_done_callback(lambda outcome, _=call.workers: events.put((future, outcome)))
         self._running[future] = handle
 
     def _on_done(self, future: CallFuture[Any], outcome: Future[Any]) -> None:

@@ -19,7 +19,7 @@ from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
 from tenure._native import ObjectRef
-from tenure._values.writable import read_only, writes_to_shared_memory
+from tenure._values.shared_memory import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
@@ -150,9 +150,10 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
 
     def start_call(self) -> None:
         assert self._pool is not None
-        # With no initializer the workers keep nothing, so each call can have the latest state.
+        # With no initializer the workers keep nothing, so each call is a pool of its own.
         if not self._pool.has_initializer:
             self._pool = Pool("spawn")
+        self._pool.follow_caller()
         self._batches = _Batches(self._max_workers, self._pool, **self._options)
 
     def stop_call(self) -> None:

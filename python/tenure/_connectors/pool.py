@@ -1,7 +1,8 @@
 """What the Executor, joblib and Dask share in the caller: what a call carries, and which workers run it.
 
-**A pool takes its caller's state once, at its first call, as a fork would.** That is the same snapshot of
-the job's modules, and the same surroundings, that a task carries.
+**A call has its caller's state, or it raises.** That is the same snapshot of the job's modules, and the same
+surroundings, that a task carries. After a change that its workers cannot follow, a pool starts new ones, and
+a pool of one worker raises.
 
 An Executor's workers keep a copy of the script's globals from call to call, as a `ProcessPoolExecutor`'s do,
 and so do those of any pool that has an initializer. Otherwise each call brings its own globals, as with loky
@@ -11,6 +12,7 @@ Every other pool has workers of its own, which end with it.
 
 import contextlib
 import functools
+import itertools
 import os
 import threading
 import time
@@ -24,26 +26,37 @@ from tenure._api.cluster import cluster_resources
 from tenure._api.options import Options
 from tenure._api.remote import RemoteFunction
 from tenure._api.results import put
-from tenure._connectors import backlog, late_changes
+from tenure._connectors import backlog, callers_state
 from tenure._connectors.pool_worker import ExitError, Inheritance, Start
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._native import Client, ObjectRef
 from tenure._state import surroundings
-from tenure._values import task_errors
+from tenure._values import script_reducers, task_errors
 from tenure._values.writable import CallPickler, Deferred, Reducer
-from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError
+from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError, StateError
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
 _INLINE_START_BYTES = 8 << 10
+
+_start_numbers = itertools.count()
 
 
 class Apart(NamedTuple):
     """A part of a call that shares no object with the rest. It arrives as a function that loads it."""
 
     value: object
+
+
+class Workers:
+    """One group of a pool's workers. It ends with the pool, or once no pool or call refers to it."""
+
+    def __init__(self, shared_id: int | None) -> None:
+        self.pool = int.from_bytes(os.urandom(8))
+        self.group = (self.pool, True) if shared_id is None else (shared_id, False)
+        """Its id, and whether the workers are the pool's own."""
 
 
 class Pool:
@@ -63,11 +76,12 @@ class Pool:
         self._script = Script(is_fork) if is_fork or initializer is not None else None
         self.has_initializer = initializer is not None
         self._lock = threading.RLock()
-        self._end: Callable[[], object] = lambda: None
-        self._late_changes: late_changes.Watch | None = None
+        self._state: callers_state.CallersState | None = None
+        self._inheritance: Inheritance | None = None
         self.start: Start | ObjectRef[Start] | None = None
-        self.group: tuple[int, bool] | None = None
-        """The id of its group of workers, and whether those are its own."""
+        self.workers: Workers | None = None
+        self._own_groups: dict[int, Callable[[], object]] = {}
+        """All that it has had, each with what ends it."""
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         with self._lock:
@@ -75,14 +89,44 @@ class Pool:
                 return self._pack_first(call, reducer)
             return Call(self, *self._pickle(call, reducer))
 
-    def warn_of_late_changes(self) -> None:
-        if (watch := self._late_changes) is not None:
-            watch.warn_once()
+    def follow_caller(self, is_callback: bool = False) -> None:
+        """The calls that are packed from now on have the state that the caller has now."""
+        with self._lock:
+            if (last := self._state) is None or (
+                now := callers_state.current(self._kind, last, is_callback)
+            ) is last:
+                return
+            assert self._inheritance is not None
+            if (names := now.fixed_differences(last)) and self._kind == "fork of one":
+                raise StateError._about(
+                    f"The program has changed {' and '.join(names)} since this executor's first call. Its "
+                    "only worker cannot follow that. Make a new executor, give it several workers, or pass "
+                    "the value as an argument.",
+                    *(it for it in names if " " not in it),
+                )
+            around = now.surroundings
+            if not names:  # Setting the rest again would undo what the initializer and the calls have set.
+                around = self._inheritance.surroundings._replace(history=around.history, pins=around.pins)
+            if self._script is not None:
+                self._script.note_inherited(now.snapshot)
+            inheritance = self._inheritance._replace(
+                snapshot=now.snapshot, surroundings=around, unmentioned=self._pickle_unmentioned(now)
+            )
+            self._begin(now, inheritance, None if names else self.workers)
 
     def end(self) -> None:
         """Its workers go once they are idle, and their nodes keep the results that they own."""
-        self._end()
-        self._initializer = self._script = self._late_changes = self.start = None
+        for end in list(self._own_groups.values()):
+            end()
+        self._initializer = self._script = self._state = self._inheritance = self.start = None
+
+    def await_workers(self, client: Client, nodes: set[int]) -> None:
+        """Until the pool, which has ended, has no worker on those nodes."""
+        # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
+        with waiting.blocked(client, lambda: not nodes):
+            for group in list(self._own_groups):
+                client.await_group(group, list(nodes))
+            nodes.clear()
 
     def _pickle(self, value: object, reducer: Reducer | None = None) -> tuple[State | None, Deferred]:
         """Also returns what the value can reach of the script's state."""
@@ -92,60 +136,57 @@ class Pool:
                 return Deferred(obj.value, pickler).__reduce__()
             return reducer and reducer(obj)
 
-        script, mentions = self._script, Mentions({}, [], [], set())
+        script, mentions = self._script, Mentions({}, [], [], set(), [])
         if script is None:
             pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
         else:
             pickler = functools.partial(ArgumentPickler, script, mentions, reducer=reduce)
-        packed = Deferred(value, pickler)
-        return None if script is None else script.describe(mentions), packed
+        try:
+            packed = Deferred(value, pickler)
+            return None if script is None else script.describe(mentions), packed
+        finally:
+            mentions.by_identity.clear()  # `reduce` is in a cycle, which must not keep the arguments alive.
 
     def _pack_first(self, call: object, reducer: Reducer | None) -> "Call":
-        snapshot, initializer = _state.current(), None
+        now, initializer = callers_state.current(self._kind, None), None
         if self._script is not None:
-            self._script.note_inherited(snapshot)
+            self._script.note_inherited(now.snapshot)
         if self._script is not None and self._initializer is not None:
             # It comes first, so that the closures that share its cells are known.
             initializer = self._script.describe_initializer(self._initializer)
         state, packed = self._pickle(call, reducer)
         inheritance = Inheritance(
-            snapshot,
-            surroundings.current(self._kind),
-            self._pickle_subclasses(),
+            now.snapshot,
+            surroundings.current(self._kind),  # Pickling may have imported more.
+            self._pickle_unmentioned(now),
             None if initializer is None else state,
             initializer,
         )
-        self._begin(inheritance)
-        self._late_changes = late_changes.Watch(snapshot)
+        self._begin(now, inheritance, None)
         return Call(self, state, packed)
 
-    def _pickle_subclasses(self) -> tuple[State | None, Deferred]:
+    def _pickle_unmentioned(self, state: callers_state.CallersState) -> tuple[State | None, Deferred]:
         try:
-            return self._pickle(_state.subclasses.of_the_script())
+            return self._pickle([_state.subclasses.of_the_script(), script_reducers.to_send(state.reducers)])
         except Exception as error:
             error.add_note("The job's code uses __subclasses__(), so workers need the script's subclasses.")
             raise
 
-    def _begin(self, inheritance: Inheritance) -> None:
-        pool, packed = int.from_bytes(os.urandom(8)), Deferred(inheritance)
-        start = Start(
-            pool, self._kind, self._is_fork, self._kind != "spawn" or self._script is not None, packed
-        )
+    def _begin(
+        self, state: callers_state.CallersState, inheritance: Inheritance, workers: Workers | None
+    ) -> None:
+        """With no `workers`, the calls go to new ones."""
+        if workers is None and self._kind == "spawn" and self._script is None:
+            shared = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
+            workers = Workers(int(_native.checksum(repr(shared).encode())[:16], 16))
+        elif workers is None:
+            workers = Workers(None)
+            self._own_groups[workers.pool] = weakref.finalize(workers, _end_group, workers.pool)
+        packed = Deferred(inheritance)
+        start = Start(workers.pool, next(_start_numbers), self._kind, self._is_fork, workers.group[1], packed)
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         self.start = start if packed.detach_if_small(_INLINE_START_BYTES) else put(start)
-        if start.has_own_workers:
-            self.group, self._end = (pool, True), weakref.finalize(self, _end_group, pool)
-        else:
-            shared = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
-            self.group = int(_native.checksum(repr(shared).encode())[:16], 16), False
-
-
-def await_workers(client: Client, group: int, nodes: set[int]) -> None:
-    """Until a pool that has ended has no worker on those nodes."""
-    # A task lends out its CPU meanwhile, since those workers' threads may wait for tasks.
-    with waiting.blocked(client, lambda: not nodes):
-        client.await_group(group, list(nodes))
-        nodes.clear()
+        self._state, self._inheritance, self.workers = state, inheritance, workers
 
 
 def _end_group(group: int) -> None:
@@ -174,7 +215,8 @@ class Call:
     """A packed call, with the script's state as it was then."""
 
     def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
-        self._start, self._group, self._state = pool.start, pool.group, state
+        assert pool.workers is not None
+        self._start, self.workers, self._state = pool.start, pool.workers, state
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
     def hold(self, is_next: bool) -> None:
@@ -198,7 +240,7 @@ class Call:
         if isinstance(self._packed, backlog.Queued):
             self._packed = self._packed.load()  # That frees its chunks.
         options = _GroupedOptions(*task._options)
-        options.group, options.home = self._group, home
+        options.group, options.home = self.workers.group, home
         return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
 
 

@@ -27,6 +27,8 @@ class Start(NamedTuple):
     """What a worker does before a pool's first call there. Each call carries it, or a handle to it."""
 
     pool: int
+    number: int
+    """A pool has a new start after each change to its caller's state."""
     kind: Kind
     is_fork: bool
     has_own_workers: bool
@@ -35,12 +37,12 @@ class Start(NamedTuple):
 
 
 class Inheritance(NamedTuple):
-    """The caller's state at the pool's first call. Loading it imports nothing of the program's."""
+    """The caller's state. Loading it imports nothing of the program's."""
 
     snapshot: _state.Snapshot
     surroundings: Surroundings
-    subclasses: tuple[State | None, Any]
-    """The script's classes that only `__subclasses__()` may lead to: their state, and a `Deferred`."""
+    unmentioned: tuple[State | None, Any]
+    """What only `__subclasses__()` or `copyreg` may lead to: its state, and a `Deferred`."""
     of_first_call: State | None
     """The initializer sees those variables as a fork would have them, even in a worker that starts later."""
     initializer: tuple[State, int] | None
@@ -93,6 +95,13 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
         # loky runs the initializer before it imports anything. Dask first runs the top of the script.
         _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
         _inheritance = inheritance
+    elif _start.number != start.number:
+        inheritance = start.load()
+        inheritance.surroundings.before_imports()
+        _enter(inheritance.snapshot, modules)
+        _kept[1] = _load_unmentioned(inheritance)
+        inheritance.surroundings.after_imports()
+        _start, _inheritance = start._replace(load=None), inheritance
     _enter(_inheritance.snapshot, modules)
 
 
@@ -100,10 +109,7 @@ def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> N
     inheritance.surroundings.before_imports()
     _enter(inheritance.snapshot, modules)
     initializer = None if inheritance.initializer is None else _load_initializer(*inheritance.initializer)
-    of_subclasses, load_subclasses = inheritance.subclasses
-    if of_subclasses is not None:
-        worker.current.update(of_subclasses)
-    _kept[:] = [initializer, load_subclasses()]
+    _kept[:] = [initializer, _load_unmentioned(inheritance)]
     if inheritance.of_first_call is not None:
         with contextlib.suppress(Exception):  # If that call's state cannot be loaded, it alone fails.
             worker.current.update(inheritance.of_first_call)
@@ -122,6 +128,13 @@ def _enter(snapshot: _state.Snapshot, modules: Iterable[str]) -> None:
     _state.enter(snapshot)
     _state.proof.worker.import_all(snapshot.needs(*modules))
     _state.finish_loading_function()
+
+
+def _load_unmentioned(inheritance: Inheritance) -> object:
+    state, load = inheritance.unmentioned
+    if state is not None:
+        worker.current.update(state)
+    return load()
 
 
 def _load_initializer(state: State, number: int) -> worker.Piece:

@@ -7,11 +7,11 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 """
 
 from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType
+from types import FunctionType
 
 from tenure import _state
 from tenure._code.unsent import missing, old_checkouts
-from tenure._script_globals import arguments
+from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
 from tenure._state import leftovers, surroundings
 from tenure._state.surroundings import Surroundings, torch_generator
@@ -31,13 +31,13 @@ class Loaded:
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
         self._script: arguments.Script | None = None
+        self._anchors: anchors.Anchors = {}
         self._missed: dict[str, str] = {}
         """The driver's files that its tasks went on without. Later ones may use what those have cached."""
         self._generators: list[torch_generator.Copy] = []
         self._ignored_seeds: set[int] = set()
-        self._code: set[CodeType] = set()
-        """That of the script's functions."""
         self._functions: list[FunctionType] = []
+        """Those of the script."""
         self._received: tuple[Surroundings, _state.Snapshot] | None = None
         """A pool's function has none, since each of its calls brings its own."""
         _namespaces.loading, torch_generator.loading, _loading[:] = [], [], []
@@ -52,8 +52,8 @@ class Loaded:
         self._bases = {cls: cls.__bases__ for cls in self._classes}
         self._as_sent = classes.running.origins.copy()
         functions, _namespaces.loading = _namespaces.loading, None
-        self._script = arguments.Script.of(functions)
-        self._functions, self._code = functions, {it.__code__ for it in functions}
+        self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
+        self._functions = functions
 
     def is_stale(self) -> bool:
         return any(map(classes.is_replaced, self._classes))
@@ -71,6 +71,7 @@ class Loaded:
         classes.running.origins.clear()
         classes.running.time = self._time = time
         _entered, self._in_use = self, []
+        anchors.receive(self._anchors)
         _namespaces.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
         for cls, attributes in self._classes.items():
             classes.restore(cls, attributes)
@@ -84,6 +85,9 @@ class Loaded:
         if self._classes and (task := classes.running) is not None:
             task.settled = dict.fromkeys(self._classes, self._time) | task.settled
             task.of_the_function, task.origins = self._as_sent, task.origins | self._as_sent
+            if given := puts.given_to_the_running_task():
+                # Such a class may share objects with the globals, so no input may replace its attributes.
+                task.of_the_function = self._as_sent | dict.fromkeys(self._classes.keys() & given, "")
 
     def start(self) -> Callable[..., object]:
         task = classes.running
@@ -92,12 +96,9 @@ class Loaded:
         if self._received is not None:
             _state.check()
             surroundings.start_task(self._received[0], self._key(), self._names_of_functions)
-        if self._script is not None:
-            self._script.unite(task.settled)
         bodies, task.bodies = task.bodies, []
         if self._script is not None and task.settled:
             self._script.prefer_own_methods(bodies)
-            self._script.share((it for it in task.settled if task.settled[it] != self._time), self._code)
         if self._classes:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
@@ -110,7 +111,7 @@ class Loaded:
         return getattr(function, "__code__", type(function))
 
     def _names_of_functions(self) -> set[str]:
-        return {it.co_qualname for it in self._code}
+        return {it.__code__.co_qualname for it in self._functions}
 
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
@@ -118,8 +119,8 @@ class Loaded:
         for generator in self._generators:
             generator.confirm(self._ignored_seeds)
         torch_generator.confirm_others(self._ignored_seeds)
-        if self._script is not None and (task := classes.running) is not None and task.settled:
-            self._script.confirm((it for it in task.settled if task.settled[it] != self._time), self._code)
+        if self._script is not None:
+            self._script.for_results.leave()
         if missing.missed or self._missed:
             self._missed.update(missing.missed)
             missing.check_missed(self._missed)
@@ -152,8 +153,8 @@ def receive(around: Surroundings, snapshot: _state.Snapshot) -> None:
     around.before_imports()
 
 
-def code_of_running_task() -> set[CodeType]:
-    return set() if _entered is None else _entered._code
+def functions_of_running_task() -> list[FunctionType]:
+    return [] if _entered is None else _entered._functions
 
 
 def definitions() -> Iterator[type | FunctionType]:
@@ -175,7 +176,7 @@ def begin(lineage: int) -> None:
 def end() -> None:
     global _entered
     loaded, _entered, _namespaces.loading, classes.running = _entered, None, None, None
-    _namespaces.of_the_running_task = {}
+    _namespaces.of_the_running_task, anchors.of_the_running_task = {}, {}
     if loaded is not None:
         loaded.leave()
     surroundings.end_task()

@@ -1,14 +1,13 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
-import functools
-import importlib
 import io
 import itertools
 import math
 import operator
+import os
 import pickle
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, cast
 
@@ -17,38 +16,38 @@ from cloudpickle import cloudpickle
 from tenure import _state
 from tenure._code import sender
 from tenure._functions import loaded
-from tenure._interpreter import singletons
+from tenure._interpreter import expiry, lazy_annotations, singletons
+from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
 from tenure._native import ObjectRef
-from tenure._script_globals import arguments as _arguments
-from tenure._script_globals import attributes, cached_results, keys, namespaces, puts, slices, twins
-from tenure._script_globals.contents import PickleWatch
-from tenure._script_globals.data import objects_in
-from tenure._script_globals.namespaces import Loads
-from tenure._script_globals.watch import Watch, let_go_soon
+from tenure._script_globals import anchors, cached_results, keys, namespaces, puts, slices
+from tenure._script_globals.arguments import callers_namespace, purpose
+from tenure._script_globals.watch import Watch
 from tenure._state import references, subclasses, surroundings
 from tenure._state.digests import caches
 from tenure._values import classes as _classes
-from tenure._values import originals, wrappers
+from tenure._values import reach, script_reducers, stand_ins, wrappers
 from tenure._values.pickling import FunctionPickler, Pickled, despite_threads, dump
+from tenure._values.stand_ins import Loads
+from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
+_LEAST_PROCESS_ID = 1000
+"""A smaller number may well be a count that equals the process's id by chance."""
 
 numbers = itertools.count()
-
-_PICKLED_NAN = pickle.dumps(math.nan, 1).removesuffix(pickle.STOP)
 
 
 class _TaskPickler(FunctionPickler):
     """For the function of a task. It notes which of the script's code and values it has met."""
 
-    skips_new = watches_torch = keeps_views = parts_frames = guards_maps = True
+    skips_new = watches_torch = is_for_variables = parts_frames = True
+    guarded_arrays = "memmap", "ndarray"
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.script_code: set[CodeType] = set()
-        self.script_modules: set[str] = set()
-        """The names by which that code refers to modules."""
+        self.script_functions: list[FunctionType] = []
         self.script_classes: list[type] = []
         self.script_values: list[object] = []
         self.globals_sent: list[tuple[dict[str, object], dict[str, object]]] = []
@@ -56,11 +55,6 @@ class _TaskPickler(FunctionPickler):
         self.arrays: list[object] = []
         self.slices: slices.Slices = {}
         self.cached: list[object] = []
-        self.lossy: list[object] = []
-        """The objects whose copies may lack attributes."""
-        self.by_identity: set[int] = set()
-        self._is_by_identity = functools.cache(keys.is_found_only_by_identity)
-        self._may_lose = functools.cache(attributes.may_lose_some)
 
     def reducer_override(self, obj: object) -> Any:
         if id(obj) in self.slices:
@@ -71,10 +65,6 @@ class _TaskPickler(FunctionPickler):
             self.cached += [obj] * wrappers.is_wrapper(obj)
         elif kind.__name__ == "ndarray" and kind.__module__ == "numpy":
             self.arrays.append(obj)
-        elif self._may_lose(kind):
-            self.lossy.append(obj)
-        elif self._is_by_identity(kind):
-            self.by_identity.add(id(obj))
         reduced = singletons.reduce(obj) or super().reducer_override(obj)
         if type(reduced) is tuple and reduced[-1] is _classes.set_state:
             _classes.add_origin(cast(type, obj), reduced[2][2])
@@ -89,9 +79,9 @@ class _TaskPickler(FunctionPickler):
         if namespaces.is_of_the_script(obj):
             self.script_code.add(obj.__code__)
             names = cloudpickle._extract_code_globals(obj.__code__)
-            twins.mentioned.update(names)
-            self.script_values += *map(obj.__globals__.get, names), *twins.kept_by(obj)
-            self.script_modules.update(it for it in names if isinstance(obj.__globals__.get(it), ModuleType))
+            self.script_values += *map(obj.__globals__.get, names), *reach.kept_by(obj)
+            self.script_functions.append(obj)
+            _refuse_process_id(obj)
             return make, arguments, state, None, None, namespaces.set_state_of_copy
         return make, arguments, state, *rest
 
@@ -103,24 +93,15 @@ class _NanKeepingPickler(_TaskPickler):
     """A step must not import NumPy, since the environment is yet to be set."""
 
     def persistent_id(self, obj: object) -> str | None:
-        is_nan = type(obj) is float and obj != obj
-        return originals.home_of_nan(obj) if is_nan and self.is_past_the_steps else None
-
-
-class _NanUnpickler(pickle.Unpickler):
-    def persistent_load(self, module: str) -> object:
-        return importlib.import_module(module).nan
-
-
-def _load_with_nans(pickled: bytes) -> object:
-    return _NanUnpickler(io.BytesIO(pickled)).load()
+        return stand_ins.home_of_nan(obj) if self.is_past_the_steps else None
 
 
 class Sending:
     """A task's function on its way, with its caller's state. Pickling it fills in the rest."""
 
-    def __init__(self, function: object, given: puts.Given = frozenset(), is_task: bool = True) -> None:
+    def __init__(self, function: object, given: puts.Given, anchored: anchors.Wanted) -> None:
         self.function, self.given = function, given
+        self.globals = anchors.Globals(anchored)
         self.handles: list[int] = []
         """The hashes of the handles among its own variables."""
         self.names = frozenset[str]()
@@ -131,12 +112,17 @@ class Sending:
         self.checked = set[object]()
         """The keys of the calls with `put` values for which it has all that they need."""
         self.watch = Watch()
-        self.has_state = is_task and not str(getattr(function, "__module__", "")).startswith("tenure.")
+        self.has_state = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, whose calls carry the state of the pool's start."""
         self.number = next(numbers)
         """Its snapshot and its surroundings are newer than any lower number."""
         self.snapshot = _state.current() if self.has_state else None
         self.surroundings = surroundings.current() if self.has_state else None
+        self.reducers = script_reducers.current()
+        self.labels: list[tuple[weakref.ref[FunctionType], object]] = []
+        """Of the script's functions, if its tasks may keep something in a global."""
+        self.mentioned = frozenset[str]()
+        """All the names and strings in the code of those."""
         self.is_outdated = False
         self.may_be_reset = False
         """Whether the running task's own code changes a global that this function's code changes too."""
@@ -159,10 +145,38 @@ class Sending:
             return True
         is_current = self.number >= new_from or _state.current() is self.snapshot
         is_current = is_current and surroundings.current() is self.surroundings
+        is_current = is_current and script_reducers.current() is self.reducers
+        is_current = is_current and not (self.globals.names and self.globals.lacks_anchors())
         if is_current and self._bases:
             is_current = subclasses.under(_alive(self._bases)) == _alive(self._subclasses)
         self.is_outdated |= not is_current
         return is_current
+
+    def submit(self, submit: Callable[..., Any], *args: object) -> Any:
+        """The arguments that `submit` pickles may rely on what this pickle of the function has."""
+        token = purpose.set(self.globals)
+        try:
+            return submit(*args)
+        finally:
+            purpose.reset(token)
+
+    def check_labels(self) -> None:
+        """The function has changed. Nobody expects a new docstring to restart what tasks have counted."""
+        for reference, labels in self.labels:
+            if (function := reference()) is not None and self.labels_of(function) != labels:
+                name = f"__main__.{function.__code__.co_qualname}"
+                raise StateError._about(
+                    f"{name} has been given another name, docstring, annotation or attribute since it was "
+                    "sent. To send it again would discard what tasks keep in its globals. Set those before "
+                    "the first call.",
+                    name,
+                )
+
+    def labels_of(self, function: FunctionType) -> object:
+        """With the attributes that none of the code mentions. One that it does mention is a setting."""
+        notes = vars(function).keys() - self.mentioned
+        annotations = repr(lazy_annotations.of(function))
+        return function.__name__, function.__qualname__, function.__doc__, annotations, notes
 
     def has_only_live_handles(self) -> bool:
         """Whether the function still leads to all the handles that its pickle has."""
@@ -182,77 +196,76 @@ def _alive(classes: list[weakref.ref[type]]) -> list[type]:
 @despite_threads
 def dump_function(sending: object) -> Pickled:
     """Its buffers stay inside the pickle, so the arrays that it closes over are writable, as they were."""
-    if isinstance(sending, Sending):
-        for _ in range(2):  # The first pickle of an object may itself change it, as by filling a cache.
-            pickled = _dump(sending, is_watched=True)
-            if not sending.watch.has_changed():
-                return pickled
-        sending.watch.spend()  # Another thread is at work, and may set back what the pickle has.
-        return pickled
-    return _dump(Sending(sending, is_task=False), is_watched=False)
+    if not isinstance(sending, Sending):  # They are the exception classes that a task is retried for.
+        handles = dump(FunctionPickler(file := io.BytesIO(), protocol=5), sending)
+        return file.getvalue(), [], handles
+    for _ in range(2):  # The first pickle of an object may itself change it, as by filling a cache.
+        pickled = _dump(sending)
+        if not sending.watch.has_changed():
+            return pickled
+    sending.watch.spend()  # Another thread is at work, and may set back what the pickle has.
+    return pickled
 
 
-def _dump(sending: Sending, is_watched: bool, extra: list[type] | None = None) -> Pickled:
+def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     """`extra` are classes that are to be loaded though the function does not mention them."""
     pickler = _TaskPickler(file := io.BytesIO(), protocol=5)
     function, mention = sending.function, None
     if sending.given and sending.has_state:
         mention = puts.function_that_mentions(sending.given)
         function = Loads(operator.getitem, (Loads(puts.note_given, mention), function), 1)
-    if extra:
-        function = Loads(operator.getitem, (extra, function), 1)
-    if is_watched:
-        sending.watch = watch = PickleWatch(follows_code=True)
-        watch.begin(sending.function, mention, *extra or ())
+    reducers = script_reducers.to_send(sending.reducers) if sending.has_state else []
+    if extra or reducers:
+        function = Loads(operator.getitem, (extra, reducers, function), 2)
+    sending.watch = Watch(follows_code=True)
+    sending.watch.begin(sending.function, mention, *extra or (), *(it.args for it in reducers))
     handles = dump(pickler, function)
     _confirm_globals(pickler, sending.watch)
-    sending.handles = list(map(hash, handles)) if sending.has_state else []
-    sending.names = frozenset[str]().union(*map(cloudpickle._extract_code_globals, pickler.script_code))
-    sending.classes = weakref.WeakSet(pickler.script_classes)
-    if sending.has_state and pickler.by_identity:
-        variables = {name: it for _, sent in pickler.globals_sent for name, it in sent.items()}
-        sending.keys = keys.among(variables, pickler.by_identity)
     if extra is None and sending.has_state and (extra := sending.choose_subclasses(pickler)):
-        return _dump(sending, is_watched, extra)
+        return _dump(sending, extra)
     if file.tell() > _LARGE_BYTES and _classes.running is None:
-        let_go_soon(sending.watch, lambda: sender.current is not None)
-    if sending.has_state and (own_code := loaded.code_of_running_task() - pickler.script_code):
-        changed = set[str]().union(*map(_arguments.globals_changed_by, pickler.script_code))
-        changed -= pickler.script_modules  # `np.append` changes nothing.
-        sending.may_be_reset = any(not changed.isdisjoint(_globals_reset_by(it)) for it in own_code)
-    # Only that first pickle shows what the function leads to.
-    views = slices.among(pickler.script_values, pickler.arrays)
+        expiry.expire_soon(sending.watch)
     for it in pickler.cached:
         sending.watch.add_probe(cached_results.Results(it).has_changed)
-    if sending.has_state and pickler.lossy and (losses := _losses(pickler, sending.watch)):
-        function = Loads(operator.getitem, (function, Loads(attributes.restore, losses)), 0)
-        dump(pickler, losses)
-    if views or sending.has_state:
-        shared = _objects_of_modules(pickler) if sending.has_state else []
-        has_nan = sending.has_state and _PICKLED_NAN in file.getvalue()
-        pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
-        pickler.slices = views
-        handles = _dump_with_state(sending, function, shared, pickler, file)
-        if has_nan:
-            file = io.BytesIO(pickle.dumps(Loads(_load_with_nans, file.getvalue()), protocol=5))
+    pickled = file.getvalue()
+    if sending.has_state:  # Only that first pickle shows what the function leads to.
+        _note_contents(sending, pickler, handles)
+        pickled, handles = _dump_with_state(sending, function, pickler, stand_ins.may_have_nan(pickled))
     if (code := sender.current) is not None:
         code.note_function()
-    return file.getvalue(), [], handles
+    return pickled, [], handles
 
 
-def _losses(pickler: _TaskPickler, watch: Watch) -> list[attributes.Lost]:
-    """Of the objects that the script has itself. A library's reducer may have made the others."""
-    own = objects_in(pickler.script_values)
-    lossy = [it for it in pickler.lossy if id(it) in own]
-    for it in lossy:
-        watch.add_length(vars(it))
-    if losses := list(filter(None, map(attributes.lost_by, lossy))):
-        inner = PickleWatch(follows_code=True)
-        for it in losses:
-            inner.add_variables(vars(it.obj), it.values)
-        inner.begin()
-        watch.add_probe(inner.has_changed)
-    return losses
+def _note_contents(sending: Sending, pickler: _TaskPickler, handles: list[ObjectRef[Any]]) -> None:
+    sending.handles = list(map(hash, handles))
+    sending.names = frozenset[str]().union(*map(cloudpickle._extract_code_globals, pickler.script_code))
+    sending.classes = weakref.WeakSet(pickler.script_classes)
+    variables = {name: it for _, sent in pickler.globals_sent for name, it in sent.items()}
+    if any(map(keys.is_found_only_by_identity, pickler.reducers)):
+        sending.keys = keys.among(variables)
+    namespace, functions = callers_namespace(), pickler.script_functions
+    if all(it.__globals__ is namespace for it in functions):  # Otherwise arguments may join another.
+        data = (it for it in sending.names & namespace.keys() if not namespaces.is_code(namespace[it]))
+        sending.globals.namespace, sending.globals.names = namespace, frozenset(data)
+    changed = set[str]().union(*map(globals_changed_by, pickler.script_code))
+    if changed := {it for it in changed if not isinstance(variables.get(it), ModuleType)}:  # Not `np.append`.
+        sending.may_be_reset = not changed.isdisjoint(_globals_reset_beside(pickler.script_code))
+        if _classes.running is None:
+            sending.mentioned = frozenset[str]().union(
+                *(names_in(it) | strings_in(it) for it in pickler.script_code)
+            )
+            sending.labels = [(weakref.ref(it), sending.labels_of(it)) for it in functions]
+
+
+def _refuse_process_id(function: FunctionType) -> None:
+    for attribute, it in vars(function).copy().items():
+        if type(it) is int and it == os.getpid() >= _LEAST_PROCESS_ID and _classes.running is None:
+            name = f"__main__.{function.__qualname__}.{attribute}"
+            raise StateError._about(
+                f"{name} has the driver's process id, which a task would take for its own. Call "
+                "os.getpid() each time, or pass the driver's as an argument.",
+                name,
+            )
 
 
 def _confirm_globals(pickler: _TaskPickler, watch: Watch) -> None:
@@ -261,11 +274,18 @@ def _confirm_globals(pickler: _TaskPickler, watch: Watch) -> None:
         watch.spend()
 
 
-def _globals_reset_by(code: CodeType) -> Iterable[str]:
-    """Not those that it only reads, or each parent's child would load its tables again."""
-    if {"vars", "__dict__", "delattr", "setattr"}.isdisjoint(code.co_names):
-        return _arguments.globals_changed_by(code)
-    return set(cloudpickle._extract_code_globals(code))
+def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
+    """Those that the running task's own functions, or their helpers, may change.
+
+    Not those that they only read, or each parent's child would load its tables again.
+    """
+    own = [it for it in loaded.functions_of_running_task() if it.__code__ not in childs_code]
+    for function in reach.mentioned_by(*own).values():
+        if type(function) is FunctionType and namespaces.is_of_the_script(function):
+            is_plain = {"vars", "__dict__", "delattr", "setattr"}.isdisjoint(
+                (code := function.__code__).co_names
+            )
+            yield from globals_changed_by(code) if is_plain else cloudpickle._extract_code_globals(code)
 
 
 def _objects_of_modules(pickler: _TaskPickler) -> list[tuple[object, Loads]]:
@@ -277,26 +297,23 @@ def _objects_of_modules(pickler: _TaskPickler) -> list[tuple[object, Loads]]:
 
 
 def _dump_with_state(
-    sending: Sending,
-    function: object,
-    shared: list[tuple[object, Loads]],
-    pickler: _TaskPickler,
-    file: io.BytesIO,
-) -> list[ObjectRef[Any]]:
-    """Writes one pickle, which loads and discards each step, and then loads the function."""
-    pickler.handles = {}
-    steps = [Loads(loaded.receive, sending.surroundings, sending.snapshot)] if sending.has_state else []
-    for step in (*steps, *(it for _, it in shared)):
-        pickler.dump(step)
-        file.seek(-len(pickle.STOP), io.SEEK_CUR)
-        file.write(pickle.POP)
-    # Wherever the function has one of these objects, it is to get what its step has returned.
-    memo = pickler.memo.copy()
-    for value, step in shared:
-        memo[id(value)] = memo.pop(id(step))[0], value
-    pickler.memo = memo
+    sending: Sending, function: object, first: _TaskPickler, has_nan: bool
+) -> tuple[bytes, list[ObjectRef[Any]]]:
+    """Writes one pickle, which loads the caller's state, then the function, and then its anchors."""
+    if found := sending.globals.anchors(first.memo.copy):
+        sending.watch.add_shallow(found)  # No other object may come to have the `id` of one.
+        first.dump(last := Loads(anchors.receive, sending.globals.to_send(found)))
+        function = Loads(operator.getitem, (function, last), 0)
+    shared = _objects_of_modules(first)
+    pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
+    pickler.handles, pickler.slices = {}, slices.among(first.script_values, first.arrays)
+    stand_ins.write_step(pickler, file, Loads(loaded.receive, sending.surroundings, sending.snapshot))
+    stand_ins.write(pickler, file, shared)
     if isinstance(pickler, _NanKeepingPickler):
         pickler.is_past_the_steps = True
     pickler.dump(function)
     _confirm_globals(pickler, sending.watch)
-    return list(pickler.handles)
+    pickled = file.getvalue()
+    return pickle.dumps(Loads(stand_ins.load_with_nans, pickled), 5) if has_nan else pickled, list(
+        pickler.handles
+    )

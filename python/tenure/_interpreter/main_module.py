@@ -12,6 +12,8 @@ from typing import Any
 
 _run_by_a_tool: dict[str, Any] | None = None
 _sentinels: dict[tuple[type, str], object] = {}
+_markers: dict[str, object] = {}
+_names_of_markers: dict[int, str] = {}
 
 
 def note_start_of_driver() -> None:
@@ -44,6 +46,28 @@ def sentinel(kind: type, name: str) -> object:
     """A process has one of each, since programs compare them by identity."""
     own = script_globals().get(name)
     return own if type(own) is kind else _sentinels.setdefault((kind, name), object.__new__(kind))
+
+
+def reduce_marker(marker: object, is_driver: bool) -> Any:
+    """After `MISSING = object()`, each process has one such object, whichever pickles bring it."""
+    if is_driver and not is_marker(marker):
+        for name in [name for name, it in script_globals().copy().items() if it is marker][:1]:
+            _note_marker(f"{name} {len(_markers)}" if name in _markers else name, marker)
+    return (_marker, (_names_of_markers[id(marker)],)) if is_marker(marker) else None
+
+
+def is_marker(value: object) -> bool:
+    return id(value) in _names_of_markers
+
+
+def _marker(name: str) -> object:
+    return _note_marker(name, object())
+
+
+def _note_marker(name: str, new: object) -> object:
+    marker = _markers.setdefault(name, new)
+    _names_of_markers[id(marker)] = name
+    return marker
 
 
 def finder_of(definitions: Callable[[], Iterable[type | FunctionType]]) -> Callable[[str], object]:

@@ -5,7 +5,7 @@ An object that the script has taken from a job's module is not copied. The task 
 
 import contextlib
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
+from types import BuiltinFunctionType, FunctionType
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
@@ -13,7 +13,8 @@ from cloudpickle import cloudpickle
 from tenure._interpreter import singletons
 from tenure._interpreter.main_module import script_globals
 from tenure._state import references, refusal
-from tenure._values import classes
+from tenure._values import classes, reach
+from tenure._values.stand_ins import Loads
 
 Namespace = dict[str, Any]
 
@@ -26,16 +27,7 @@ def is_of_the_script(function: FunctionType) -> bool:
 
 
 def is_code(value: object) -> bool:
-    return issubclass(type(value), ModuleType | FunctionType | BuiltinFunctionType | type) or is_remote(value)
-
-
-def has_identity(value: object) -> bool:
-    """Equal numbers and strings may be one object by chance."""
-    return not issubclass(type(value), int | float | str | bytes | tuple | NoneType)
-
-
-def is_remote(value: object) -> bool:
-    return type(value).__module__ == "tenure._api.remote"
+    return reach.is_code(type(value)) or type(value) is BuiltinFunctionType
 
 
 def fingerprint_of(value: object) -> object:
@@ -46,21 +38,7 @@ def fingerprint_of(value: object) -> object:
     return None
 
 
-def are_equal(one: object, other: object) -> bool:
-    return (fingerprint := fingerprint_of(other)) is not None and fingerprint_of(one) == fingerprint
-
-
 # Sending
-
-
-class Loads:
-    """Is loaded as what the function returns."""
-
-    def __init__(self, function: Callable[..., object], *args: object) -> None:
-        self.function, self.args = function, args
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self.function, self.args
 
 
 class Later(NamedTuple):

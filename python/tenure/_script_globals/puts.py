@@ -3,7 +3,8 @@
 The value has them as they were at the `put`. **A task has them as they are at the call, or the call raises.**
 A variable that has changed travels with the task's function, whose globals the value's code then shares
 (`arguments`). The call raises if that variable cannot be pickled, or if it would be parted from the value's
-own objects, so that `self in DESKS` would be false.
+own objects, so that `self in DESKS` would be false. A variable that shares an object with the function's
+globals travels with the function too, so that the object stays one.
 """
 
 import builtins
@@ -17,14 +18,15 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
+from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._interpreter.main_module import script_globals
 from tenure._native import ObjectRef
-from tenure._script_globals import namespaces, versions
-from tenure._script_globals.data import objects_in, with_identity
+from tenure._script_globals import anchors, arguments, keys, namespaces, versions
 from tenure._script_globals.versions import Version
 from tenure._state import declarations
 from tenure._values import classes as _classes
-from tenure._values import pickling
+from tenure._values import pickling, reach
+from tenure._values.reach import objects_in
 from tenure.exceptions import StateError
 
 Given = frozenset[str | type]
@@ -46,6 +48,8 @@ class Record(NamedTuple):
     """The names in its code, apart from constructors, which have run already for the value's own objects."""
     shared: frozenset[str]
     """The globals among those that had one of the value's objects."""
+    parts: frozenset[int]
+    """The `id`s of the value's objects that any of those variables had."""
 
 
 class Brought(NamedTuple):
@@ -68,11 +72,16 @@ _instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
 
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
     noted: _Noted = []
-    token = pickling.on_definition.set(functools.partial(_note, noted) if _classes.running is None else None)
+    by_identity = set[type]()
+    token = arguments.purpose.set(
+        functools.partial(_note, noted, by_identity) if _classes.running is None else None
+    )
     try:
         handle = store(value)
     finally:
-        pickling.on_definition.reset(token)
+        arguments.purpose.reset(token)
+    if by_identity:
+        keys.note_put(handle, value, by_identity)
     records = records_in([value]) if by_handle else frozenset()
     if any(found for _, found in noted):
         records |= {_record(value, noted)}
@@ -81,7 +90,9 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
     return handle
 
 
-def _note(noted: _Noted, definition: Any) -> None:
+def _note(noted: _Noted, by_identity: set[type], definition: Any) -> None:
+    if _is_class(definition) and keys.is_found_only_by_identity(definition):
+        by_identity.add(definition)
     if type(definition) is FunctionType:
         namespace, code = definition.__globals__, definition.__code__
         # A function that came with a result has a copy of some globals, which is no module's namespace.
@@ -108,13 +119,13 @@ def _is_variable(namespace: namespaces.Namespace, name: str) -> bool:
 def _record(value: object, noted: _Noted) -> Record:
     found = frozenset(version for _, each in noted for version in each)
     used = frozenset[str]().union(
-        *(_names_in(it) for it, _ in noted if it and it.co_name not in _CONSTRUCTORS)
+        *(names_in(it) | strings_in(it) for it, _ in noted if it and it.co_name not in _CONSTRUCTORS)
     )
-    tables = {it.key: _objects_of(it) for it in found if it.cls is None and it.key in used}
-    own = with_identity(objects_in([value])) if any(tables.values()) else {}
-    record = Record(
-        found, used, frozenset(key for key, it in tables.items() if not own.keys().isdisjoint(it))
-    )
+    tables = {it: _objects_of(it) for it in found if it.key in used}
+    own = _with_identity(objects_in([value])) if any(tables.values()) else {}
+    parts = {version: own.keys() & it.keys() for version, it in tables.items()}
+    shared = frozenset(version.key for version, it in parts.items() if it and version.cls is None)
+    record = Record(found, used, shared, frozenset[int]().union(*parts.values()))
     for key, it in own.items():
         if type(it).__weakrefoffset__ and type(it).__name__ != "ndarray":  # That could no longer be resized.
             entry = _instances.get(key) or (weakref.ref(it, functools.partial(_instances.pop, key)), set())
@@ -122,15 +133,15 @@ def _record(value: object, noted: _Noted) -> Record:
     return record
 
 
-@functools.lru_cache(maxsize=4096)
-def _names_in(code: CodeType) -> frozenset[str]:
-    """With its strings, since those may go to `getattr`."""
-    inner = (_names_in(it) for it in code.co_consts if type(it) is CodeType)
-    return frozenset(code.co_names).union((it for it in code.co_consts if type(it) is str), *inner)
-
-
 def _objects_of(version: Version) -> dict[int, object]:
-    return with_identity(objects_in([version.namespace.get(version.key)]))
+    return _with_identity(objects_in([version.namespace.get(version.key)]))
+
+
+def _with_identity(objects: reach.Objects) -> reach.Objects:
+    """A table still finds a copy of any other."""
+    return {
+        key: it for key, it in reach.mutable_among(objects).items() if not reach.is_hashed_by_value(type(it))
+    }
 
 
 # At a call
@@ -139,15 +150,15 @@ def _objects_of(version: Version) -> dict[int, object]:
 def records_in(values: Collection[object], hashes: Iterable[int] = ()) -> frozenset[Record]:
     """Of the handles in these values, and of those that have these hashes."""
     objects = values if _FLAT.issuperset(map(type, values)) else objects_in(values).values()
-    keys = itertools.chain(hashes, (hash(it) for it in objects if type(it) is ObjectRef))
-    return frozenset[Record]().union(*filter(None, set(map(by_handle.get, keys))))
+    found = itertools.chain(hashes, (hash(it) for it in objects if type(it) is ObjectRef))
+    return frozenset[Record]().union(*filter(None, set(map(by_handle.get, found))))
 
 
 class Call:
     """The `put` values that a call leads to."""
 
-    def __init__(self, records: frozenset[Record], arguments: tuple[object, ...]) -> None:
-        self._records, self._arguments = records, arguments
+    def __init__(self, records: frozenset[Record], values: tuple[object, ...]) -> None:
+        self._records, self._arguments = records, values
         self._changes = frozenset(
             _Change(record, it, key)
             for record in records
@@ -157,8 +168,8 @@ class Call:
         self.key = records, self._changes
         """Until the function changes, a call with the same key needs no other variables."""
 
-    def to_give(self, given: Given, own: Brought, now: Brought) -> Given:
-        """`own` is what the function brings by itself, and `now` what it brings with `given`."""
+    def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals) -> Given:
+        """`own` is what the function brings by itself. `now` and `sent` are what it brings with `given`."""
         local = {it for it in self._changes if declarations.is_local(it.name)}
         changes = sorted(self._changes - local, key=lambda it: it.name)
         wanted = Given(it.variable for it in changes)
@@ -168,6 +179,14 @@ class Call:
                 wanted |= _sharing_with(change)
             elif change.version.cls not in own.classes and not self._brings_newer(change.version.cls):
                 _check_attribute(change)
+        sharing = {
+            _Change(each, it, it.key)
+            for each in self._records
+            for it in each.versions
+            if _shares(it, each, sent)
+        }
+        changes += sorted(sharing, key=lambda it: it.name)
+        wanted |= {it.variable for it in sharing}
         wanted = (wanted & given) | that_can_travel(wanted - given)
 
         # A variable brings along all that its own code mentions, and some of that must come with the value.
@@ -232,6 +251,30 @@ def _check_attribute(change: _Change) -> None:
         _refuse(change.name, f"Its class can no longer be pickled ({failure})")
 
 
+def _shares(version: Version, record: Record, sent: anchors.Globals) -> bool:
+    """Whether the variable has an object that the function's other globals have too."""
+    if not sent.names or (version.cls is None and version.key in sent.names):
+        return False
+    members = (
+        version.namespace.copy() if not version.key else {version.key: version.namespace.get(version.key)}
+    )
+    values = [it for it in members.values() if version.key or hasattr(type(it), "__get__")]
+    objects = reach.mutable_among(reach.mentioned_by(*values, with_globals=False)).keys()
+    if not objects or sent.holders.keys().isdisjoint(objects - record.parts):
+        return False
+    name = version.name_of(version.key)
+    if declarations.is_local(name) or (version.cls is None and version.namespace is not sent.namespace):
+        return False
+    if not objects.isdisjoint(record.parts):
+        raise StateError._about(
+            f"This call is given a value from tenure.put, whose code mentions {name}. That shares objects "
+            "with the value and with the function's globals, and its copy cannot do both. Pass the value "
+            f'itself as the argument. If the task changes none of them, add tenure.local("{name}").',
+            name,
+        )
+    return True
+
+
 def _is_class(value: Any) -> bool:
     return issubclass(type(value), type)
 
@@ -257,14 +300,13 @@ def _sharing_with(change: _Change) -> set[str]:
 
 
 def _refuse(name: str, why: str) -> NoReturn:
-    error = StateError(
+    raise StateError._about(
         "This call is given a value from tenure.put, whose code mentions the script's "
         f"{name.removeprefix('__main__.')}. That has changed since the put. {why}. If it is a cache, or a "
         f'flag that says that a set-up has run, add tenure.local("{name}"), and tasks will have it as it was '
-        "at the put. Otherwise pass the value itself as the argument, or put it after the last change."
+        "at the put. Otherwise pass the value itself as the argument, or put it after the last change.",
+        name,
     )
-    error.variables = [name]
-    raise error
 
 
 # With the function

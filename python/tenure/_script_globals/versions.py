@@ -6,17 +6,16 @@ import itertools
 from types import FunctionType
 from typing import Any
 
-from tenure._code import sender
+from tenure._interpreter import expiry
 from tenure._native import ObjectRef
-from tenure._script_globals.contents import PickleWatch
-from tenure._script_globals.watch import let_go_soon
+from tenure._script_globals.watch import Watch
 
 _FIRST_ENTRIES = 100
 _DATA = object()
 """Stands for a class's attribute that has a version of its own."""
 
 
-class Version(PickleWatch):
+class Version(Watch):
     """Of a global or a class's attribute. With no `key`, of a class's methods and list of attributes."""
 
     def __init__(self, namespace: dict[str, Any], key: str, cls: type | None) -> None:
@@ -34,16 +33,16 @@ class Version(PickleWatch):
             self._members = {
                 name: _DATA if _is_data(name, it) else it for name, it in namespace.copy().items()
             }
-            self.add_length(namespace)
+            length = len(namespace)
+            self.add_probe(lambda: len(namespace) != length)
             self.add_variables(namespace, (name for name, it in self._members.items() if it is not _DATA))
             self._found.clear()
             return
         self.add_variables(namespace, [key])
         if type(value) is FunctionType:
-            self._add_attributes([value], ["__code__", "__defaults__"])
-            del self._found[-2:]  # A function's defaults are part of its copy.
+            self.add_shallow(value)  # What its defaults contain is part of its copy.
         self.begin()
-        let_go_soon(self, lambda: sender.current is not None)
+        expiry.expire_soon(self)
 
     def name_of(self, key: str) -> str:
         return f"__main__.{key}" if self.cls is None else f"__main__.{self.cls.__qualname__}.{key}"

@@ -1,277 +1,245 @@
-"""Tells, at every call, whether the caller has changed some variables, or anything that they lead to.
+"""Tells, at every call, whether the caller has changed some variables, or anything that their pickle has.
 
 Python reports no writes, so each look reads everything. A value is one of three things:
 
-- A constant, if its exact class is listed here.
-- Taken apart, if this module knows all its parts. Those are compared by identity, and kept alive for that.
-- Anything else, which is left to a checksum. That is the rule, and the first two only save time.
+- A constant, which is compared by its identity.
+- Taken apart, if the garbage collector sees all its parts. Native code compares those by identity.
+- Anything else, which is left to `checksums`. That is the rule, and the first two only save time.
 
-Each part is noted and searched from one reading, so a change by another thread shows at the next look.
+Each object is noted before it is searched, so a change by another thread shows at the next look.
 """
 
+import collections
 import contextlib
 import copyreg
+import dataclasses
 import datetime
+import enum
 import functools
 import gc
-import threading
 import time
+import types
 import warnings
-import weakref
-from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Sized
-from itertools import chain, compress, repeat
+from collections.abc import Callable, Iterable
+from itertools import chain, repeat
 from operator import is_not
-from types import (
-    BuiltinFunctionType,
-    CodeType,
-    FunctionType,
-    MappingProxyType,
-    MemberDescriptorType,
-    MethodType,
-    ModuleType,
-    SimpleNamespace,
-)
+from types import FunctionType, ModuleType
 from typing import Any
 
+from cloudpickle import cloudpickle
+
+from tenure._code import sender
 from tenure._interpreter import lazy_annotations
-from tenure._values import classes
+from tenure._native import Parts
+from tenure._script_globals.checksums import Checksums
+from tenure._state import references
+from tenure._values import quoted, reach, wrappers
 
 _SLOW_S = 10
 _QUICK_S = 0.001
-_FEW_ITEMS = 1000
+_FEW_PARTS = 1000
 """A look at fewer is not timed, since reading the clock would slow a small call."""
-_LOOK_PERIOD_S = 5
 _ABSENT = object()
 
-_CONSTANTS = {
-    "_abc": "_abc_data",
-    "builtins": "NoneType bool bytes code complex ellipsis float int object range str "
-    "getset_descriptor member_descriptor method_descriptor wrapper_descriptor",
-    "collections": "_tuplegetter",
-    "datetime": "date timedelta timezone",
-    "decimal": "Decimal",
-    "fractions": "Fraction",
-    "numpy": "bool bool_ bytes_ complex64 complex128 datetime64 float16 float32 float64 int8 int16 int32 "
-    "int64 str_ timedelta64 ufunc uint8 uint16 uint32 uint64",
-    "pandas": "Period Timedelta Timestamp",
-    "pathlib": "PosixPath PurePosixPath",
-    "re": "Pattern",
-    "tenure": "ObjectRef",
-    "uuid": "UUID",
-    "zoneinfo": "ZoneInfo",
+_IMMUTABLE = {
+    *(classmethod, frozenset, property, staticmethod, tuple),
+    *(types.BuiltinFunctionType, types.MappingProxyType, types.MethodType),
 }
-"""By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
-
-_FIXED_PARTS: dict[type, tuple[str, ...]] = {
-    BuiltinFunctionType: ("__self__",),
-    MethodType: ("__func__", "__self__"),
-    classmethod: ("__func__",),
-    datetime.datetime: ("tzinfo",),
-    datetime.time: ("tzinfo",),
-    property: ("fget", "fset", "fdel"),
-    staticmethod: ("__func__",),
+_CONTAINERS = {collections.deque, dict, list, set, types.CellType}
+_BASES = {
+    *(collections.Counter, collections.OrderedDict, collections.defaultdict, functools.partial),
+    *(dict, float, int, object, str, tuple, types.SimpleNamespace),
 }
-_BASES: dict[type, tuple[str, ...]] = {
-    **dict.fromkeys((Counter, OrderedDict, SimpleNamespace, dict, float, int, object, str, tuple), ()),
-    defaultdict: ("default_factory",),
-    functools.partial: ("func", "args", "keywords"),
-}
-"""The libraries' classes whose parts are known, with the attributes that are not in a `__dict__`."""
-_PLAIN_MODULES = {"__main__", "abc", "argparse", "collections.abc", "dataclasses", "enum", "typing"}
-_DISGUISES = {"__class__", "__getattribute__"}
-_FUNCTION_PARTS = ("__code__", "__defaults__", "__kwdefaults__")
-_LABELS = ("__annotations__", "__doc__", "__name__", "__qualname__")
-_READERS_OF_LABELS = {*_LABELS, "get_annotations", "get_type_hints", "getattr", "getdoc", "signature"}
-"""To send a function again restarts what its tasks keep, so a new label counts only beside these names."""
-
-Opener = Callable[[list[Any]], object]
-"""Adds the parts of some values of one class."""
+"""The libraries' classes that hide no mutable part from the collector, and whose subclasses do not either."""
+_PLAIN_MODULES = {"abc", "argparse", "collections.abc", "dataclasses", "enum", "typing"}
+_HOOKS = reach.PICKLING_METHODS - {"__setstate__"} | {"__class__", "__getattribute__"}
+_HOOKS_OF_A_DICT = _HOOKS | {"__iter__", "items", "keys"}
+_PLAIN_HOOKS = [
+    vars(collections.namedtuple("Row", ()))["__getnewargs__"].__code__,
+    vars(dataclasses)["_dataclass_getstate"].__code__,
+]
+"""These only list an instance's items or slots."""
 
 _spent_s = 0.0
 
 
 class Watch:
-    """Compares what has been added. `PickleWatch` also searches all that this leads to."""
-
-    def __init__(self) -> None:
+    def __init__(self, follows_code: bool = False) -> None:
+        """With `follows_code`, it searches the functions, classes and modules that are pickled by value."""
+        self._follows_code, self._is_spent = follows_code, False
         self._clear()
-        self._is_spent = False
 
     def _clear(self) -> None:
-        self._found: list[object] = []
+        self._found: list[Any] = []
         """The values that are yet to be searched."""
-        self._others: list[object] = []
         self._variables: tuple[list[dict[str, Any]], list[str], list[object]] = [], [], []
-        self._attributes: tuple[list[object], list[str], list[object]] = [], [], []
-        self._items: tuple[list[Collection[object]], list[object]] = [], []
-        self._lengths: tuple[list[Sized], list[int]] = [], []
-        self._empty_cells: list[object] = []
-        self._labelled: list[FunctionType] = []
-        self._reads_labels = False
+        self._parts, self._part_count = Parts(()), 0
+        self._checksums: Checksums | None = None
         self._probes: list[Callable[[], bool]] = []
-        self._checksum: tuple[Callable[[], object], object] | None = None
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
         namespaces, known, values = self._variables
         for name in names:
             namespaces.append(namespace)
             known.append(name)
-            values.append(value := namespace.get(name, _ABSENT))
+            values.append(value := dict.get(namespace, name, _ABSENT))
             self._found.append(value)
-
-    def add_length(self, collection: Sized) -> None:
-        self._lengths[0].append(collection)
-        self._lengths[1].append(len(collection))
 
     def add_probe(self, has_changed: Callable[[], bool]) -> None:
         self._probes.append(has_changed)
 
-    def add_registry(self, function: FunctionType) -> None:
-        """That of a function under `singledispatch`, in which a type may be registered again."""
-        if type(registry := vars(function).get("registry")) is MappingProxyType:
-            self._add_items([registry.values()])
+    def add_shallow(self, obj: Any) -> None:
+        """Notes which parts it has, and keeps those alive, but does not search them."""
+        if type(obj) is FunctionType:  # These are made as they are first read, which would be a change.
+            vars(obj), lazy_annotations.of(obj)
+        self._parts.add(0, obj)
 
-    def add_function(self, function: FunctionType, attributes: Sized | None = None) -> None:
-        """Apart from its globals."""
-        for cell in function.__closure__ or ():
-            try:
-                self._add_attributes([cell], ["cell_contents"])
-            except ValueError:
-                self._empty_cells.append(cell)
-        self._add_attributes([function], _FUNCTION_PARTS)
-        self._labelled.append(lazy_annotations.readable(function))
-        self._reads_labels |= _reads_labels(function.__code__)
-        if self._reads_labels:
-            self._add_attributes(self._labelled, _LABELS)
-            self._labelled = []
-        self._found += lazy_annotations.of(function).values()
-        if attributes is None or attributes is vars(function):
-            self._add_attributes([function], ["__dict__"])
-        else:
-            self.add_length(attributes)
+    def begin(self, *values: object, apart_from: Iterable[object] = ()) -> None:
+        """Call it before the values are pickled, or a change in between would never be sent."""
+        seen: reach.Objects = {id(it): it for it in apart_from}
+        self._found += values
+        try:
+            while others := self._search(seen):  # They may lead to code, and that to more of them.
+                self._checksums = self._checksums or Checksums()
+                self._found += self._checksums.add(others)
+        except Exception:  # The caller then pickles the values again, and sees the error.
+            self.spend()
 
-    def add_class(self, cls: type) -> None:
+    def _search(self, seen: reach.Objects) -> list[object]:
+        """Returns the values that it cannot take apart."""
+        others: list[object] = []
+        while self._found:
+            level, self._found = self._found, []
+            self._part_count += len(level)
+            groups: dict[type, list[Any]] = {
+                it: [] for it in set(map(type, level)) if not reach.is_constant(it)
+            }
+            for value in [it for it in level if type(it) in groups] if groups else ():
+                if id(value) not in seen:
+                    groups[type(value)].append(seen.setdefault(id(value), value))
+            for kind, values in groups.items():
+                if reach.is_code(kind):
+                    self._add_code(values if self._follows_code else [])
+                elif kind in (datetime.datetime, datetime.time):
+                    self._found += (it.tzinfo for it in values)
+                elif kind in _IMMUTABLE:
+                    self._found += gc.get_referents(*values)
+                elif kind in _CONTAINERS or (_shows_its_parts(kind) and not _has_hooks(kind)):
+                    self._take_apart(kind, values)
+                else:
+                    others += values
+                    self._add_states(values if _shows_its_parts(kind) and kind.__dictoffset__ else [])
+        return others
+
+    def _take_apart(self, kind: type, values: list[Any]) -> None:
+        if kind.__dictoffset__:  # Making an instance's dict is a change, so it comes first.
+            self._found += map(vars, values)
+        for value in values:
+            self._parts.add(0, value)
+        if issubclass(kind, dict):  # The collector skips the values that an instance stores for its dict.
+            self._found += chain(*map(dict.keys, values), *map(dict.values, values))
+        if kind is not dict:
+            self._found += gc.get_referents(*values)
+
+    def _add_states(self, values: list[Any]) -> None:
+        """The attributes that a `__getstate__` passes on are taken apart, which is much quicker."""
+        for value in values:
+            self._checksums = self._checksums or Checksums()
+            self.add_variables(vars(value), self._checksums.pass_over_state_of(value))
+
+    def _add_code(self, values: list[Any]) -> None:
+        for code in values:
+            if reach.is_remote(type(code)):
+                self.add_variables(vars(code), vars(code).keys() & {"_function", "function"})
+            elif wrappers.is_wrapper(code):
+                self._add_wrapper(code)
+            elif type(code) is wrappers.Cached or _is_sent_by_name(code):
+                continue
+            elif issubclass(type(code), ModuleType):
+                self.add_shallow(vars(code))
+                self.add_variables(vars(code), vars(code).keys() - {"__builtins__"})
+            elif type(code) is FunctionType:
+                self._add_function(code)
+            elif code.__flags__ & copyreg._HEAPTYPE:  # type: ignore[attr-defined]
+                self._add_class(code)
+
+    def _add_wrapper(self, wrapper: Any) -> None:
+        if type(wrapper) is FunctionType:  # It is under `singledispatch`.
+            self._found.append(vars(wrapper).get("registry"))
+        self.add_shallow(vars(wrapper))
+        self._found += wrapper.__wrapped__, *wrappers.attributes_of(wrapper).values()
+
+    def _add_function(self, function: FunctionType) -> None:
+        quoted.note(function)
+        if references.module_of(function) is None:  # A module's globals are compared, and not sent.
+            self.add_variables(function.__globals__, cloudpickle._extract_code_globals(function.__code__))
+        self.add_shallow(function)
+        self._found += function.__closure__, function.__defaults__, function.__kwdefaults__
+        self._found += vars(function), lazy_annotations.of(function)
+
+    def _add_class(self, cls: type) -> None:
         with contextlib.suppress(Exception):  # The first pickle of an instance would add this attribute.
             copyreg._slotnames(cls)  # type: ignore[attr-defined]
         lazy_annotations.of_class(cls)  # The first pickle of the class would add them too.
-        self._add_items([vars(cls).keys(), vars(cls).values()])
-        self._add_attributes([cls], ["__bases__"])
-        self._found.append(type(cls))
+        self.add_shallow(cls)
+        self._found += vars(cls), cls.__bases__, type(cls)
+        if issubclass(cls, enum.Enum):
+            self._found += map(vars, cls.__members__.values())
 
-    def _add_attributes(self, objects: list[Any], names: Collection[str]) -> None:
-        holders, each = [it for it in objects for _ in names], [*names] * len(objects)
-        values = list(map(getattr, holders, each, repeat(_ABSENT)))
-        for known, new in zip(self._attributes, (holders, each, values), strict=True):
-            known.extend(new)  # type: ignore[attr-defined]
-        self._found += values
-
-    def _add_items(self, views: list[Collection[object]]) -> None:
-        lengths, items = list(map(len, views)), list(chain.from_iterable(views))
-        self._is_spent |= sum(lengths) != len(items)
-        self._items[0].extend(views)
-        self._items[1].extend(items)
-        self._lengths[0].extend(views)
-        self._lengths[1].extend(lengths)
-        self._found += items
-
-    def _search(self, seen: dict[int, object]) -> None:
-        openers: dict[type, Opener] = {}
-        constants = set[type]()
-        while self._found:
-            level, self._found = self._found, []
-            for kind in set(map(type, level)) - constants - openers.keys():
-                if kind.__qualname__ in _CONSTANTS.get(_package_of(kind), "").split():
-                    constants.add(kind)
-                else:
-                    openers[kind] = self._opener_of(kind)
-            groups = defaultdict[type, list[object]](list)
-            for value in compress(level, map(openers.__contains__, map(type, level))):
-                if id(value) not in seen:
-                    seen[id(value)] = value
-                    groups[type(value)].append(value)
-            for kind, values in groups.items():
-                openers[kind](values)
-
-    def _opener_of(self, kind: type) -> Opener:
-        if is_code(kind):
-            return self._add_code
-        if names := _FIXED_PARTS.get(kind):
-            return lambda values: self._found.extend(getattr(it, name) for it in values for name in names)
-        if kind in (tuple, frozenset):
-            return lambda values: self._found.extend(chain.from_iterable(values))
-        if kind in (list, set, deque):
-            return self._add_items
-        return self._add_instances if self._is_plain(kind) else self._add_others
-
-    def _is_plain(self, kind: type) -> bool:
-        """Whether its instances have no parts but their items, their slots and their `__dict__`."""
-        if any(type(vars(it).get("__dict__")) is property for it in kind.__mro__):
-            return False
-        if hasattr(kind, "__getattr__") and _slots_in(kind):  # It would be called for one that is not set.
-            return False
-        return all(_is_of_a_plain_module(it) and _DISGUISES.isdisjoint(vars(it)) for it in own_bases(kind))
-
-    def _add_instances(self, values: list[Any]) -> None:
-        kind = type(values[0])
-        names = [*_slots_in(kind), *(name for it in kind.__mro__ for name in _BASES.get(it, ()))]
-        if kind.__dictoffset__:
-            names.append("__dict__")
-        if kind not in _BASES:
-            names.append("__class__")
-        self._add_attributes(values, names)
-        if issubclass(kind, dict):
-            keys: Any = OrderedDict.keys if issubclass(kind, OrderedDict) else dict.keys
-            self._add_items([*(values if kind is dict else map(keys, values)), *map(dict.values, values)])
-        elif issubclass(kind, tuple):
-            self._found += chain.from_iterable(map(tuple.__iter__, values))
-
-    def _add_code(self, values: list[Any]) -> None:
-        pass
-
-    def _add_others(self, values: list[Any]) -> None:
-        self._others += values
+    @property
+    def is_quick(self) -> bool:
+        return self._checksums is None and self._part_count < _FEW_PARTS
 
     def has_changed(self) -> bool:
         if self._probes and any(it() for it in self._probes):
             return True
-        if self._checksum is None and len(self._items[1]) < _FEW_ITEMS:
-            return self._has_other_parts() or self._is_spent
-        start_s, checksum = time.thread_time(), self._checksum
-        is_changed = self._has_other_parts() or (checksum is not None and checksum[0]() != checksum[1])
+        if self.is_quick:
+            return self._has_other_parts()
+        start_s, checksums = time.thread_time(), self._checksums
+        is_changed = self._has_other_parts() or (checksums is not None and checksums.differ() is not False)
         _note_cost(time.thread_time() - start_s)
         return is_changed or self._is_spent
 
     def has_surely_changed(self) -> bool:
         """For another thread than the caller's, on which a reducer may raise."""
-        if self._has_other_parts() or self._is_spent:
-            return True
-        return (checksum := self._checksum) is not None and checksum[0]() not in (None, checksum[1])
+        checksums = self._checksums
+        return self._has_other_parts() or (checksums is not None and checksums.differ() is True)
 
     def _has_other_parts(self) -> bool:
-        (namespaces, names, variables), (objects, attributes, values) = self._variables, self._attributes
-        (views, items), (sized, lengths) = self._items, self._lengths
-        try:
-            return (
-                any(map(is_not, map(dict.get, namespaces, names, repeat(_ABSENT)), variables))
-                or any(map(is_not, map(getattr, objects, attributes, repeat(_ABSENT)), values))
-                or any(map(is_not, chain.from_iterable(views), items))
-                or list(map(len, sized)) != lengths
-                or bool(self._empty_cells and gc.get_referents(*self._empty_cells))
-            )
-        except Exception:  # A cell has been emptied, or another thread is changing a dict.
-            return True
+        namespaces, names, values = self._variables
+        is_assigned = any(map(is_not, map(dict.get, namespaces, names, repeat(_ABSENT)), values))
+        return is_assigned or self._parts.have_changed() or self._is_spent
 
     def spend(self) -> None:
         """From now on it reports a change."""
         self._is_spent = True
         self._clear()
 
-    def let_go_if_changed(self) -> bool:
-        """It needs the old values only until it has seen a change. Any thread may call this."""
+    def expire(self) -> bool:
+        """For `expiry`. A view that the program has dropped must not pin its object until the next call."""
         if self._has_other_parts():
             self.spend()
-        return self._is_spent
+        return not self._is_spent and sender.current is not None
+
+
+def _shows_its_parts(kind: type) -> bool:
+    """Whether its instances have no parts but their items, their slots and their `__dict__`."""
+    if any(type(vars(it).get("__dict__")) is property for it in kind.__mro__):
+        return False
+    return all(it in _BASES or it.__module__ in _PLAIN_MODULES or reach.is_jobs(it) for it in kind.__mro__)
+
+
+def _has_hooks(kind: type) -> bool:
+    """Whether a pickle of an instance may have more than its parts."""
+    names = _HOOKS_OF_A_DICT if issubclass(kind, dict) else _HOOKS
+    hooks = (vars(it)[name] for it in kind.__mro__ if it not in _BASES for name in names & vars(it).keys())
+    has_own = any(getattr(it, "__code__", None) not in _PLAIN_HOOKS for it in hooks)
+    return has_own or kind in copyreg.dispatch_table
+
+
+def _is_sent_by_name(code: Any) -> bool:
+    is_task = type(code) is FunctionType and references.place_of_decorated(code) is not None
+    return is_task or cloudpickle._should_pickle_by_reference(code)
 
 
 def _note_cost(seconds: float) -> None:
@@ -285,65 +253,3 @@ def _note_cost(seconds: float) -> None:
             "changed. Give such a value to tenure.put(), and pass the handle as an argument.",
             stacklevel=1,
         )
-
-
-_large: "weakref.WeakSet[Watch]" = weakref.WeakSet()
-_large_lock = threading.Lock()
-_timer: threading.Timer | None = None
-
-
-def _reads_labels(code: CodeType) -> bool:
-    inner = (it for it in code.co_consts if type(it) is CodeType)
-    return not _READERS_OF_LABELS.isdisjoint(code.co_names) or any(map(_reads_labels, inner))
-
-
-def let_go_soon(watch: Watch, is_in_use: Callable[[], bool]) -> None:
-    """A view that the program has dropped must not pin its object until the function's next call."""
-    with _large_lock:
-        _large.add(watch)
-        if _timer is None or not _timer.is_alive():
-            _look_later(is_in_use)
-
-
-def _look_later(is_in_use: Callable[[], bool]) -> None:
-    global _timer
-    _timer = threading.Timer(_LOOK_PERIOD_S, _look, [is_in_use])
-    _timer.name, _timer.daemon = "tenure-watch", True
-    with contextlib.suppress(RuntimeError):  # There is no thread to be had.
-        _timer.start()
-
-
-def _look(is_in_use: Callable[[], bool]) -> None:
-    global _timer
-    with _large_lock:
-        watches = list(_large)
-    spent = [it for it in watches if it.let_go_if_changed()]
-    with _large_lock:
-        _large.difference_update(spent)
-        _timer = None
-        if _large and is_in_use():
-            _look_later(is_in_use)
-
-
-def is_code(kind: type) -> bool:
-    """Whether its instances are classes, functions, modules, or what `remote` makes of a function."""
-    is_remote = kind.__module__ == "tenure._api.remote" and kind.__name__ == "_Function"
-    return is_remote or issubclass(kind, type | FunctionType | ModuleType)
-
-
-def own_bases(kind: type) -> list[type]:
-    return [it for it in kind.__mro__ if it not in _BASES]
-
-
-def _package_of(kind: type) -> str:
-    return str(kind.__module__).partition(".")[0]
-
-
-def _is_of_a_plain_module(cls: type) -> bool:
-    module = str(cls.__module__)
-    return module in _PLAIN_MODULES or classes.is_of_the_job(module)
-
-
-def _slots_in(kind: type) -> dict[str, Any]:
-    bases = (vars(it) for it in kind.__mro__ if "__slots__" in vars(it))
-    return {name: it for each in bases for name, it in each.items() if type(it) is MemberDescriptorType}

@@ -16,10 +16,11 @@ from cloudpickle import cloudpickle
 
 from tenure._interpreter import singletons
 from tenure._native import ObjectRef, checksum, unpickle
-from tenure._script_globals import namespaces, quoted, slices
+from tenure._script_globals import namespaces, slices
 from tenure._state import history, references
 from tenure._state.modules import Place
 from tenure._values import pickling, wrappers
+from tenure._values.stand_ins import Loads
 
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 _PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes, tuple})
@@ -75,7 +76,7 @@ def dump_alias(value: object, home: Place) -> Copy:
         spare = dump_with_globals(value, {id(value): None}, open_file=references.SmallFile)[0]
     except Exception:
         spare = None
-    alias = dump(namespaces.Loads(_load_alias, home, spare))
+    alias = dump(Loads(_load_alias, home, spare))
     return alias._replace(has_script_code=spare is not None and spare.has_script_code)
 
 
@@ -103,13 +104,14 @@ def dump_with_globals(
         handles = tuple(pickling.dump(pickler, value))
         if views or not (views := slices.in_a_sent_value(value, pickler.arrays)):
             break
-    data = pickle.dumps(namespaces.Loads(_load_nested, file.getvalue()), protocol=5)
+    data = pickle.dumps(Loads(_load_nested, file.getvalue()), protocol=5)
     key = checksum(data) + "".join(it.hex() for it in handles)
     return Copy(data, handles, key, pickler.has_script_code), pickler.script_globals
 
 
 class _Pickler(pickling.FunctionPickler):
-    skips_new = keeps_views = guards_maps = True
+    skips_new = is_for_variables = True
+    guarded_arrays = "memmap", "ndarray"
 
     def __init__(self, file: io.BytesIO, places: Mapping[int, Place | None]) -> None:
         super().__init__(file, protocol=5)
@@ -164,7 +166,6 @@ class _Pickler(pickling.FunctionPickler):
         return self._dynamic_function_reduce(obj)
 
     def _reduce_scripts(self, obj: FunctionType) -> Any:
-        quoted.note(obj)
         reduced = self._dynamic_function_reduce(obj)
         self.has_script_code = True
         make, (code, _, *others), (attributes, slots), *rest = reduced

@@ -7,14 +7,14 @@ on their changes to those, as with any of its globals, but another function gets
 
 from collections.abc import Iterator
 
-from tenure._script_globals.contents import PickleWatch
+from tenure._script_globals.watch import Watch
 from tenure._state import declarations, digests, modules, references, refusal
 from tenure._state.history import LAST
 from tenure._state.modules import Place
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 
-_watches: dict[Place, tuple[object, PickleWatch]] = {}
+_watches: dict[Place, tuple[object, Watch]] = {}
 _last_function: object = None
 
 
@@ -78,7 +78,7 @@ def _may_have_changed(place: Place) -> bool:
     value, known = modules.read(place), _watches.get(place)
     if known is not None and known[0] is value and not known[1].has_changed():
         return False
-    watch = PickleWatch(follows_code=False)
+    watch = Watch(follows_code=False)
     watch.begin(value)
     _watches[place] = value, watch
     return True

@@ -7,7 +7,7 @@ from enum import Enum
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
-from tenure._script_globals.contents import PickleWatch
+from tenure._script_globals.watch import Watch
 from tenure._state import common_parts, copies, declarations, digests, filling, history, modules, references
 from tenure._state.history import LAST
 from tenure._state.modules import ABSENT, Place
@@ -41,7 +41,7 @@ Values = dict[Place, tuple[Version, ...]]
 
 class _Kept(NamedTuple):
     value: object
-    watch: PickleWatch
+    watch: Watch
     version: Version
     compared: int | None = None
     """The variable's digest at the time. It shows changes that the watch passes over, such as a mock's."""
@@ -53,7 +53,7 @@ class Sender:
     def __init__(self) -> None:
         self._kept: dict[tuple[Place, int], _Kept] = {}
         self._before: dict[tuple[Place, int], _Kept] = {}
-        self._with_script_code: list[PickleWatch] = []
+        self._with_script_code: list[Watch] = []
         self._read: Mapping[str, digests.ModuleDigest] = {}
         self._together: dict[object, dict[Place, copies.Copy]] = {}
 
@@ -125,7 +125,7 @@ def _pickled(place: Place, time: int, value: object, scope: digests.Scope) -> _K
     home = references.place_of(value)
     if home == place or history.is_as_imported(place, value):
         home = None
-    watch = PickleWatch(follows_code=True)
+    watch = Watch(follows_code=True)
     watch.begin(value)
     try:
         copy = copies.dump_alias(value, home) if home else copies.dump(value, filling.own_place(place, value))

@@ -5,7 +5,7 @@ from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure._native import checksum
-from tenure._script_globals.contents import PickleWatch
+from tenure._script_globals.watch import Watch
 from tenure._state import copies, history, modules, references, surroundings
 from tenure._state.modules import Place
 from tenure._state.sent import Values
@@ -34,12 +34,12 @@ class LaterGlobals:
     """
 
     def __init__(self) -> None:
-        self._watches: dict[str, tuple[dict[str, Any], PickleWatch]] = {}
+        self._watches: dict[str, tuple[dict[str, Any], Watch]] = {}
         self._changed: dict[str, copies.Copy | None] = {}
 
     def watch(self, names: copies.ScriptGlobals) -> None:
         for name, namespace in names.items():
-            watch = PickleWatch(follows_code=True)
+            watch = Watch(follows_code=True)
             watch.add_variables(namespace, [name])
             watch.begin()
             self._watches[name] = namespace, watch

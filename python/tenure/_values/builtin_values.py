@@ -27,7 +27,7 @@ _PARTS_OF_CODE = {
     *(types.CellType, types.CodeType, types.GetSetDescriptorType, types.MethodType, types.ModuleType),
     *(vars(abc)[f"abstract{kind}"] for kind in ("classmethod", "staticmethod", "property")),
 }
-_VIEWS = {
+VIEWS = {
     type(getattr(kind(), name)()) for kind in (dict, OrderedDict) for name in ("keys", "values", "items")
 }
 
@@ -41,8 +41,8 @@ def _reduce_text_file(file: object) -> Any:
 
 
 def reduce_view(view: object, can_travel: Callable[[object], bool]) -> Any:
-    """`None` for others, and if the rest of its dict cannot be sent."""
-    if type(view) not in _VIEWS or not can_travel(mapping := gc.get_referents(view)[0]):
+    """`None` if the rest of its dict cannot be sent."""
+    if not can_travel(mapping := gc.get_referents(view)[0]):
         return None
     kind, name = type(view).__name__.split("_")
     return getattr(dict if kind == "dict" else OrderedDict, name), (mapping,)
@@ -77,9 +77,7 @@ def _weak_set_of(members: list[object]) -> object:
 
 
 _REDUCERS: dict[Any, Any] = {
-    **{
-        kind: it for kind, it in cloudpickle.Pickler.dispatch_table.items() if kind in _PARTS_OF_CODE | _VIEWS
-    },
+    **{kind: it for kind, it in cloudpickle.Pickler.dispatch_table.items() if kind in _PARTS_OF_CODE | VIEWS},
     io.TextIOWrapper: _reduce_text_file,
     types.MappingProxyType: _reduce_proxy,
     weakref.WeakSet: _reduce_weak_set,

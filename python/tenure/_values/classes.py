@@ -30,9 +30,10 @@ from weakref import WeakSet
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._code import local
 from tenure._interpreter import lazy_annotations
-from tenure._values import hooks, keys
+from tenure._values import early_keys, hooks
+from tenure._values.reach import is_job_module
+from tenure.exceptions import StateError
 
 Attributes = dict[str, Any]
 
@@ -66,8 +67,8 @@ _empty: WeakSet[type] = WeakSet()
 _copies: WeakSet[type] = WeakSet()
 """All that a load has made."""
 
-_missed_hooks = weakref.WeakKeyDictionary[type, list[tuple[str, weakref.ref[type]]]]()
-"""By a base or a metaclass that is still empty, the classes that were made without its hooks."""
+_without_hooks = weakref.WeakKeyDictionary[type, None]()
+"""The copies whose hooks are yet to be repeated, in the order in which they were made."""
 
 _making = threading.RLock()
 
@@ -100,6 +101,8 @@ class Task:
         """All that it has loaded before its start, whether or not their classes were given them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
+        self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
+        """Gives their globals to the script's functions in the results that it reads."""
         self.has_started = False
         self.time = 0
         """Later than that of any class that it has loaded."""
@@ -140,7 +143,8 @@ def reduce(cls: type, is_dated: bool) -> Any:
     if typing.is_typeddict(cls) and dict in arguments[2]:  # Python 3.11 forgets the bases of a derived one.
         arguments = (*arguments[:2], (typing.TypedDict,), *arguments[3:])
     is_plain = all(it.__module__ in _OF_PLAIN_METACLASSES for it in inspect.getmro(type(cls)))
-    if is_plain and make is cloudpickle._make_skeleton_class and _is_made_with_slots(cls, arguments[2]):
+    needs_slots = (is_plain or not cls.__dictoffset__) and make is cloudpickle._make_skeleton_class
+    if needs_slots and _is_made_with_slots(cls, arguments[2]):
         # Otherwise the copy's instances would have a `__dict__`, which the original's cannot be given.
         arguments[3]["__slots__"] = vars(cls)["__slots__"]
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
@@ -387,28 +391,12 @@ def _place_in_a_module(cls: type) -> str | None:
     if cls.__module__ == "__main__":
         return None
     modules = sys.modules.copy()
-    for name in [cls.__module__, *sorted(filter(is_of_the_job, modules))]:
+    for name in [cls.__module__, *sorted(filter(is_job_module, modules))]:
         if is_importable(module := modules.get(name)):
             for attribute, value in vars(module).copy().items():
                 if value is cls:
                     return f"{name}:{attribute}"
     return None
-
-
-def is_of_the_job(name: str) -> bool:
-    return name in sys.modules and _has_local_file(name)
-
-
-@functools.cache
-def _has_local_file(name: str) -> bool:
-    module = sys.modules.get(name)
-    # `vars` would load a lazy module.
-    file = (
-        object.__getattribute__(module, "__dict__").get("__file__")
-        if issubclass(type(module), ModuleType)
-        else None
-    )
-    return isinstance(file, str) and local.is_local(file)
 
 
 def is_importable(module: Any) -> bool:
@@ -456,6 +444,12 @@ def find(tracking_id: str) -> type:
     return cls
 
 
+def function_of_a_result(code: CodeType, namespace: dict[str, Any], *rest: Any) -> Any:
+    if running is not None and running.globals_for is not None and namespace.get("__name__") == "__main__":
+        namespace = running.globals_for(namespace, code)
+    return cloudpickle._make_function(code, namespace, *rest)
+
+
 def _announce() -> None:
     for each in after_making:
         each()
@@ -465,22 +459,29 @@ def _make_copy(make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
     """Without running `__init_subclass__` or a metaclass again, if that is itself a copy (`hooks`)."""
     is_enum = make in (_make_enum, _make_enum_of_attributes)
     metaclass, bases = (type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
-    holders = hooks.holders_of(metaclass, bases)
-    with _making, hooks.for_a_copy(holders, hooks.Origins(_copies, is_of_the_job)):
+    with _making, hooks.skipping([it for it in hooks.of(metaclass, bases) if it[0] in _copies]):
         _copies.add(cls := make(*arguments))
-    for holder, name in holders:
-        if holder in _empty:
-            _missed_hooks.setdefault(holder, []).append((name, weakref.ref(cls)))
+    _without_hooks[cls] = None
     return cls
 
 
-def _run_missed_hooks(holder: type) -> None:
-    for name, reference in _missed_hooks.pop(holder, ()):
-        if (cls := reference()) is not None:
-            attributes = dict(vars(cls))  # It may be whole, and the hook may wrap its methods.
-            with _making:
-                hooks.run_late(holder, name, cls, hooks.Origins(_copies, is_of_the_job))
-            restore(cls, attributes)
+def repeat_hooks(with_kept: bool = False) -> None:
+    """A class may be whole before its base is, as when the hook's own registry leads to it."""
+    if not _without_hooks:
+        return
+    with _making:
+        for cls in [it for it in _without_hooks if with_kept or it not in _kept]:
+            if not any(it in _empty for it in (*cls.__mro__, *inspect.getmro(type(cls)))):
+                attributes = dict(vars(cls))  # A hook may wrap the methods a second time.
+                del _without_hooks[cls]
+                try:
+                    hooks.repeat(cls, _copies)
+                except StateError:
+                    del _BY_ID[
+                        _IDS[cls]
+                    ]  # The next load must not find the class, and go on without the hook.
+                    raise
+                restore(cls, attributes)
 
 
 def _find_in_module(tracking_id: str) -> type | None:
@@ -500,8 +501,8 @@ def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attr
     added = [it for it in attributes if it not in vars(cls) and it[:2] != "__"] if cls in _empty else []
     if cls in _empty:
         if type(real := attributes.get("__hash__")) is FunctionType:
-            is_set = type(early := vars(cls).get("__hash__")) is keys.EarlyHash
-            attributes = attributes | {"__hash__": early if is_set else keys.EarlyHash(real)}
+            is_set = type(early := vars(cls).get("__hash__")) is early_keys.EarlyHash
+            attributes = attributes | {"__hash__": early if is_set else early_keys.EarlyHash(real)}
         _set_attributes(cls, attributes, members)
     return added
 
@@ -522,10 +523,10 @@ def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any
         with contextlib.suppress(AttributeError):  # Another thread is loading it too.
             type.__delattr__(cls, name)
     _set_attributes(cls, body, extras.get("members", {}))
-    if type(early) is keys.EarlyHash:
+    if type(early) is early_keys.EarlyHash:
         early.file_again(body)
     _empty.discard(cls)
-    _run_missed_hooks(cls)
+    repeat_hooks()
     if task is not None:
         task.settled[cls], task.time, task.origins[cls] = time, max(task.time, time), origin
 
@@ -551,7 +552,7 @@ def assign(cls: type, name: str, value: Any) -> None:
         vars(cls)["_value2member_map_"].update((other, member_of(cls, it)) for other, it in value)
     else:
         named = (it for it in kinds if it not in _copies and it not in _kept)
-        installed = (it for it in named if not is_of_the_job(str(it.__module__)))
+        installed = (it for it in named if not is_job_module(str(it.__module__)))
         next(it for it in installed if "__setattr__" in vars(it)).__setattr__(cls, name, value)
 
 

@@ -48,8 +48,6 @@ def reduce_manager(manager: Any, seen: set[int]) -> Any:
 
     `seen` has the ids of pandas' records of such sharing, for the frames that are in the pickle already.
     """
-    if not type(manager).__module__.startswith("pandas."):
-        return NotImplemented
     records = [id(getattr(it, "refs", it)) for it in manager.blocks]
     shared = [at for at, it in enumerate(records) if it in seen]
     seen.update(records)

@@ -10,29 +10,19 @@ import dataclasses
 import functools
 import io
 import pickle
+import sys
 import uuid
 from collections.abc import Callable
 from types import FunctionType
-from typing import Any, NamedTuple, NewType, TypeVar
+from typing import Any, ClassVar, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._interpreter import main_module
-from tenure._native import ObjectRef
-from tenure._values import canonical, circles, mappings, subclasses, trust, wrappers
+from tenure._values import canonical, derived, trust
 from tenure._values import classes as _classes
-from tenure._values.columns import MANAGERS
-from tenure._values.pickling import (
-    GENERATOR_TYPES,
-    Pickled,
-    ValuePickler,
-    attributes_that_travel,
-    dump_value,
-    is_jobs_array,
-    is_pipe,
-)
+from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 
 T = TypeVar("T")
 
@@ -97,6 +87,7 @@ class _ResultPickler(ValuePickler):
 
     parts_frames = True
     refers_to_modules = False
+    library_reducers: ClassVar[Reducers] = WeakKeyDictionary()
 
     def __init__(self, notes: _Notes, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -104,32 +95,25 @@ class _ResultPickler(ValuePickler):
 
     def reducer_override(self, obj: Any) -> Any:
         self._notes.has_objects = True
-        reduce = _reducer_for(type(obj))
-        return NotImplemented if reduce is None else reduce(self, obj)
-
-    def reduce_as_usual(self, obj: object) -> Any:
         return super().reducer_override(obj)
 
-    def reduce_with_layout(self, obj: object) -> Any:
-        self._notes.layout_type = self._notes.layout_type or canonical.full_name(type(obj))
-        return self.reduce_as_usual(obj)
+    def reducer_for(self, kind: type) -> Reducer | None:
+        if kind is TypeVar:
+            return _ResultPickler.reduce_type_variable
+        as_usual = super().reducer_for(kind)
+        return as_usual if canonical.form_for(kind) is None else functools.partial(_with_layout, as_usual)
 
-    def reduce_array(self, array: Any) -> Any:
-        return self.reduce_as_usual(array) if canonical.is_dense(array) else self.reduce_with_layout(array)
-
-    def reduce_function(self, function: FunctionType) -> Any:
-        reduced = self.reduce_as_usual(function)
-        if reduced is not NotImplemented and not wrappers.is_wrapper(function):
-            _, (_, module_attributes, *_), (_, slots), *_ = reduced
-            # These are paths on this node. A function that uses them has them among its globals as well.
-            module_attributes.pop("__file__", None)
-            module_attributes.pop("__path__", None)
-            slots["_cloudpickle_submodules"] = Uncompared(slots["_cloudpickle_submodules"])
-        return reduced
+    def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        _, arguments, (attributes, slots), *rest = super()._dynamic_function_reduce(function)
+        # These are paths on this node. A function that uses them has them among its globals as well.
+        arguments[1].pop("__file__", None)
+        arguments[1].pop("__path__", None)
+        slots["_cloudpickle_submodules"] = Uncompared(slots["_cloudpickle_submodules"])
+        return _classes.function_of_a_result, arguments, (attributes, slots), *rest
 
     def reduce_class(self, cls: type) -> Any:
         _classes.identify(cls, _classes.running or _classes.Task(uuid.uuid4().int))
-        reduced = self.reduce_as_usual(cls)
+        reduced = super().reduce_class(cls)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
         make, (*arguments, tracking_id, extra), (first, body, slots), *rest = reduced
@@ -144,6 +128,11 @@ class _ResultPickler(ValuePickler):
             state = Uncompared((first, body, slots))
         return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
+    def reduce_with_layout(self, obj: Any, as_usual: Reducer | None) -> Any:
+        if not _is_array(obj) or not canonical.is_dense(obj):
+            self._notes.layout_type = self._notes.layout_type or canonical.full_name(type(obj))
+        return None if as_usual is None else as_usual(self, obj)
+
     def reduce_type_variable(self, variable: object) -> Any:
         reduced = self.dispatch_table[TypeVar](variable)
         if reduced[0] is not cloudpickle._make_typevar:
@@ -152,43 +141,12 @@ class _ResultPickler(ValuePickler):
         return make, (*arguments, Uncompared(tracking_id))
 
 
-Reducer = Callable[[_ResultPickler, Any], Any]
-
-_reducers: WeakKeyDictionary[type, Reducer | None] = WeakKeyDictionary()
-"""Weak, because a class that a task defined may hold handles and views."""
+def _with_layout(as_usual: Reducer | None, pickler: _ResultPickler, obj: object) -> Any:
+    return pickler.reduce_with_layout(obj, as_usual)
 
 
-def _reducer_for(cls: type) -> Reducer | None:
-    try:
-        return _reducers[cls]
-    except KeyError:
-        return _reducers.setdefault(cls, _choose_reducer(cls))
-
-
-def _choose_reducer(cls: type) -> Reducer | None:
-    """`None` for a class whose instances need nothing but `pickle`'s own treatment."""
-    name = canonical.name_of(cls)
-    if issubclass(cls, type):
-        return _ResultPickler.reduce_class
-    if cls is FunctionType:
-        return _ResultPickler.reduce_function
-    if cls is TypeVar:
-        return _ResultPickler.reduce_type_variable
-    if cls in (functools.cached_property, wrappers.Cached, NewType, *wrappers.TYPING_FORMS):
-        return _ResultPickler.reduce_as_usual
-    if cls is ObjectRef or cls.__name__ in GENERATOR_TYPES or is_pipe(cls):
-        return _ResultPickler.reduce_as_usual
-    if name in ("dataclasses._MISSING_TYPE", "scipy.Normal"):
-        return _ResultPickler.reduce_as_usual
-    if name == "numpy.ndarray":
-        return _ResultPickler.reduce_array
-    if canonical.form_for(cls) is not None:
-        return _ResultPickler.reduce_with_layout
-    is_special = issubclass(cls, BaseException) or mappings.is_converting(cls) or circles.is_key(cls)
-    is_special = is_special or subclasses.base_of(cls) is not None or cls.__name__ in MANAGERS
-    is_special = is_special or wrappers.is_derived_descriptor(cls) or name == "numpy.ufunc"
-    is_special = is_special or main_module.may_be_sentinel(cls) or _classes.has_own_lookup(cls)
-    return _ResultPickler.reduce_as_usual if is_special else None
+def _is_array(obj: object) -> bool:
+    return type(obj) is getattr(sys.modules.get("numpy"), "ndarray", None)
 
 
 def _canonical_digest(pickled: Pickled, notes: _Notes) -> int | str:
@@ -214,6 +172,7 @@ class _Reloader(pickle.Unpickler):
         self._substitutes: dict[object, Callable[..., object]] = {
             _native.handle_at: handles.__getitem__,
             _classes.find_or_make: lambda *arguments: classes[arguments[-2]],
+            _classes.function_of_a_result: cloudpickle._make_function,
             _classes.set_state: lambda cls, state: None,
         }
 
@@ -237,22 +196,19 @@ class _CanonicalPickler(_ResultPickler):
         super().__init__(_Notes(), file, protocol=5, buffer_callback=hash_buffer)
         self.handles = {}
 
-    def reducer_override(self, obj: Any) -> Any:
-        reduce = _reducer_for(type(obj))
-        if reduce is _ResultPickler.reduce_array and not canonical.has_padding(obj.dtype):
+    def reduce_with_layout(self, obj: Any, as_usual: Reducer | None) -> Any:
+        if _is_array(obj) and not canonical.has_padding(obj.dtype):
             return self._reduce_in_c_order(obj)
-        if reduce in (_ResultPickler.reduce_array, _ResultPickler.reduce_with_layout):
-            form = canonical.form_for(type(obj))(obj)  # type: ignore[misc]
-            # As a state rather than as arguments, so that it may refer back to the object.
-            if is_jobs_array(obj):
-                form = form, attributes_that_travel(obj, self.can_travel)
-            return type(obj), (), form
-        return super().reducer_override(obj)
+        form = canonical.form_for(type(obj))(obj)  # type: ignore[misc]
+        if getattr(derived.base_of(type(obj)), "__module__", None) == "numpy":
+            form = form, {name: it for name, it in derived.attributes_of(obj).items() if self.can_travel(it)}
+        # As a state rather than as arguments, so that it may refer back to the object.
+        return type(obj), (), form
 
     def _reduce_in_c_order(self, array: Any) -> Any:
         """What `array.copy(order="C")` reduces to, without that copy if its elements are plain bytes."""
         if array.flags.c_contiguous or (array.dtype.kind in "mM" and array.dtype.isnative):
-            return self.reduce_as_usual(array)
+            return self.reduce_array(array)
         if array.dtype.kind not in "biufcSU":
             return array.copy(order="C").__reduce_ex__(5)
         make, (stand_in, dtype, _, order) = array.flat[:1].__reduce_ex__(5)

@@ -8,15 +8,15 @@ import sys
 from typing import Any
 
 
+def is_mock(kind: type) -> bool:
+    mock = sys.modules.get("unittest.mock")
+    return mock is not None and (issubclass(kind, mock.NonCallableMock) or kind is type(mock.call))
+
+
 def reduce(obj: Any) -> Any:
-    """`None` for anything else."""
-    if (mock := sys.modules.get("unittest.mock")) is None:
-        return None
-    if issubclass(type(obj), mock.NonCallableMock):
-        return object.__new__, (type(obj),), vars(obj), None, None, _fill
-    if type(obj) is type(mock.call):
+    if issubclass(type(obj), tuple):
         return tuple.__new__, (type(obj), obj[:]), vars(obj), None, None, _fill
-    return None
+    return object.__new__, (type(obj),), vars(obj), None, None, _fill
 
 
 def _fill(mock: object, state: dict[str, object]) -> None:

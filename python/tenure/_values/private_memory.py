@@ -8,7 +8,7 @@ import sys
 from typing import Any
 
 from tenure._native import Buffer
-from tenure._values import classes
+from tenure._values import reach
 
 MARK = b"private"
 """Follows the pickle of such a value. `value/decode.rs` looks for it."""
@@ -50,4 +50,4 @@ def _may_write(cls: type) -> bool:
     package = (module := str(getattr(cls, "__module__", "builtins"))).partition(".")[0]
     if package == "pandas":
         return cls.__name__ in _WRITING_ARRAYS_OF_PANDAS
-    return package not in _READ_ONLY_PACKAGES and not classes.is_of_the_job(module)
+    return package not in _READ_ONLY_PACKAGES and not reach.is_job_module(module)

@@ -19,11 +19,19 @@ if sys.version_info < (3, 12):  # Later ones have no lock, so pickle's way suits
 _DISPATCHER: Any = functools.singledispatch(abs)
 _MADE_BY_THE_DECORATOR = {*vars(_DISPATCHER), *vars(functools.cache(abs)), "cache_clear", "__annotate__"}
 
-TYPING_FORMS = {
+_TYPING_FORMS = {
     getattr(typing, it)
     for it in ("ParamSpec", "ParamSpecArgs", "ParamSpecKwargs", "TypeAliasType", "TypeVarTuple")
     if hasattr(typing, it)
 }
+CLASSES: set[type] = {
+    Cached,
+    functools.cached_property,
+    functools.singledispatchmethod,
+    typing.NewType,
+    *_TYPING_FORMS,
+}
+"""Those that `reduce` is for, besides functions."""
 
 _new_types: dict[str, Any] = {}
 _aliases: dict[tuple[str, str], dict[str, Any]] = {}
@@ -61,7 +69,7 @@ def reduce(obj: Any) -> Any:
         return object.__new__, (type(obj),), vars(obj) | {"_method_cache": None}
     if type(obj) is typing.NewType and obj.__module__ == "__main__":  # Its own pickle is only its name.
         return _new_type, (obj.__name__, obj.__supertype__)
-    if type(obj) in TYPING_FORMS:
+    if type(obj) in _TYPING_FORMS:
         return _reduce_typing_form(obj)
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
 

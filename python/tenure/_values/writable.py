@@ -3,16 +3,14 @@
 import contextlib
 import functools
 import io
-import mmap
 import pickle
 import sys
 from collections.abc import Callable
 from typing import Any, Self, TypeVar, cast
-from weakref import WeakValueDictionary
 
 from tenure import _native
 from tenure._native import ObjectRef
-from tenure._values import pickling, wrappers
+from tenure._values import derived, pickling, shared_memory
 
 T = TypeVar("T")
 
@@ -21,9 +19,6 @@ Reducer = Callable[[Any], Any]
 
 SMALL_BYTES = 64 << 10
 """A pickle of this size is cheap to keep, or to send with every call."""
-
-_guarded: WeakValueDictionary[int, Any] = WeakValueDictionary()
-"""By `id`, the arrays that stand in for shared memory."""
 
 
 class WritablePickler(pickling.FunctionPickler):
@@ -37,7 +32,7 @@ class WritablePickler(pickling.FunctionPickler):
         if numpy is not None and type(obj) is numpy.ndarray and not obj.flags.writeable:
             self.has_copied = True
             return _same, (obj.copy(order="A"),)
-        return wrappers.reduce(obj) or super().reducer_override(obj)
+        return super().reducer_override(obj)
 
 
 class GuardingPickler(WritablePickler):
@@ -46,10 +41,13 @@ class GuardingPickler(WritablePickler):
     has_guarded = False
 
     def reducer_override(self, obj: Any) -> Any:
-        if writes_to_shared_memory(obj) or is_guarded(obj):
+        if shared_memory.needs_guard(obj):
             self.has_guarded = True
             numpy = sys.modules["numpy"]
-            return read_only, (numpy.array(obj) if isinstance(obj, numpy.memmap) else obj.copy(order="K"),)
+            copy = numpy.array(obj) if isinstance(obj, numpy.memmap) else obj.copy(order="K")
+            if derived.base_of(type(copy)) is numpy.ndarray:
+                derived.set_attributes(copy, derived.attributes_of(obj))
+            return shared_memory.read_only, (copy,)
         return super().reducer_override(obj)
 
 
@@ -74,38 +72,6 @@ def _reduce_proxy(proxy: Any) -> Any:
         case make, (kind, token, serializer, dict(options)):
             return make, (kind, token, serializer, options | {"authkey": bytes(proxy._authkey)})
     return reduced
-
-
-def writes_to_shared_memory(value: Any) -> bool:
-    """Whether it is an array over a mapped file, `SharedMemory` or a `multiprocessing.Array`."""
-    numpy = sys.modules.get("numpy")
-    if numpy is None or not issubclass(type(value), numpy.ndarray) or not value.flags.writeable:
-        return False
-    # `as_strided` puts an object with an array's interface between a view and its array.
-    while isinstance(value, memoryview) or (hasattr(value, "__array_interface__") and hasattr(value, "base")):
-        if isinstance(value, numpy.memmap) and value.mode == "c":
-            return False
-        value = value.obj if isinstance(value, memoryview) else value.base
-    return isinstance(value, mmap.mmap) or hasattr(value, "_wrapper")
-
-
-def read_only(array: Any) -> Any:
-    """For a copy of shared memory. Its views, and their copies in later calls, are read-only too."""
-    array.flags.writeable = False
-    owner = _owner_of(array)
-    _guarded[id(owner)] = owner
-    return array
-
-
-def is_guarded(value: Any) -> bool:
-    is_array = bool(_guarded) and issubclass(type(value), sys.modules["numpy"].ndarray)
-    return is_array and not value.flags.writeable and id(_owner_of(value)) in _guarded
-
-
-def _owner_of(array: Any) -> Any:
-    while isinstance(array.base, sys.modules["numpy"].ndarray):
-        array = array.base
-    return array
 
 
 class Writable:

@@ -23,7 +23,9 @@ pub struct Pickled {
 impl Pickled {
     pub fn value(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        Self::from_parts(DUMP.import(value.py(), "tenure._values.pickling", "dump_value")?.call1((value,))?)
+        Self::from_parts(
+            DUMP.import(value.py(), "tenure._script_globals.arguments", "dump")?.call1((value,))?,
+        )
     }
 
     /// It leaves no buffers out.

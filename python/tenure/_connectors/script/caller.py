@@ -4,6 +4,7 @@ import enum
 import functools
 import itertools
 import sys
+from collections import ChainMap
 from collections.abc import Iterable
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
@@ -12,11 +13,16 @@ from weakref import WeakValueDictionary
 from tenure import _state
 from tenure._api.results import put
 from tenure._connectors.script import held_functions
-from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
+from tenure._connectors.script.parcels import ModulesObject, Parcel, State, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
-from tenure._connectors.script.variables import ATOMS, may_read, names_in, variables_of
+from tenure._connectors.script.variables import may_read, variables_of
 from tenure._interpreter import singletons
+from tenure._interpreter.bytecode import names_in
+from tenure._script_globals import keys
+from tenure._script_globals.checksums import checksum_of
+from tenure._script_globals.watch import Watch
 from tenure._values import classes, pickling, wrappers
+from tenure._values.reach import ATOMS
 from tenure._values.writable import SMALL_BYTES
 
 _OF_ENUMS = (enum.EnumType, enum.Enum)
@@ -25,8 +31,8 @@ _OF_ENUMS = (enum.EnumType, enum.Enum)
 class Piece:
     def __init__(self, script: "Script", number: int, value: object, name: str | None = None) -> None:
         self.number, self.value, self.name = number, value, name
-        self.of_modules: dict[int, tuple[_state.modules.Place, int | None]] = {}
-        """By `id`, where modules have some of its objects, and their digests when it was made."""
+        self.of_modules: list[tuple[_state.modules.Place, object]] = []
+        """Those of its objects that modules have, and where."""
         self.mentions: dict[int, object] = {}
         """The holders that it refers to."""
         self.modules: set[str] = set()
@@ -48,12 +54,30 @@ class Piece:
         # The list is filled while the value is pickled, and is pickled after it.
         pickler = functools.partial(PiecePickler, script, self)
         data, buffers, handles = pickling.dump_value((sent, self.objects), pickler)
-        self.fingerprint = None if self.is_constant else fingerprint(value, self.of_modules)
+        self._watch: Watch | None = None
+        self._checksum = None if self.is_constant else self._read()
         pickled: object = data, [bytes(buffer) for buffer in buffers]
         if len(data) + sum(map(len, buffers)) > SMALL_BYTES:
             pickled = put(pickled)
         origins = frozenset(self.origins or [number])
         self.parcel = Parcel(pickled, handles, list(self.needs), origins, tuple(self.slices))
+
+    @functools.cached_property
+    def keys(self) -> dict[int, str]:
+        return {} if self.is_constant or self.name is None else keys.among({self.name: self.value})
+
+    def _read(self) -> int:
+        return checksum_of(self.value, (it for _, it in self.of_modules))
+
+    def has_changed(self) -> bool:
+        """The watch is far quicker than the checksum, but also reports a change that has been undone."""
+        if any(_state.modules.read(place) is not it for place, it in self.of_modules):
+            return True
+        if self._watch is not None and not self._watch.has_changed():
+            return False
+        self._watch = Watch()
+        self._watch.begin(self.value, apart_from=[it for _, it in self.of_modules])
+        return self._read() != self._checksum
 
 
 functions: WeakValueDictionary[int, object] = WeakValueDictionary()
@@ -82,15 +106,13 @@ class Script:
         """The pieces that have been compared with their values for this call."""
         self._inherited: _state.Snapshot | None = None
         self._held: dict[int, list[held_functions.Held]] = {}
-        self._snapshot: _state.Snapshot | None = None
-        """The modules as they are for this call. It is taken only if a piece needs it."""
 
     def note_inherited(self, snapshot: _state.Snapshot) -> None:
         self._inherited, self._held = snapshot, held_functions.places(snapshot)
 
     def describe(self, mentions: Mentions) -> State:
         """The state now of what a call mentions, and of all that it leads to."""
-        self._checked, self._snapshot, first = set(), None, next(self._numbers)
+        self._checked, first = set(), next(self._numbers)
         walk = self._walk(mentions)
         if any(it.parted_slices and it.number > first for it in walk.pieces):
             self._keep_arrays_of_overlapping_slices(walk)
@@ -102,6 +124,8 @@ class Script:
                     piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
             self._checked = set()
             walk = self._walk(mentions)
+        if mentions.by_identity:
+            keys.check(ChainMap(*(it.keys for it in walk.pieces if it.keys)), mentions.by_identity)
         state, self._arrays = walk.state(), []
         absent = self._variables.keys() - {it[:2] for it in state.variables}
         deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
@@ -145,7 +169,7 @@ class Script:
 
     def describe_initializer(self, call: functools.partial[Any]) -> tuple[State, int]:
         """Also returns its piece. As after a fork, an argument that is a global too is one object."""
-        self._checked, self._snapshot = set(), None
+        self._checked = set()
         self._initializer = [self.new_piece(value) for value in (*call.args, call)]
         walk = _Walk(self)
         walk.visit_piece(self._initializer[-1])
@@ -186,25 +210,14 @@ class Script:
 
     def in_a_module(self, obj: object, piece: Piece) -> ModulesObject | None:
         """If a job's module has that part of the piece, notes so in the piece."""
-        snapshot = self._modules_now()
         if (place := _state.references.place_of(obj, piece.name if obj is piece.value else None)) is None:
             return None
-        assert self._inherited is not None
-        digest = digest_at(snapshot, *place)
-        piece.of_modules[id(obj)] = place, digest
-        return ModulesObject(*place, None if digest == digest_at(self._inherited, *place) else digest)
-
-    def _modules_now(self) -> _state.Snapshot:
-        self._snapshot = self._snapshot or _state.current()
-        return self._snapshot
+        piece.of_modules.append((place, obj))
+        return ModulesObject(*place)
 
     def is_current(self, piece: Piece) -> bool:
         if not piece.is_stale and not piece.is_constant and piece.number not in self._checked:
-            is_same = fingerprint(piece.value, piece.of_modules) == piece.fingerprint and all(
-                digest_at(self._modules_now(), *place) == digest
-                for place, digest in piece.of_modules.values()
-            )
-            piece.is_stale = not (is_same and all(map(self.is_current, piece.needs.values())))
+            piece.is_stale = piece.has_changed() or not all(map(self.is_current, piece.needs.values()))
             self._checked.add(piece.number)
         return not piece.is_stale
 

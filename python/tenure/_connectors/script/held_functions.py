@@ -4,51 +4,86 @@ Such a function reaches a worker twice: with the module's state, and as a holder
 other's place, so that the module and the calls share one function, with its cache and its attributes.
 """
 
-from types import FunctionType
+import functools
+import gc
+from collections.abc import Iterator
+from types import CellType, FunctionType
 from typing import Any, NamedTuple
 
 from tenure import _state
 from tenure._state import modules
-from tenure._values import wrappers
+from tenure._values import derived, reach, wrappers
 
 
 class Held(NamedTuple):
     module: str
     path: str
-    key: int | str | None = None
-    """Its place in the variable, if that is a list or a dict."""
+    position: int
+    """Among the functions of its name in that variable, as several lambdas are."""
+    namesake_count: int
 
 
 def places(snapshot: _state.Snapshot) -> dict[int, list[Held]]:
     """By the `id` of each function."""
     found: dict[int, list[Held]] = {}
+    for place, value in _variables_with_functions(snapshot):
+        in_order = set(map(id, gc.get_referents(value))) if type(value) in (dict, list, tuple) else set()
+        for namesakes in _functions_in(reach.objects_in([value])).values():
+            # Deeper in a copy, the walk may meet them in another order.
+            if len(namesakes) == 1 or in_order.issuperset(map(id, namesakes)):
+                for position, it in enumerate(namesakes):
+                    found.setdefault(id(it), []).append(Held(*place, position, len(namesakes)))
+    return found
+
+
+def _variables_with_functions(snapshot: _state.Snapshot) -> Iterator[tuple[modules.Place, object]]:
+    """Those that travel, and those of other modules that have imported such a function."""
     for name, module in modules.job_modules().items() if snapshot.values else ():
         for path, value in modules.variables_of(module):
-            entries = _entries_of(value) if (name, path) in snapshot.values else {}
-            for key, it in [(None, value), *entries.items()]:
-                if _is_scripts(it) and not _state.declarations.is_local(f"{name}.{path}"):
-                    found.setdefault(id(it), []).append(Held(name, path, key))
-    return found
+            may_have = (name, path) in snapshot.values or _functions_in({0: value})
+            if may_have and not _state.declarations.is_local(f"{name}.{path}"):
+                yield (name, path), value
 
 
 def replace(place: Held, holder: Any) -> None:
     """Unless the initializer or a call has put something else there."""
-    value = modules.read(place[:2])
-    own: Any = value if place.key is None else _entries_of(value).get(place.key)
-    if not _is_scripts(own) or own.__qualname__ != holder.__qualname__:
-        return
-    if place.key is None:
-        modules.write(place[:2], holder)
-    else:
-        value[place.key] = holder
+    variable = [value := modules.read(place[:2])]
+    objects = reach.objects_in([variable])
+    if len(namesakes := _functions_in(objects).get(holder.__qualname__, [])) == place.namesake_count:
+        _replace_in(objects, namesakes[place.position], holder)
+    if variable[0] is not value:
+        modules.write(place[:2], variable[0])
 
 
-def _entries_of(value: Any) -> dict[int | str, Any]:
-    if type(value) is dict:
-        return {key: it for key, it in value.copy().items() if type(key) in (int, str)}
-    return dict(enumerate(value)) if type(value) is list else {}
+def _functions_in(objects: reach.Objects) -> dict[str, list[object]]:
+    found: dict[str, list[object]] = {}
+    for it in objects.values():
+        if type(it) in (FunctionType, wrappers.Cached) and it.__module__ == "__main__":
+            found.setdefault(it.__qualname__, []).append(it)
+    return found
 
 
-def _is_scripts(value: Any) -> bool:
-    is_function = type(value) is FunctionType or type(value) is wrappers.Cached
-    return is_function and value.__module__ == "__main__"
+def _replace_in(objects: reach.Objects, old: object, new: object) -> None:
+    def swap(it: Any) -> Any:
+        return new if it is old else it
+
+    for owner in [it for it in objects.values() if id(old) in map(id, gc.get_referents(it))]:
+        if isinstance(owner, tuple):
+            _replace_in(objects, owner, copy := tuple.__new__(type(owner), map(swap, owner)))
+            derived.set_attributes(copy, derived.attributes_of(owner))
+            objects[id(copy)] = copy
+        elif isinstance(owner, list):
+            list.__setitem__(owner, slice(None), [*map(swap, list.__iter__(owner))])
+        elif isinstance(owner, dict):
+            dict.update(owner, {key: new for key, it in dict.items(owner) if it is old})
+            if type(owner) is dict and old in owner:
+                owner.update([(swap(key), owner.pop(key)) for key in list(owner)])
+        elif isinstance(owner, set):
+            set.symmetric_difference_update(owner, {old, new} if old is not new and old in owner else ())
+        elif isinstance(owner, CellType):
+            owner.cell_contents = new
+        elif isinstance(owner, functools.partial):
+            owner.__setstate__((swap(owner.func), owner.args, owner.keywords, vars(owner)))  # type: ignore[attr-defined]
+        elif not reach.is_code(type(owner)):
+            attributes = derived.attributes_of(owner)
+            derived.set_attributes(owner, {name: new for name, it in attributes.items() if it is old})

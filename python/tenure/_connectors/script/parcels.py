@@ -1,15 +1,10 @@
 """The form in which the script's state travels, and the fingerprints that tell either side of a change."""
 
-import functools
-import zlib
-from collections.abc import Container
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _native, _state
 from tenure._connectors.script.held_functions import Held
 from tenure._native import ObjectRef
-from tenure._values import checksums, pickling, wrappers
 
 
 class Parcel(NamedTuple):
@@ -55,8 +50,6 @@ class ModulesObject(NamedTuple):
 
     module: str
     path: str
-    digest: int | None
-    """What the worker's must have. `None` if the caller's is as the pool inherited it, which is checked."""
 
 
 def name_of(holder: Any, name: str) -> str | None:
@@ -65,33 +58,3 @@ def name_of(holder: Any, name: str) -> str | None:
         return f"{holder.get('__name__')}.{name}"
     is_named = isinstance(holder, type | FunctionType) and "<" not in holder.__qualname__
     return f"{holder.__module__}.{holder.__qualname__}.{name}" if is_named else None
-
-
-def digest_at(snapshot: _state.Snapshot, module: str, path: str) -> int | None:
-    """`None` if the variable is absent or local."""
-    digests = snapshot.facts.digests.get(module)
-    variable = None if digests is None else digests.variables.get(path)
-    return None if variable is None else variable.digest
-
-
-class _FingerprintPickler(pickling.ValuePickler):
-    keeps_views = True
-
-    def __init__(self, left_out: Container[int], *args: Any, **kwargs: Any) -> None:
-        if left_out:  # It is called for every object, which is slow.
-            self.persistent_id = lambda obj: id(obj) if id(obj) in left_out else None
-        super().__init__(*args, **kwargs)
-
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, type | FunctionType | wrappers.Cached):
-            return id, (id(obj),)
-        reduced = wrappers.reduce(obj) or super().reducer_override(obj)
-        if reduced is NotImplemented and str(type(obj).__module__).startswith("pandas"):
-            return checksums.without_caches(obj, obj.__reduce_ex__(5))
-        return reduced
-
-
-def fingerprint(value: object, left_out: Container[int] = ()) -> object:
-    """Changes when the value does, apart from its functions and classes. It means nothing elsewhere."""
-    data, buffers, handles = pickling.dump_value(value, functools.partial(_FingerprintPickler, left_out))
-    return _native.checksum(data), [zlib.crc32(each) for each in buffers], [each.hex() for each in handles]

@@ -1,6 +1,5 @@
 """The picklers of a pool's calls, and of the pieces of the script's state. Both only refer to holders."""
 
-import copyreg
 import enum
 import functools
 import logging
@@ -14,10 +13,14 @@ from cloudpickle import cloudpickle
 from tenure import _state
 from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject
-from tenure._connectors.script.variables import ATOMS, DEFINITIONS, globals_of, is_by_value
+from tenure._connectors.script.variables import DEFINITIONS, globals_of, is_by_value
 from tenure._interpreter import lazy_annotations, singletons
-from tenure._values import classes, originals, wrappers
-from tenure._values.writable import CallPickler, has_shared_memory, read_only, writes_to_shared_memory
+from tenure._script_globals import keys
+from tenure._values import classes, own_new, stand_ins, wrappers
+from tenure._values.pickling import Reducer
+from tenure._values.reach import ATOMS
+from tenure._values.shared_memory import writes_to_shared_memory
+from tenure._values.writable import CallPickler, has_shared_memory
 
 if TYPE_CHECKING:
     from tenure._connectors.script.caller import Piece, Script
@@ -25,7 +28,6 @@ if TYPE_CHECKING:
 CONSTANTS = (*DEFINITIONS, BuiltinFunctionType, ModuleType, classmethod, staticmethod, property)
 
 _LARGEST_BASE_BYTES = 16 << 20
-_PICKLING = {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__"}
 _MODULE_ATTRIBUTES = ("__package__", "__name__", "__path__", "__file__")
 _WITHOUT_IDENTITY = (*CONSTANTS, tuple, enum.Enum, logging.Logger, pickle.PickleBuffer)
 _WITH_IMMUTABLE_VALUES = (sys.stdlib_module_names - {"unittest"}) | {"numpy", "pandas", "tenure"}
@@ -110,6 +112,8 @@ class Mentions(NamedTuple):
     functions: list[FunctionType]
     globals_: list[tuple[Any, str]]
     modules: set[str]
+    by_identity: list[object]
+    """Its objects that equal only themselves."""
 
 
 class ArgumentPickler(_HolderPickler):
@@ -119,8 +123,12 @@ class ArgumentPickler(_HolderPickler):
         super().__init__(*args, **kwargs)
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
         self._functions, self.modules = mentions.functions, mentions.modules
+        self._by_identity = mentions.by_identity
+        self._is_by_identity = functools.cache(keys.is_found_only_by_identity)
 
     def reducer_override(self, obj: Any) -> Any:
+        if self._is_by_identity(type(obj)):  # type: ignore[arg-type]
+            self._by_identity.append(obj)
         if not isinstance(obj, FunctionType) or not is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
         if _state.references.module_of(obj) is not None:
@@ -133,7 +141,7 @@ class ArgumentPickler(_HolderPickler):
 
 
 class PiecePickler(_HolderPickler):
-    keeps_views = True
+    skips_new = is_for_variables = True
 
     def __init__(self, script: "Script", piece: "Piece", *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
@@ -151,19 +159,16 @@ class PiecePickler(_HolderPickler):
                 object.__setattr__(copy, "__class__", type(obj))
                 copy.__finalize__(obj)
             of_pandas = obj._internal_names_set | vars(copy).keys()
-            own = {name: it for name, it in vars(obj).items() if name[:1] != "_" or name not in of_pandas}
-            return _with_attributes(copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL), own)
-        if numpy is not None and _is_array_with_attributes(obj, numpy.ndarray):
-            if writes_to_shared_memory(obj):
-                vars(copy := obj.copy(order="K")).update(vars(obj))
-                return read_only, (copy,)
-            return _with_attributes(obj.__reduce__(), vars(obj))
-        if type(type(obj).__new__) is FunctionType and _is_made_of_its_attributes(type(obj)):
-            # A fork would not run it, and a singleton's reads an attribute that is yet to be loaded.
-            return object.__new__, *obj.__reduce_ex__(pickle.HIGHEST_PROTOCOL)[1:]
+            vars(copy).update({name: it for name, it in vars(obj).items() if name not in of_pandas})
+            reduced = super().reducer_override(copy)
+            return copy.__reduce_ex__(pickle.HIGHEST_PROTOCOL) if reduced is NotImplemented else reduced
         if numpy is not None and type(obj) is numpy.ndarray and (view := self._reduce_view(obj)) is not None:
             return view
         return super().reducer_override(obj)
+
+    def reducer_without_new(self, kind: type) -> Reducer:
+        """A fork would not run it, and a singleton's reads an attribute that is yet to be loaded."""
+        return lambda _, obj: own_new.reduce_without_new(obj)
 
     def _reduce_view(self, view: Any) -> Any:
         """A slice stays a view of its array. A large array is not sent only for the sake of a slice."""
@@ -196,7 +201,7 @@ class PiecePickler(_HolderPickler):
     def persistent_id(self, obj: object) -> tuple[int, int] | ModulesObject | str | None:
         """Unlike `reducer_override`, this is shown dicts, lists and floats too."""
         if type(obj) is float and obj != obj:
-            return originals.home_of_nan(obj)
+            return stand_ins.home_of_nan(obj)
         piece, key = self._piece, id(obj)
         if type(obj) in ATOMS or key in piece.positions or obj is piece.objects or not _has_identity(obj):
             return None
@@ -210,28 +215,6 @@ class PiecePickler(_HolderPickler):
         piece.positions[key] = len(piece.objects)
         piece.objects.append(obj)
         return None
-
-
-def _is_made_of_its_attributes(kind: type) -> bool:
-    """Whether it is the script's class, on no built-in but `object`, and leaves its pickling to Python."""
-    bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
-    is_plain = all(it.__module__ == "__main__" and _PICKLING.isdisjoint(vars(it)) for it in bases)
-    return is_plain and kind not in copyreg.dispatch_table
-
-
-def _is_array_with_attributes(obj: Any, array: Any) -> bool:
-    kind = type(obj)
-    is_plain = issubclass(kind, array) and all(
-        getattr(kind, name) is getattr(array, name) for name in ("__reduce__", "__reduce_ex__")
-    )
-    return is_plain and kind.__name__ != "memmap" and bool(getattr(obj, "__dict__", None))
-
-
-def _with_attributes(reduced: Any, attributes: dict[str, object]) -> Any:
-    """NumPy and pandas leave out those that a program has added, such as a unit. A fork has them."""
-    if not attributes or len(reduced) < 3:
-        return reduced
-    return *reduced[:2], (reduced[2], attributes), None, None, worker.set_state_and_attributes
 
 
 def _has_identity(obj: object) -> bool:

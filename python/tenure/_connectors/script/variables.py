@@ -10,14 +10,14 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure import _state
-from tenure._connectors.script.parcels import fingerprint
 from tenure._interpreter import lazy_annotations
-from tenure._script_globals import quoted
-from tenure._values import classes, pickling, wrappers
+from tenure._interpreter.bytecode import names_in
+from tenure._script_globals.checksums import checksum_of
+from tenure._values import classes, pickling, quoted, wrappers
+from tenure._values.reach import ATOMS
 from tenure._values.writable import CallPickler
 
 DEFINITIONS = (type, FunctionType, wrappers.Cached)
-ATOMS = {str, bytes, int, float, complex, bool, type(None)}
 
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _WAYS_TO_ALL_GLOBALS = {
@@ -67,7 +67,7 @@ def _can_be_pickled(value: object) -> bool:
     if type(value) is FunctionType:
         return _can_be_sent(value)
     with contextlib.suppress(Exception):
-        return type(value) in ATOMS or bool(fingerprint(value))
+        return type(value) in ATOMS or checksum_of(value) is not None
     return False
 
 
@@ -81,12 +81,6 @@ def globals_of(function: FunctionType) -> list[str]:
         others = [name for name in namespace.copy() if not name.startswith("__") and name not in names]
         names += [name for name in others if _can_be_sent(namespace.get(name))]
     return [name for name in names if name in namespace]
-
-
-@functools.lru_cache(maxsize=4096)
-def names_in(code: CodeType) -> frozenset[str]:
-    """Of the globals, attributes and modules that it and its inner functions mention."""
-    return frozenset(code.co_names).union(*(names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 @functools.lru_cache(maxsize=4096)

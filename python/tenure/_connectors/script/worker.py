@@ -20,10 +20,11 @@ from weakref import WeakValueDictionary
 from tenure import _native, _state
 from tenure._api.results import get
 from tenure._connectors.script import held_functions
-from tenure._connectors.script.parcels import ModulesObject, Parcel, State, digest_at, fingerprint, name_of
+from tenure._connectors.script.parcels import ModulesObject, Parcel, State, name_of
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
-from tenure._values import classes
+from tenure._script_globals.checksums import checksum_of
+from tenure._values import classes, stand_ins
 from tenure.exceptions import StateError
 
 _MISSING: Any = object()
@@ -40,13 +41,13 @@ class Piece:
             unpickler.of_modules,
         )
         self.as_loaded: object = None
-        self._slices = {position: fingerprint(self.objects[position]) for position in parcel.slices}
+        self._slices = {position: checksum_of(self.objects[position]) for position in parcel.slices}
 
     def fingerprint(self) -> object:
         """Of its own objects only."""
         with contextlib.suppress(Exception):  # It has been given a lock, say.
-            borrowed = {id(each) for piece in self.needs for each in piece.objects}
-            return fingerprint(self.value, borrowed | self._of_modules.keys()) if self.objects else None
+            borrowed = [each for piece in self.needs for each in piece.objects]
+            return checksum_of(self.value, [*borrowed, *self._of_modules]) if self.objects else None
         return _MISSING
 
     def is_changed(self) -> bool:
@@ -55,7 +56,7 @@ class Piece:
     def check_slices(self, newest: Parcel, name: str) -> None:
         """The caller makes views of them once a call uses their arrays."""
         are_views = len(newest.slices) < len(self._slices)
-        if are_views and any(fingerprint(self.objects[at]) != it for at, it in self._slices.items()):
+        if are_views and any(checksum_of(self.objects[at]) != it for at, it in self._slices.items()):
             raise RuntimeError(
                 f"A call has written to a slice in the script's {name!r}, which this worker got without its "
                 "array. A later call uses that array, which lacks the write. Make the slice in the call."
@@ -101,6 +102,7 @@ class Copy:
             for key in state.holders.keys() - self._filled:
                 classes.reorder(self.holder(key), state.orders.get(key, []))
                 self._filled.add(key)
+            classes.repeat_hooks(with_kept=True)
             return None if wanted is None else self._piece(wanted)
         finally:
             new_pieces, self._new_pieces, self._state = self._new_pieces, [], State({}, {}, [], [], {})
@@ -171,7 +173,7 @@ class Copy:
         parcel = self._state.pieces[number]
         with contextlib.suppress(Exception):  # It has been given a lock, or needs a piece that is not here.
             callers = Piece(parcel, {it: self._pieces[it] for it in parcel.needs}).value
-            return fingerprint(value) == fingerprint(callers)
+            return checksum_of(value) == checksum_of(callers)
         return False
 
     def _piece(self, number: int, variable: str | None = None) -> Piece:
@@ -196,7 +198,7 @@ class Copy:
             # The call will succeed, so nothing else would explain why the pool is slow.
             print(f"tenure: warning: A new worker must run this call. {text}", file=sys.stderr)
             _state.refusal.refuse(text, filter(None, [variable]))
-        raise _state_error(text, variable)
+        raise StateError._about(text, *filter(None, [variable]))
 
 
 def _is_changed(variable: _Variable, with_shared_parts: bool) -> bool:
@@ -204,12 +206,6 @@ def _is_changed(variable: _Variable, with_shared_parts: bool) -> bool:
     if variable.piece is None:
         return False
     return variable.piece.has_any_change() if with_shared_parts else variable.piece.is_changed()
-
-
-def _state_error(text: str, variable: str | None) -> StateError:
-    error = StateError(text)
-    error.variables = [] if variable is None else [variable]
-    return error
 
 
 def _read(holder: Any, name: str) -> object:
@@ -236,30 +232,19 @@ class _Unpickler(pickle.Unpickler):
         data, buffers = get(parcel.pickled) if isinstance(parcel.pickled, ObjectRef) else parcel.pickled
         super().__init__(io.BytesIO(data), buffers=[bytearray(buffer) for buffer in buffers])
         self._handles, self._needs = parcel.handles, needs
-        self.of_modules: dict[int, object] = {}
+        self.of_modules: list[object] = []
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         return self._handles.__getitem__ if found is _native.handle_at else found
 
     def persistent_load(self, place: tuple[int, int] | ModulesObject | str) -> object:
-        if isinstance(place, str):  # See `home_of_nan`.
-            return importlib.import_module(place).nan
+        if isinstance(place, str):
+            return stand_ins.nan_of(place)
         if isinstance(place, ModulesObject):
-            found = _find_in_module(*place)
-            return self.of_modules.setdefault(id(found), found)
+            self.of_modules.append(_state.references.value_at(*place))
+            return self.of_modules[-1]
         return self._needs[place[0]].objects[place[1]]
-
-
-def _find_in_module(module: str, path: str, digest: int | None) -> object:
-    importlib.import_module(module)
-    if digest is not None and digest != digest_at(_state.current(), module, path):
-        raise _state_error(
-            f"The script has its own name for {module}.{path}, and the caller has changed that since the "
-            f"pool's first call. A pool's workers have the modules as they were then. {_REMEDY}",
-            f"{module}.{path}",
-        )
-    return _state.references.value_at(module, path)
 
 
 current = Copy()
@@ -271,11 +256,6 @@ current = Copy()
 
 def find_holder(key: int) -> Any:
     return current.holder(key)
-
-
-def set_state_and_attributes(obj: Any, state: tuple[object, dict[str, object]]) -> None:
-    obj.__setstate__(state[0])
-    vars(obj).update(state[1])
 
 
 class _Main(ModuleType):

@@ -5,7 +5,7 @@ import importlib
 import pickle
 import sys
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import cloudpickle
@@ -16,15 +16,16 @@ Settings = dict[str, object]
 """By module. Those that are the defaults are left out."""
 
 
-def read() -> Settings:
-    return {name: value for name, (value, is_default) in _read_all().items() if not is_default}
+def read(names: Iterable[str] = ()) -> Settings:
+    """Of these modules, or else of all."""
+    return {name: value for name, (value, is_default) in _read_all(names).items() if not is_default}
 
 
-def _read_all() -> dict[str, tuple[object, bool]]:
+def _read_all(names: Iterable[str] = ()) -> dict[str, tuple[object, bool]]:
     found = {}
-    for name, (reader, _) in _SETTINGS.items():
+    for name in names or _SETTINGS:
         with contextlib.suppress(Exception):  # It is not imported, or is a version that keeps them elsewhere.
-            found[name] = reader(sys.modules[name])
+            found[name] = _SETTINGS[name][0](sys.modules[name])
     return found
 
 

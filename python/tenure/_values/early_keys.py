@@ -17,12 +17,16 @@ from cloudpickle import cloudpickle
 _WITHOUT_ATTRIBUTES = {"__class__", "__name__", "__qualname__", "hash", "id", "type"}
 
 
+def reads_attributes(method: FunctionType) -> bool:
+    return not _WITHOUT_ATTRIBUTES.issuperset(method.__code__.co_names)
+
+
 class EarlyHash:
     """Stands in for a class's `__hash__` until the class is whole."""
 
     def __init__(self, real: FunctionType) -> None:
         self._real = real
-        self._reads_attributes = not _WITHOUT_ATTRIBUTES.issuperset(real.__code__.co_names)
+        self._reads_attributes = reads_attributes(real)
         self._misfiled: dict[int, object] = {}
 
     def __get__(self, key: object, cls: type | None = None) -> object:

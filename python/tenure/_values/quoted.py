@@ -5,7 +5,6 @@ in a formula such as `"y ~ np.log(x)"`. One that cannot be pickled is left out, 
 """
 
 import inspect
-import itertools
 import re
 from collections.abc import Iterator
 from contextvars import ContextVar
@@ -14,15 +13,13 @@ from weakref import WeakKeyDictionary
 
 from cloudpickle import cloudpickle
 
-from tenure._interpreter.bytecode import steps_of
-from tenure._script_globals.namespaces import is_code
+from tenure._interpreter import bytecode
 
 _VARIABLE = re.compile(r"""(?<![\w@'"])@([^\W\d]\w*)""")
 _SQL = re.compile(r"(?i)\b(select|where|values|declare|exec|set)\s+[\w@*(]")
 _FORMULA = re.compile(r" ~ |\w~\w")
 _CALL = re.compile(r"(?<![\w.])([^\W\d]\w*)[\w.]*\(")
 _WORD = re.compile(r"(?<![\w.])[^\W\d]\w*")
-_OF_A_CALL = {"CALL", "LOAD_ATTR", "LOAD_METHOD"}
 _LOOKUPS = {"eval", "exec", "globals"}
 
 _mentioned = WeakKeyDictionary[CodeType, dict[str, None]]()
@@ -53,30 +50,24 @@ def _can_travel(value: object) -> bool:
 def _looked_up(code: CodeType, function: FunctionType) -> Iterator[str]:
     """A string that ends in `_` may be the start of a name, as in `globals()[f"price_{kind}"]`."""
     namespace, own = function.__globals__, {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    steps = (it for it in steps_of(code) if it.opname not in _OF_A_CALL)
     # The function's other strings, such as the keys of its result, would name globals by chance.
-    for last, step in itertools.pairwise(steps):
-        is_given = last.opname == "LOAD_GLOBAL" and last.argval in _LOOKUPS and step.opname == "LOAD_CONST"
-        if is_given and type(text := step.argval) is str:
-            words = (it for it in _WORD.findall(text) if it not in own or last.argval == "globals")
-            yield from (it for it in words if it in namespace and it[:2] != "__")
-            if text.isidentifier() and text[0] != "_" and text[-1] == "_":
-                yield from (it for it in namespace.copy() if it.startswith(text))
+    for lookup, text in bytecode.strings_after(_LOOKUPS, code):
+        words = (it for it in _WORD.findall(text) if it not in own or lookup == "globals")
+        yield from (it for it in words if it in namespace and it[:2] != "__")
+        if text.isidentifier() and text[0] != "_" and text[-1] == "_":
+            yield from (it for it in namespace.copy() if it.startswith(text))
 
 
-def _read_by_a_class(body: CodeType) -> Iterator[str]:
-    """Cloudpickle overlooks the globals in the body of a class that a function defines."""
-    own = set[str]()
-    for step in steps_of(body):
-        if step.opname == "STORE_NAME":
-            own.add(step.argval)
-        elif step.opname == "LOAD_NAME" and step.argval not in own and step.argval[:2] != "__":
-            yield step.argval
+def _can_be_called(value: object) -> bool:
+    """A module's functions can."""
+    return inspect.isroutine(value) or inspect.isclass(value) or inspect.ismodule(value)
 
 
 def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
     if not code.co_flags & inspect.CO_OPTIMIZED:
-        yield from (it for it in _read_by_a_class(code) if it in function.__globals__)
+        # Cloudpickle overlooks the globals in the body of a class that a function defines.
+        read = bytecode.globals_read_by_class(code)
+        yield from (it for it in read if it in function.__globals__ and it[:2] != "__")
     if not _LOOKUPS.isdisjoint(code.co_names) and _LOOKUPS & cloudpickle._extract_code_globals(code).keys():
         yield from _looked_up(code, function)
     has_query = "query" in code.co_names or "eval" in code.co_names
@@ -86,6 +77,6 @@ def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
         elif type(constant) is str and (has_query or "~" in constant) and constant != function.__doc__:
             names = _VARIABLE.findall(constant) if has_query and not _SQL.search(constant) else []
             called = _CALL.findall(constant) if _FORMULA.search(constant) else []
-            names += (it for it in called if is_code(function.__globals__.get(it)))
+            names += (it for it in called if _can_be_called(function.__globals__.get(it)))
             own = *code.co_varnames, *code.co_cellvars, *code.co_freevars
             yield from (it for it in names if it not in own)

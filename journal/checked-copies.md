@@ -1,0 +1,3 @@
+# Checked copies
+
+## What is left

@@ -1,0 +1,52 @@
+"""The state that a pool's calls carry, and which changes to it the pool's present workers cannot follow."""
+
+from typing import NamedTuple
+
+from tenure import _state
+from tenure._state import surroundings
+from tenure._state.surroundings import inherited, moment
+from tenure._values import script_reducers
+
+_INHERITED_OPTIONS = "locale", "scipy.special"
+"""Importing a library often changes the other settings that a fork inherits."""
+
+
+class CallersState(NamedTuple):
+    snapshot: _state.Snapshot
+    surroundings: surroundings.Surroundings
+    reducers: script_reducers.Reducers
+    signs: tuple[object, ...]
+    """They are cheap to read, and are equal for as long as the surroundings are."""
+    settings: dict[str, object]
+    """By name, the parts of the surroundings that a worker has only if it has started with them."""
+
+    def fixed_differences(self, other: "CallersState") -> list[str]:
+        """The names of what a worker cannot change once it has started."""
+        own, others = self._fixed(), other._fixed()
+        names = sorted(it for it in own.keys() | others.keys() if own.get(it, ...) != others.get(it, ...))
+        return names or ["its set-ups or declarations"] * (self.snapshot.group != other.snapshot.group)
+
+    def _fixed(self) -> dict[str, object]:
+        return self.settings | {".".join(place): it[-1].key for place, it in self.snapshot.values.items()}
+
+
+def current(kind: surroundings.Kind, last: CallersState | None, is_callback: bool = False) -> CallersState:
+    """`last` itself if nothing has changed. A callback's thread lacks the program's decimal context and the
+    like, so it keeps the last surroundings."""
+    snapshot, reducers = _state.current(), script_reducers.current()
+    of_a_task = surroundings.current()
+    options = inherited.read(_INHERITED_OPTIONS) if kind != "spawn" else {}
+    signs = of_a_task, moment.now(), options
+    if last is not None and (is_callback or signs == last.signs):
+        is_same = snapshot is last.snapshot and reducers is last.reducers
+        return last if is_same else last._replace(snapshot=snapshot, reducers=reducers)
+    around = surroundings.current(kind)
+    settings: dict[str, object] = {
+        # A pool's own variables include those that libraries set as they are imported, which is no change.
+        **{f"os.environ.{name.decode(errors='replace')}": it for name, it in of_a_task.now.variables.items()},
+        **{f"the options of {name}": it for name, it in (around.now.options | options).items()},
+        "the working directory": around.now.place,
+        "sys.argv": around.now.command_line,
+        "a library's values": (around.values, around.tables, around.registered),
+    }
+    return CallersState(snapshot, around, reducers, signs, settings)

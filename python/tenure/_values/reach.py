@@ -1,0 +1,182 @@
+"""What a value or a function leads to. The walk uses what the collector sees, and runs no user code."""
+
+import enum
+import functools
+import gc
+import sys
+import types
+from collections import Counter
+from collections.abc import Container, Iterable
+from types import FunctionType, ModuleType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure._code import local
+from tenure._interpreter.bytecode import names_in
+from tenure._interpreter.main_module import is_marker
+
+Objects = dict[int, Any]
+"""By `id`."""
+
+ATOMS = frozenset({type(None), bool, bytes, complex, float, int, str})
+
+PICKLING_METHODS = frozenset(
+    {"__getnewargs__", "__getnewargs_ex__", "__getstate__", "__reduce__", "__reduce_ex__", "__setstate__"}
+)
+"""A class that has one of these has chosen what its copies are like."""
+
+_CONSTANTS = {
+    "_abc": "_abc_data",
+    "builtins": "NoneType bool bytes code complex ellipsis float int object range str "
+    "getset_descriptor member_descriptor method_descriptor wrapper_descriptor",
+    "collections": "_tuplegetter",
+    "dataclasses": "_FIELD_BASE _HAS_DEFAULT_FACTORY_CLASS _MISSING_TYPE",
+    "datetime": "date timedelta timezone",
+    "decimal": "Decimal",
+    "fractions": "Fraction",
+    "numpy": "bool bool_ bytes_ complex64 complex128 datetime64 float16 float32 float64 int8 int16 int32 "
+    "int64 str_ timedelta64 ufunc uint8 uint16 uint32 uint64",
+    "pandas": "NAType NaTType Period Timedelta Timestamp",
+    "pathlib": "PosixPath PurePosixPath",
+    "re": "Pattern",
+    "tenure": "ObjectRef",
+    "uuid": "UUID",
+    "zoneinfo": "ZoneInfo",
+}
+"""By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
+
+_CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
+"""Loggers and remote functions lead to much of the process, and unrelated frames share inner parts."""
+_CLOSED = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
+
+
+def package_of(kind: type) -> str:
+    return str(getattr(kind, "__module__", "")).partition(".")[0]
+
+
+def is_job_module(name: str) -> bool:
+    return name in sys.modules and _has_local_file(name)
+
+
+@functools.cache
+def _has_local_file(name: str) -> bool:
+    if not issubclass(type(module := sys.modules.get(name)), ModuleType):
+        return False
+    file = object.__getattribute__(module, "__dict__").get("__file__")  # `vars` would load a lazy module.
+    return isinstance(file, str) and local.is_local(file)
+
+
+def is_jobs(kind: type) -> bool:
+    """Whether the script or one of the job's modules has defined the class."""
+    return (module := str(getattr(kind, "__module__", ""))) == "__main__" or is_job_module(module)
+
+
+def is_remote(kind: type) -> bool:
+    return getattr(kind, "__module__", None) == "tenure._api.remote"
+
+
+def is_code(kind: type) -> bool:
+    """Whether its instances are classes, functions or modules."""
+    return issubclass(kind, type | FunctionType | ModuleType | functools._lru_cache_wrapper) or is_remote(
+        kind
+    )
+
+
+def is_constant(kind: type) -> bool:
+    return kind.__qualname__ in _CONSTANTS.get(package_of(kind), "").split()
+
+
+def is_hashed_by_value(kind: type) -> bool:
+    return kind.__hash__ is not None and kind.__hash__ is not vars(object)["__hash__"]
+
+
+def objects_in(values: Iterable[object], leaves: Container[int] = ()) -> Objects:
+    """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
+    found, is_open = Objects(), _IsOpen({dict: True, list: True, set: True, tuple: True})
+    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
+        found |= level
+        values = gc.get_referents(
+            *[it for key, it in level.items() if is_open[type(it)] and key not in leaves]
+        )
+    return found
+
+
+class _IsOpen(dict[type, bool]):
+    def __missing__(self, kind: type) -> bool:
+        is_closed = is_code(kind) or issubclass(kind, _CLOSED) or package_of(kind) in _CLOSED_PACKAGES
+        return self.setdefault(kind, not is_closed)
+
+
+def mutable_among(objects: Objects) -> Objects:
+    """Leaves out those that an equal copy could stand in for, such as dates, tuples and code."""
+    kinds = set(filter(_is_mutable, set(map(type, objects.values()))))
+    return {key: it for key, it in objects.items() if type(it) in kinds and not is_marker(it)}
+
+
+def _is_mutable(kind: Any) -> bool:
+    if is_code(kind) or issubclass(kind, enum.Enum) or hasattr(kind, "__get__"):
+        return False
+    if is_jobs(kind) and is_hashed_by_value(kind):
+        is_frozen = getattr(getattr(kind, "__dataclass_params__", None), "frozen", False)
+        return not is_frozen and all(is_jobs(it) or package_of(it) == "abc" for it in kind.__mro__[:-1])
+    is_global = package_of(kind) == "logging" or (kind is not object and is_constant(kind))
+    return not is_global and not is_hashed_by_value(kind)
+
+
+def held_elsewhere(values: list[object]) -> list[object]:
+    """The parts of these values that something outside them refers to, as reference counts show.
+
+    Each value may have one owner, such as its variable, besides this list.
+    """
+    parts = list(objects_in(values).values())
+    is_open = _IsOpen()
+    known = Counter(map(id, gc.get_referents(*(it for it in parts if is_open[type(it)]))))
+    known.update(map(id, values * 2))
+    parts = [it for it in parts if _is_mutable(type(it)) or (type(it) is tuple and _has_mutable(it))]
+    parts.append(object())  # It shows how many references the counting itself makes.
+    *counts, own = map(sys.getrefcount, parts)
+    return [
+        it
+        for it, count in zip(parts, counts, strict=False)
+        if count - own > known[id(it)] and not is_marker(it)
+    ]
+
+
+def _has_mutable(value: object) -> bool:
+    return bool(mutable_among(objects_in([value])))
+
+
+def kept_by(definition: Any) -> list[object]:
+    """A class's attributes, or a function's defaults, closure and attributes, but not its globals."""
+    kept = [it for name, it in dict(vars(definition)).items() if name[:2] != "__"]
+    if type(definition) is FunctionType:
+        kept += *(definition.__defaults__ or ()), *(definition.__kwdefaults__ or {}).values()
+        kept += gc.get_referents(*definition.__closure__ or ())
+    return kept
+
+
+def mentioned_by(*values: object, with_globals: bool = True) -> Objects:
+    """All that these functions can name: their variables, the attributes of the classes that they lead to,
+    and so on through each function that is pickled by value."""
+    found, names, classes = Objects(), set[str](), list[type]()
+    waiting = list(values)
+    while new := [it for key, it in objects_in(waiting, found).items() if key not in found]:
+        found.update(zip(map(id, new), new, strict=True))
+        waiting = [it.__wrapped__ for it in new if type(it) is functools._lru_cache_wrapper]
+        for it in filter(is_pickled_by_value, new):
+            if type(it) is not FunctionType:
+                classes += filter(is_pickled_by_value, it.__mro__)
+                continue
+            waiting += kept_by(it)
+            if with_globals:
+                names |= names_in(it.__code__)
+                waiting += map(it.__globals__.get, cloudpickle._extract_code_globals(it.__code__))
+        waiting += (vars(cls)[name] for cls in classes for name in names & vars(cls).keys())
+    return found
+
+
+def is_pickled_by_value(value: Any) -> bool:
+    """Whether it is a function or a class that another process could not import."""
+    is_definition = type(value) is FunctionType or (issubclass(type(value), type) and is_jobs(value))
+    return is_definition and not cloudpickle._should_pickle_by_reference(value)
