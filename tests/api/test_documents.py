@@ -16,6 +16,8 @@ ROOT = Path(__file__).parents[2]
 PAGES = [
     "README.md",
     "docs/guide.md",
+    "docs/batches.md",
+    "docs/per-worker.md",
     "docs/state.md",
     "docs/api.md",
     "docs/coming-from-ray.md",

@@ -23,6 +23,8 @@ pub struct Encoded {
     pub args: Blob,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
+    /// The inputs that are per-worker objects.
+    pub recipes: Vec<ResultId>,
     /// To be dropped only once the call is posted.
     pub handles: Vec<Py<ObjectRef>>,
 }
@@ -41,11 +43,13 @@ pub fn encode(
         named.iter().map(|(name, _)| name.cast::<PyString>()?.to_str()).collect::<PyResult<_>>()?;
     let positional: SmallVec<[_; 8]> = args.iter().collect();
     let (mut slots, mut inputs, mut others) = (SmallVec::new(), Vec::new(), Vec::new());
+    let mut recipes = Vec::new();
     for argument in positional.iter().chain(named.iter().map(|(_, argument)| argument)) {
         slots.push(if let Ok(handle) = argument.cast_exact::<ObjectRef>() {
             match handle.get().mention()? {
                 Mention::Live(id) => {
                     inputs.push(id);
+                    recipes.extend(handle.get().is_recipe().then_some(id));
                     Slot::NextInput
                 }
                 Mention::Dead(id, why) => Slot::Dead(id, why),
@@ -84,7 +88,7 @@ pub fn encode(
     let carried = handle::live(&mentions).collect();
     let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()? };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
-    Ok(Encoded { args: args.into(), inputs, carried, handles })
+    Ok(Encoded { args: args.into(), inputs, carried, recipes, handles })
 }
 
 pub struct Decoded<'py> {

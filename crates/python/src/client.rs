@@ -10,7 +10,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{
-    Cancellation, Cover, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, Whereabouts, WorkerGroup,
+    Cancellation, Cover, Hint, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, Whereabouts,
+    WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
@@ -413,6 +414,17 @@ impl Client {
         Ok(PyBytes::new(py, &blob))
     }
 
+    /// Whether the running task's submitter was lately heard to have no task waiting for a CPU.
+    fn submitter_has_no_backlog(&self, py: Python<'_>) -> PyResult<bool> {
+        let Some((task, _)) = self.activity.running() else { return Ok(false) };
+        is_hinted(py, self.open_session()?, Hint::HasNoBacklog(task.owner.node))
+    }
+
+    /// Whether the result of this name was lately heard to be freed. It takes no hold.
+    fn is_freed(&self, py: Python<'_>, name: &[u8]) -> PyResult<bool> {
+        is_hinted(py, self.open_session()?, Hint::IsFreed(handle::parse_name(name)?))
+    }
+
     fn load_name(&self, py: Python<'_>, name: &[u8]) -> PyResult<Py<ObjectRef>> {
         let (channel, id) = (&self.open_session()?.channel, handle::parse_name(name)?);
         self.activity.note_loaded_name();
@@ -448,4 +460,9 @@ fn await_answer(py: Python<'_>, channel: &Channel, request: RequestId) -> PyResu
         py.check_signals()?;
     }
     Ok(())
+}
+
+fn is_hinted(py: Python<'_>, session: &Session, hint: Hint) -> PyResult<bool> {
+    let reply = session.channel.ask(py, None, |request| Request::Hint(request, hint))?;
+    Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
 }

@@ -3,6 +3,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::basic::CompareOp;
 use pyo3::exceptions::PyValueError;
@@ -24,16 +25,22 @@ pub struct ObjectRef {
     /// An error for a *dead* handle: a name that was loaded after its result had been freed, or its owner lost.
     /// It holds nothing, is never named in a request, and stays dead wherever it is passed.
     lease: Result<Lease, Refusal>,
+    /// It is from `tenure.per_worker`, so tasks that are given it are routed.
+    is_recipe: AtomicBool,
 }
 
 impl ObjectRef {
     /// Takes charge of a hold that the node has been told of.
     pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
-        Self { id, lease: Ok(Lease::new(channel)) }
+        Self { id, lease: Ok(Lease::new(channel)), is_recipe: AtomicBool::new(false) }
     }
 
     pub fn dead(id: ResultId, why: Refusal) -> Self {
-        Self { id, lease: Err(why) }
+        Self { id, lease: Err(why), is_recipe: AtomicBool::new(false) }
+    }
+
+    pub fn is_recipe(&self) -> bool {
+        self.is_recipe.load(Ordering::Relaxed)
     }
 
     /// The cycle collector is not told of it. It refers to no object, and a job may hold millions.
@@ -89,6 +96,10 @@ impl ObjectRef {
     /// A `concurrent.futures.Future` of the value. Cancelling it does not cancel the task.
     fn future<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
         slf.py().import("tenure._api.futures")?.call_method1("future", (slf,))
+    }
+
+    fn _mark_as_recipe(&self) {
+        self.is_recipe.store(true, Ordering::Relaxed);
     }
 
     fn _check_usable(&self) -> PyResult<()> {

@@ -7,10 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyList, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
-use tenure_core::{BackupRule, Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId, WorkerGroup};
+use tenure_core::{
+    Affinity, BackupRule, Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId, WorkerGroup,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::channel::Channel;
@@ -27,6 +29,9 @@ const MAX_INLINE_BYTES: usize = 256 * 1024;
 
 /// Forgetting where a function is stored only costs a second copy.
 const STORED_FUNCTIONS_REMEMBERED: usize = 1024;
+
+/// Forgetting a routed template only costs defining it again.
+const AFFINITIES_REMEMBERED: usize = 1024;
 
 /// A pickled function. It holds the handles that the function closes over.
 #[pyclass(frozen, module = "tenure._native")]
@@ -49,6 +54,23 @@ impl Code {
             )
         })?;
         Ok(Self { pickle, handles, identity, time })
+    }
+
+    /// It is loaded without loading the function, so that a task can submit exactly what its caller did.
+    fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let Self { pickle, handles, identity, time } = slf.get();
+        (slf.get_type().getattr("_of_parts")?, (pickle, handles, identity, time)).into_bound_py_any(slf.py())
+    }
+
+    #[classmethod]
+    fn _of_parts(
+        _class: &Bound<'_, PyType>,
+        pickle: Py<PyBytes>,
+        handles: Vec<Py<ObjectRef>>,
+        identity: u64,
+        time: u64,
+    ) -> Self {
+        Self { pickle, handles, identity, time }
     }
 
     #[getter]
@@ -86,13 +108,14 @@ pub struct Options<'py> {
 /// A function with its options, ready to be submitted.
 #[pyclass(frozen, module = "tenure._native")]
 pub struct Template {
-    id: TemplateId,
+    defined: Defined,
+    /// The same template with each affinity that it has lately been submitted with.
+    routed: Mutex<FxHashMap<Affinity, Arc<Defined>>>,
     name: String,
     num_returns: u32,
     carried: Vec<ResultId>,
     /// The function's pickle, if it is in the store.
     stored: Option<Py<ObjectRef>>,
-    registry: Arc<Registry>,
     /// Keeps `carried` held.
     _code: Py<Code>,
     _retry_handles: Vec<Py<ObjectRef>>,
@@ -149,6 +172,7 @@ impl Template {
             needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
             group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
             home: options.home.map(tenure_core::NodeId),
+            affinity: None,
             max_retries: options.max_retries.try_into().ok(),
             spread: options.scheduling_strategy == "SPREAD",
             verify: options.verify,
@@ -159,24 +183,45 @@ impl Template {
             },
             timeout: options.timeout.map(Duration::from_secs_f64),
         };
-        let id = TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
-        template.id = id;
-        session.templates.define(template);
+        template.id =
+            TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
         let carried = handle::live(&program.mentions).chain(handle::live(&program.retry_mentions)).collect();
         Ok(Self {
-            id,
+            defined: session.templates.define(template),
+            routed: Mutex::default(),
             name,
             num_returns: program.num_returns,
             carried,
             stored,
-            registry: Arc::clone(&session.templates),
             _retry_handles: retry_on.map(|classes| classes.handles).unwrap_or_default(),
             _code: code.unbind(),
         })
     }
 
     pub fn is_defined_in(&self, session: &Session) -> bool {
-        Arc::ptr_eq(&self.registry, &session.templates)
+        Arc::ptr_eq(&self.defined.registry, &session.templates)
+    }
+
+    /// The template for a call that is given these per-worker objects.
+    fn routed_by(&self, recipes: &[ResultId]) -> Arc<Defined> {
+        let Defined { template, registry } = &self.defined;
+        let affinity =
+            Affinity(xxh3_64(&postcard::to_stdvec(&(recipes, template.group)).expect("a Vec takes any ids")));
+        let mut routed = self.routed.lock();
+        if routed.len() >= AFFINITIES_REMEMBERED {
+            routed.clear();
+        }
+        let define = || {
+            let id = TemplateId(xxh3_128(
+                &postcard::to_stdvec(&(template.id, affinity)).expect("a Vec takes any ids"),
+            ));
+            Arc::new(registry.define(tenure_core::Template {
+                id,
+                affinity: Some(affinity),
+                ..(**template).clone()
+            }))
+        };
+        Arc::clone(routed.entry(affinity).or_insert_with(define))
     }
 
     /// Returns `None`, a handle or a list of them, as `num_returns` asks.
@@ -194,7 +239,7 @@ impl Template {
             is_outdated = !is_current.call0()?.is_truthy()?;
             Ok(if is_outdated { None } else { activity.next_child() })
         };
-        let arguments::Encoded { args, mut inputs, mut carried, handles } =
+        let arguments::Encoded { args, mut inputs, mut carried, recipes, handles } =
             arguments::encode(session, &self.name, args, kwargs, lineage)?;
         if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
@@ -210,7 +255,9 @@ impl Template {
             activity.await_lease_to_submit(py, &session.channel)?;
         }
         let seq = TaskSeq::of_first_output(session.number(self.num_returns.max(1)));
-        let call = Call { seq, template: self.id, site, args, inputs, carried };
+        let routed = (!recipes.is_empty()).then(|| self.routed_by(&recipes));
+        let template = routed.as_deref().unwrap_or(&self.defined).template.id;
+        let call = Call { seq, template, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
         match self.num_returns as usize {
@@ -249,9 +296,15 @@ fn store(session: &Session, code: &Bound<'_, Code>, hash: u128, name: &str) -> P
     handle.into_python(py)
 }
 
-impl Drop for Template {
+/// Keeps a template defined to the node.
+struct Defined {
+    template: Arc<tenure_core::Template>,
+    registry: Arc<Registry>,
+}
+
+impl Drop for Defined {
     fn drop(&mut self) {
-        self.registry.release(self.id);
+        self.registry.release(self.template.id);
     }
 }
 
@@ -268,13 +321,15 @@ impl Registry {
         Arc::new(Self { channel, users: Mutex::default(), stored: Mutex::default() })
     }
 
-    fn define(&self, template: tenure_core::Template) {
+    fn define(self: &Arc<Self>, template: tenure_core::Template) -> Defined {
+        let template = Arc::new(template);
         let mut users = self.users.lock();
         let count = users.entry(template.id).or_default();
         *count += 1;
         if *count == 1 {
-            self.channel.post(Request::Define(Arc::new(template)));
+            self.channel.post(Request::Define(Arc::clone(&template)));
         }
+        Defined { template, registry: Arc::clone(self) }
     }
 
     fn release(&self, id: TemplateId) {

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 from tenure._api import session
+from tenure._api.composite import Composite
 from tenure._api.results import wait
 from tenure._native import Completions, ObjectRef
 from tenure.exceptions import GetTimeoutError
@@ -32,23 +33,27 @@ def as_completed(
     return _drain(_watch(refs, bool(fetch_local)), deadline, bool(fetch_local))
 
 
-def progress(refs: Iterable[ObjectRef[Any]], /, *, label: str = "") -> None:
+def progress(refs: Iterable[ObjectRef[Any] | Composite[Any]], /, *, label: str = "") -> None:
     """Shows a progress bar until every result is ready or has failed. It fetches no value.
 
     In a notebook the bar is under the cell. Elsewhere it is on standard error, and if that is not a
-    terminal, it is a line every ten seconds.
+    terminal, it is a line every ten seconds. A batch, alone or in the list, counts for its items.
     """
-    pending = _watch(refs, fetch=False)
-    total, start = len(pending), time.monotonic()
+    sizes: dict[ObjectRef[Any], int] = {}
+    for ref in [refs] if isinstance(refs, Composite) else refs:
+        sizes.update(zip(ref._parts, ref._sizes(), strict=True) if isinstance(ref, Composite) else [(ref, 1)])
+    pending = _watch(sizes, fetch=False)
+    done, total, start = 0, sum(sizes.values()), time.monotonic()
     draw, interval_s = _canvas()
     try:
         while pending:
-            draw(_describe(label, total - len(pending), total, start), 1 - len(pending) / total, False)
+            draw(_describe(label, done, total, start), done / total, False)
             due = time.monotonic() + interval_s
             while pending and (remaining := due - time.monotonic()) > 0:
-                pending.take(remaining)
+                if (handle := pending.take(remaining)) is not None:
+                    done += sizes.pop(handle)
+                    del handle  # It must not be held during the next wait.
     finally:
-        done = total - len(pending)
         draw(_describe(label, done, total, start), done / total if total else 1, True)
 
 

@@ -96,7 +96,7 @@ def check_resources(option: str, value: object) -> tuple[tuple[str, float], ...]
     )
 
 
-def _whole_number(least: int, most: int) -> Callable[[str, object], int]:
+def whole_number(least: int, most: int) -> Callable[[str, object], int]:
     def check(option: str, value: object) -> int:
         if isinstance(value, bool) or not isinstance(value, Integral):
             raise TypeError(f"{option} must be a whole number, not {value!r}.")
@@ -129,7 +129,7 @@ def _exception_classes(option: str, value: object) -> tuple[type[BaseException],
 def _num_returns(option: str, value: object) -> int:
     if value in ("dynamic", "streaming"):
         raise ValueError(f"{option} cannot be {value!r}: {unsupported.GENERATORS}")
-    return _whole_number(0, 1_000_000)(option, value)
+    return whole_number(0, 1_000_000)(option, value)
 
 
 def _time_limit(option: str, value: object) -> float | None:
@@ -153,7 +153,7 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "memory": check_amount,
     "resources": check_resources,
     "name": _instance_of(str),
-    "max_retries": _whole_number(-1, 2**32 - 1),  # -1 is no limit
+    "max_retries": whole_number(-1, 2**32 - 1),  # -1 is no limit
     "retry_exceptions": _exception_classes,
     "scheduling_strategy": _strategy,
     "verify": _instance_of(bool),

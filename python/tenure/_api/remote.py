@@ -11,7 +11,7 @@ import functools
 import inspect
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
 
@@ -29,6 +29,9 @@ from tenure._script_globals.watch import Watch
 from tenure._state import caller, history, references
 from tenure._values import classes
 from tenure._values.digests import Uncompared
+
+if TYPE_CHECKING:
+    from tenure._batches import Batch
 
 R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
@@ -75,15 +78,7 @@ class _Function:
         return getattr(function, "__name__", type(function).__name__)
 
     def check_call(self, shape: object, args: tuple[object, ...], kwargs: dict[str, object]) -> None:
-        try:
-            signature = lazy_annotations.signature_of(self.function)
-        except (TypeError, ValueError):
-            pass  # Some built-in functions do not publish one.
-        else:
-            try:
-                signature.bind(*args, **kwargs)
-            except TypeError as error:
-                raise TypeError(f"{self.name}{signature} cannot be called like this: {error}") from None
+        check_signature(self.function, self.name, args, kwargs)
         self.accepted_shapes.add(shape)
 
     def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
@@ -185,6 +180,19 @@ class _Function:
         return known
 
 
+def check_signature(
+    function: Callable[..., object], name: str, args: tuple[object, ...], kwargs: dict[str, object]
+) -> None:
+    try:
+        signature = lazy_annotations.signature_of(function)
+    except (TypeError, ValueError):
+        return  # Some built-in functions do not publish one.
+    try:
+        signature.bind(*args, **kwargs)
+    except TypeError as error:
+        raise TypeError(f"{name}{signature} cannot be called like this: {error}") from None
+
+
 def _with_group(options: Options, sending: Sending) -> Options:
     if not (group := sending.group):
         return options
@@ -262,6 +270,43 @@ class RemoteFunction(Generic[Handles_co]):
                 if handles is NotImplemented and new_from is None:
                     new_from = next(numbers)
         return handles
+
+    def map(
+        self: "RemoteFunction[ObjectRef[R]]",
+        /,
+        *iterables: Iterable[Any],
+        chunksize: int | None = None,
+        **fixed: Any,
+    ) -> "Batch[R]":
+        """Calls the function for each item, many in each task, and returns without waiting for any.
+
+        Iterables go by position, as for the built-in `map`, and arguments that all items share by keyword.
+        Handles among either arrive as their values, and so do the items of another batch. `chunksize` is
+        how many items each task runs. By default the runtime chooses that.
+        """
+        from tenure._batches import submit_map  # That package is built on this one.
+
+        return submit_map(self, iterables, fixed, chunksize)
+
+    def _freeze(
+        self, client: Client, arguments: tuple[object, ...], items: Iterable[object]
+    ) -> tuple[Template, Code, Options]:
+        """Checks the caller's state once, for many calls. All their handles are inside `arguments`."""
+        if (code := sender.current) is not None:
+            code.note_call()
+        function, new_from = self._function, next(numbers)
+        while True:
+            function.look_for_changes()
+            template, sending = function.template(client, self._options)
+            pickled = function._pickled
+            function.note_user(self)
+            if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
+                continue
+            has_variables = not puts.by_handle or function.has_variables_for(arguments, sending)
+            if has_variables and sending.is_current(new_from):
+                if sending.keys or (caller.reader.keys and sending.has_state):
+                    keys.check(sending.keys, (*arguments, *items))
+                return template, pickled.code, _with_group(self._options, sending)
 
     @overload
     def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...

@@ -3,19 +3,21 @@
 from collections.abc import Sequence
 from typing import Any, TypeVar, overload
 
-from tenure._api import session
+from tenure._api import composite, session
+from tenure._api.composite import Composite
 from tenure._native import Client, ObjectRef
 from tenure._script_globals import puts
 
 T = TypeVar("T")
+Waitable = TypeVar("Waitable", bound=ObjectRef[Any] | Composite[Any])
 
 
 @overload
-def get(refs: ObjectRef[T], /, timeout: float | None = None) -> T: ...
+def get(refs: ObjectRef[T] | Composite[T], /, timeout: float | None = None) -> T: ...
 @overload
-def get(refs: Sequence[ObjectRef[T]], /, timeout: float | None = None) -> list[T]: ...
-def get(refs: ObjectRef[Any] | Sequence[ObjectRef[Any]], /, timeout: float | None = None) -> Any:
-    """Waits for a result, or for a list of them, and returns the values.
+def get(refs: Sequence[ObjectRef[T] | Composite[T]], /, timeout: float | None = None) -> list[T]: ...
+def get(refs: object, /, timeout: float | None = None) -> Any:
+    """Waits for a result, or for a list of them, and returns the values. A batch's value is a list.
 
     NumPy and Arrow buffers in them are read-only views of shared memory, which stay valid for as long as
     they live. A value with another library's objects has private memory instead. A task that waits here
@@ -27,8 +29,12 @@ def get(refs: ObjectRef[Any] | Sequence[ObjectRef[Any]], /, timeout: float | Non
     """
     if isinstance(refs, ObjectRef):
         return (session.current or _client_for([refs])).get([refs], timeout)[0]
+    if isinstance(refs, Composite):
+        return composite.get(_client_for([refs]), [refs], timeout)[0]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"get() takes an ObjectRef or a list of them, not {type(refs).__name__}.")
+    if composite.are_among(refs):
+        return composite.get(_client_for(refs), refs, timeout)
     return _client_for(refs).get(refs, timeout) if refs else []
 
 
@@ -38,18 +44,21 @@ def put(value: T) -> ObjectRef[T]:
 
 
 def wait(
-    refs: Sequence[ObjectRef[T]],
+    refs: Sequence[Waitable] | Waitable,
     /,
     *,
     num_returns: int = 1,
     timeout: float | None = None,
     fetch_local: bool = True,
-) -> tuple[list[ObjectRef[T]], list[ObjectRef[T]]]:
+) -> tuple[list[Waitable], list[Waitable]]:
     """Waits until `num_returns` results are ready or have failed, or for `timeout` seconds.
 
     Returns at most that many ready handles, and the rest, each in the order given. With `fetch_local`, a
-    result is ready only once its value is on this node.
+    result is ready only once its value is on this node. A batch counts as one result, which is ready once all
+    its items are, and may be given without a list.
     """
+    if isinstance(refs, Composite):
+        refs = [refs]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"wait() takes a list of ObjectRefs, not {type(refs).__name__}.")
     if not refs:
@@ -58,22 +67,41 @@ def wait(
         raise ValueError(
             f"num_returns must be from 1 to the number of handles, {len(refs)}, not {num_returns}."
         )
-    return _client_for(refs).wait(refs, num_returns, timeout, bool(fetch_local))
+    client: Any = _client_for(refs)
+    try:
+        divided: tuple[list[Waitable], list[Waitable]] = client.wait(
+            refs, num_returns, timeout, bool(fetch_local)
+        )
+        return divided
+    except TypeError:  # A loop may wait on a long list at each turn, so this is not searched beforehand.
+        if not composite.are_among(refs):
+            raise
+    return composite.wait(client, refs, num_returns, timeout, bool(fetch_local))
 
 
-def cancel(ref: ObjectRef[Any], /, *, force: bool = False, recursive: bool = True) -> None:
-    """Cancels a task unless it has finished. Its readers get `TaskCancelledError`.
+def cancel(
+    refs: ObjectRef[Any] | Composite[Any] | Sequence[ObjectRef[Any] | Composite[Any]],
+    /,
+    *,
+    force: bool = False,
+    recursive: bool = True,
+) -> None:
+    """Cancels a task, a batch or a list of them, except what has finished. Readers get `TaskCancelledError`.
 
     A running task gets a `KeyboardInterrupt`, or with `force` its worker is killed. With `recursive`, the
     tasks that it submitted are cancelled too.
     """
-    if not isinstance(ref, ObjectRef):
-        raise TypeError(f"cancel() takes an ObjectRef, not {type(ref).__name__}.")
-    _client_for([ref]).cancel(ref, bool(force), bool(recursive))
+    if not isinstance(refs, ObjectRef | Composite | list | tuple):
+        raise TypeError(f"cancel() takes an ObjectRef, a batch or a list of them, not {type(refs).__name__}.")
+    given = refs if isinstance(refs, list | tuple) else [refs]
+    # From the back, or each task that stops would make room for one that is about to be cancelled.
+    for handle in reversed([handle for it in given for handle in composite.handles_of(it)]):
+        _client_for([handle]).cancel(handle, bool(force), bool(recursive))
 
 
 def _client_for(refs: Sequence[object]) -> Client:
     """A handle that has outlived its session is an error, and no reason to start another."""
-    if session.current is None and isinstance(refs[0], ObjectRef):
-        refs[0]._check_usable()
+    if session.current is None and isinstance(refs[0], ObjectRef | Composite):
+        for handle in composite.handles_of(refs[0])[:1]:
+            handle._check_usable()
     return session.client()

@@ -157,6 +157,12 @@ def functions_of_running_task() -> list[FunctionType]:
     return [] if _entered is None else _entered._functions
 
 
+def running_function() -> tuple[Loaded, object]:
+    """That of the running task, and what stands for its call's set-ups, sent values and surroundings."""
+    assert _entered is not None
+    return _entered, tuple(it.group for it in _entered._received or ())
+
+
 def definitions() -> Iterator[type | FunctionType]:
     """The functions and classes that the running task has loaded."""
     if (loaded := _entered) is not None and (task := classes.running) is not None:

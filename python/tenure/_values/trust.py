@@ -31,7 +31,7 @@ _WITHOUT_PARTS = {
     *("datetime.date", "datetime.timedelta", "datetime.timezone", "zoneinfo.ZoneInfo"),
     *("decimal.Decimal", "fractions.Fraction", "uuid.UUID", "pathlib.PosixPath", "pathlib.PurePosixPath"),
     *("numpy.MaskedConstant", "polars.DataFrame", "polars.Series", "tenure.ObjectRef"),
-    *("pandas.NAType", "pandas.NaTType"),
+    *("pandas.NAType", "pandas.NaTType", "tenure.Timing"),
 }
 
 _WITH_PARTS = {

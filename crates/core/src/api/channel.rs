@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Job, NodeId, OwnerId, Printed, ProcessId,
-    Refusal, RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template,
+    Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Hint, Job, NodeId, OwnerId, Printed,
+    ProcessId, Refusal, RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template,
     TemplateId, View, Wanter, Warning, WorkerGroup,
 };
 
@@ -139,6 +139,8 @@ pub enum Request {
     GroupHandles(Vec<ResultId>),
     /// Answered at once by `Whereabouts`. It fetches nothing and rebuilds nothing.
     Whereabouts(RequestId, Vec<ResultId>),
+    /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
+    Hint(RequestId, Hint),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

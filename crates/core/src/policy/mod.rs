@@ -12,6 +12,7 @@
 //! | `fleet`, `runner_state` | which node has room for it |
 //! | `lanes` | nothing: it is the record of outstanding attempts, which `placement` keeps and the scheduler reads |
 //! | `locality`, `footprint`, `node_queues` | whether it should rather wait for the node that has its data |
+//! | `affinities` | whether it should wait for a worker that has built its per-worker objects |
 //! | `health` | which nodes are degraded or excluded |
 //! | `failures` | whether a node or the job is at fault when tasks fail |
 //! | `constraints` | which nodes one task should avoid or prefer |
@@ -31,6 +32,7 @@
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
+mod affinities;
 mod allocator;
 mod backups;
 mod chain_lengths;

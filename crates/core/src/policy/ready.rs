@@ -95,19 +95,26 @@ impl ReadyQueue {
     pub fn len(&self) -> usize {
         self.tasks.len()
     }
+
+    pub fn push(&mut self, task: ReadyTask) {
+        self.outflow = self.outflow.saturating_sub(2);
+        self.tasks.push(task);
+    }
+
+    pub fn pop(&mut self) -> Option<ReadyTask> {
+        self.outflow += 1;
+        self.tasks.pop()
+    }
 }
 
 impl Ready {
     pub fn push(&mut self, task: ReadyTask) {
-        let queue = self.queues.entry(QueueId::of(&task.template, task.constraints())).or_default();
-        queue.outflow = queue.outflow.saturating_sub(2);
-        queue.tasks.push(task);
+        self.queues.entry(QueueId::of(&task.template, task.constraints())).or_default().push(task);
     }
 
     pub fn pop(&mut self, id: QueueId) -> Option<ReadyTask> {
         let queue = self.queues.get_mut(&id)?;
-        let task = queue.tasks.pop();
-        queue.outflow += 1;
+        let task = queue.pop();
         if queue.tasks.is_empty() {
             self.queues.remove(&id);
         }

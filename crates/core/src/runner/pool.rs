@@ -186,7 +186,10 @@ impl Pool {
 
     /// The idle worker that such a task would get.
     pub fn idle_for(&self, template: &Template) -> Option<ProcessId> {
-        self.idle.get(&template.job.id)?.iter().copied().rfind(|id| self.workers[id].group == template.group)
+        let idle = self.idle.get(&template.job.id)?.iter().copied();
+        let mut alike = idle.filter(|id| self.workers[id].group == template.group);
+        // A build goes to the one that has been idle longest, since the others' next tasks may be on their way.
+        alike.clone().rfind(|id| self.workers[id].built.suits(template)).or_else(|| alike.next())
     }
 
     pub fn take_idle(&mut self, template: &Template, now: Time) -> Option<ProcessId> {

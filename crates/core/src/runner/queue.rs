@@ -182,6 +182,13 @@ impl Queue {
         line.range(Place { arrival: u64::MAX, ..place }..).next().map(|(place, _)| *place)
     }
 
+    /// This attempt and those behind it in its line, each with the time at which it joined.
+    pub fn line_from(&self, place: Place, template: &Template) -> impl Iterator<Item = (Place, Time)> {
+        let lines = self.jobs.get(&template.job.id).into_iter().flat_map(|share| &share.lines);
+        let line = lines.filter(|(needs, _)| *needs == template.needs);
+        line.flat_map(move |(_, line)| line.range(place..)).map(|(&place, &since)| (place, since))
+    }
+
     pub fn jobs(&self) -> usize {
         self.jobs.len()
     }

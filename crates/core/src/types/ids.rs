@@ -52,6 +52,10 @@ id! {
     FunctionId(u64)
 }
 id! {
+    /// A hash of the per-worker objects that a task is given, and of its group of workers.
+    Affinity(u64)
+}
+id! {
     /// One connection to the head, numbered by the shell.
     ConnectionId(u64)
 }

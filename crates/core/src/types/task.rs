@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, FunctionId, JobId, NodeId, TemplateId};
+use crate::{Affinity, Blob, FunctionId, JobId, NodeId, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 ///
@@ -58,6 +58,8 @@ pub struct Template {
     /// The node whose worker has the state that this task goes on from. The task can succeed nowhere else, so it waits for
     /// that node, however busy or silent it is, until the node leaves or is declared dead.
     pub home: Option<NodeId>,
+    /// Its tasks are quicker on a worker that has run one with the same affinity. This is only advice.
+    pub affinity: Option<Affinity>,
     /// `None` is no limit.
     pub max_retries: Option<u32>,
     /// How long an attempt may run, unless it is a rebuild.
@@ -81,6 +83,7 @@ impl Template {
             needs: Resources::cpus(1),
             group: None,
             home: None,
+            affinity: None,
             max_retries: None,
             timeout: None,
             spread: false,

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, JobId, Location, NodeId, OwnerId, Peer,
-    ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning, WorkerGroup,
+    AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, HintMessage, JobId, Location, NodeId, OwnerId,
+    Peer, ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning,
+    WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -221,6 +222,8 @@ pub enum Message {
 
     /// The sender is a driver, and has ended. The receiver tells a head, since the sender may have had none.
     Leaving,
+
+    Hint(HintMessage),
 }
 
 /// What is to become of all the tasks that descend from an attempt.

@@ -4,6 +4,7 @@
 
 mod allocation;
 mod dossier;
+mod hints;
 mod inquiry;
 mod ledger;
 mod limits;
@@ -15,6 +16,7 @@ mod window;
 
 pub use allocation::*;
 pub use dossier::*;
+pub use hints::*;
 pub use inquiry::*;
 pub use ledger::*;
 pub use limits::*;

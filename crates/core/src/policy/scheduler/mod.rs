@@ -5,6 +5,7 @@
 
 mod rotation;
 mod rounds;
+mod routing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use rounds::WINDOW_US;
 use smallvec::SmallVec;
 
 use super::absentees::Absentees;
+use super::affinities::Affinities;
 use super::backups::{Backup, BackupPlan, Watched};
 use super::claims::{Borrowing, Claims};
 use super::constraints::Constraints;
@@ -50,6 +52,7 @@ const ASK_SHARED_NODES_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Scheduler {
     ready: Ready,
     locality: Locality,
+    affinities: Affinities,
     fleet: Fleet,
     claims: Claims,
     /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
@@ -88,6 +91,7 @@ impl Scheduler {
         Self {
             ready: Ready::default(),
             locality: Locality::default(),
+            affinities: Affinities::default(),
             fleet: Fleet::new(me),
             claims: Claims::default(),
             cpu_by_job: Map::default(),
@@ -119,6 +123,7 @@ impl Scheduler {
         *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
         self.fleet.add_lane(node, &template.needs, now);
         self.fleet.on_sent(node, template.job.id, now);
+        self.on_routed_lane_started(node, template, now);
         demand
     }
 
@@ -720,6 +725,7 @@ impl Scheduler {
     ) -> Vec<Arc<Template>> {
         self.locality.queues.drop_stale(&mut is_waiting);
         self.stop_hopeless_waits(now);
+        self.stop_routing_hopeless(&mut is_waiting);
         self.ready.drop_stale(is_waiting);
         self.ready.take_warnings(now)
     }
@@ -738,7 +744,10 @@ impl Scheduler {
     }
 
     pub fn ready_tasks(&self) -> usize {
-        self.ready.len() + self.locality.queues.classes().map(|(_, class)| class.len()).sum::<usize>()
+        let routed: usize = self.affinities.waiting().map(|(_, count)| count).sum();
+        self.ready.len()
+            + routed
+            + self.locality.queues.classes().map(|(_, class)| class.len()).sum::<usize>()
     }
 
     fn claim_of(&self, template: &Template) -> ClaimId {
@@ -760,6 +769,7 @@ impl Scheduler {
     fn uncount(&mut self, node: NodeId, Lane { template, demand, footprint, ran_us, .. }: &Lane, now: Time) {
         footprint.iter().for_each(|footprint| self.locality.queues.expected.remove(footprint, node));
         self.fleet.remove_lane(node, &template.needs);
+        self.affinities.on_lane_ended(node, template, Some(*ran_us).filter(|&it| it > 0), now);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }

@@ -53,7 +53,10 @@ impl Scheduler {
         template: &Arc<Template>,
         constraints: Option<Arc<Constraints>>,
     ) {
-        self.ready.push(ReadyTask { ticket, template: template.clone(), constraints, footprint: None });
+        let task = ReadyTask { ticket, template: template.clone(), constraints, footprint: None };
+        if let Some(task) = self.enqueue_routed(task) {
+            self.ready.push(task);
+        }
     }
 
     /// `links` counts the tasks that wait in a chain behind one.
@@ -81,6 +84,12 @@ impl Scheduler {
 
     /// The next task and a node with room for it, if there are both.
     pub fn next(&mut self, round: &mut Round, has_copy: HasCopy) -> Option<(Ticket, Choice)> {
+        if round.tasks_left > 0
+            && let Some((node, task)) = self.next_routed(round.now)
+        {
+            round.tasks_left -= 1;
+            return Some((task.ticket, Choice { node, constraints: None, footprint: None }));
+        }
         loop {
             if round.open.is_empty() && !std::mem::replace(&mut round.has_balanced, true) {
                 self.balance(has_copy, round.now);
@@ -100,7 +109,8 @@ impl Scheduler {
     /// Says when another round is due, even if nothing happens meanwhile.
     pub fn end_round(&mut self, round: Round) -> Option<Time> {
         self.rotation.end_round(round.now);
-        if round.tasks_left == 0 { Some(round.now) } else { self.locality.next_theft() }
+        let due = self.locality.next_theft().into_iter().chain(self.next_routing_review(round.now)).min();
+        if round.tasks_left == 0 { Some(round.now) } else { due }
     }
 
     /// Improves on a choice from [`Self::next`], for a task that should go to another node each time.
@@ -121,7 +131,7 @@ impl Scheduler {
         now: Time,
     ) -> Option<Choice> {
         choice.footprint = Footprint::of(parts);
-        if choice.footprint.is_some() {
+        if choice.footprint.is_some() && template.affinity.is_none() {
             let (claim, constraints, ticket) =
                 (self.claim_of(template), choice.constraints.as_deref(), ticket());
             let kind = kind_of(template, &claim, constraints, &self.failures, &self.stragglers.times);
@@ -153,6 +163,7 @@ impl Scheduler {
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread
             && template.home.is_none()
+            && template.affinity.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
             && self.fleet.runner(node).is_some_and(|runner| runner.takes(doubled))
     }
@@ -238,6 +249,7 @@ impl Scheduler {
     pub fn waiting(&self) -> impl Iterator<Item = (&Arc<Template>, usize)> {
         let for_any = self.ready.queues().map(|(_, queue)| (&queue.first().template, queue.len()));
         for_any
+            .chain(self.affinities.waiting())
             .chain(self.locality.queues.classes().map(|(_, class)| (&class.any_task().template, class.len())))
     }
 
@@ -314,7 +326,7 @@ fn kind_of<'a>(
     }
 }
 
-fn constrained<'a>(
+pub(super) fn constrained<'a>(
     template: &'a Template,
     claim: &'a ClaimId,
     constraints: Option<&'a Constraints>,

@@ -1,0 +1,127 @@
+"""`Batch`, which is what `f.map` returns."""
+
+import bisect
+import itertools
+import operator
+from collections.abc import Callable, Iterator
+from typing import Any, Literal, SupportsIndex, TypeVar, overload
+
+from tenure._api.composite import Composite
+from tenure._api.remote import RemoteFunction, remote
+from tenure._api.results import get
+from tenure._batches import reduction
+from tenure._batches.harness import Harness
+from tenure._batches.parts import Failure, Part, checked, pick
+from tenure._batches.sizes import Pace
+from tenure._native import ObjectRef, note_doubt
+from tenure.exceptions import TaskError
+
+T = TypeVar("T")
+
+# It is never called. A task of one of this package's own functions would not be given its caller's state,
+# which it needs in order to load the values.
+_item: RemoteFunction[Any] = remote(operator.getitem)
+
+
+class Batch(Composite[list[T]]):
+    """The results of `f.map`, in order. It holds them all, as a list of handles would.
+
+    `get`, `wait`, `cancel` and `progress` take it, and so does another `map`.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        starts: list[int],
+        parts: list[ObjectRef[Part]],
+        length: int,
+        is_verified: bool = True,
+    ) -> None:
+        self._name, self._starts, self._parts, self._length = name, starts, parts, length
+        self._is_verified = is_verified
+        self._pace = Pace()
+        self._stored_items: object = None
+
+    def __len__(self) -> int:
+        return self._length
+
+    def __getitem__(self, index: SupportsIndex) -> ObjectRef[T]:
+        """A handle on one item's value. It costs a task, so use `values` or `map` for many."""
+        if not -self._length <= (at := operator.index(index)) < self._length:
+            raise IndexError(f"A batch of {self._length} items has no item {at}.")
+        at %= self._length
+        part = bisect.bisect_right(self._starts, at) - 1
+        task = _item.options(name=f"{self._name}[]", verify=self._is_verified)
+        handle: ObjectRef[T] = task.remote(Harness(pick, at - self._starts[part]), self._parts[part])
+        return handle
+
+    def __iter__(self) -> Iterator[ObjectRef[T]]:
+        """A handle on each item's value."""
+        return map(self.__getitem__, range(self._length))
+
+    @overload
+    def values(self, *, return_exceptions: Literal[False] = False) -> Iterator[T]: ...
+    @overload
+    def values(self, *, return_exceptions: bool) -> Iterator[T | TaskError]: ...
+    def values(self, *, return_exceptions: bool = False) -> Iterator[Any]:
+        """Yields the values in order, as they become ready. It has one part in memory at a time.
+
+        It raises when it comes to an item that has. With `return_exceptions` it yields that error instead.
+        """
+        for handle, size in zip(self._parts, self._sizes(), strict=True):
+            yield from self._values_of(handle, size, return_exceptions)
+
+    def reduce(self, function: Callable[[T, T], T] | RemoteFunction[Any], /) -> ObjectRef[T]:
+        """Combines the values in pairs, on the nodes, and returns a handle at once.
+
+        The function must be associative, and need not be commutative. The order in which it is applied
+        depends only on the batch's length, so a sum of floats is the same in every run.
+        """
+        task = function if isinstance(function, RemoteFunction) else remote(function)
+        if not self._length:
+            raise ValueError("An empty batch cannot be reduced.")
+        is_verified = self._is_verified and task._options.verify
+        task = task.options(name=f"{self._name}.reduce", num_returns=1, verify=is_verified)
+        return reduction.submit_tree(task, self._starts, self._parts)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Batch, (self._name, self._starts, self._parts, self._length, self._is_verified)
+
+    def __repr__(self) -> str:
+        return f"<batch of {self._length:,} items from {self._name}>"
+
+    def _sizes(self) -> list[int]:
+        return [stop - start for start, stop in itertools.pairwise([*self._starts, self._length])]
+
+    def _assemble(self, parts: list[Part]) -> list[T]:
+        values: list[T] = []
+        for part in parts:
+            values += checked(self._noted(part))
+        return values
+
+    def _values_of(self, handle: ObjectRef[Part], size: int, return_exceptions: bool) -> Iterator[Any]:
+        try:
+            values, has_failures, _ = self._noted(get(handle))
+        except TaskError as error:
+            if not return_exceptions:
+                raise
+            return itertools.repeat(error, size)
+        return _with_errors(values, return_exceptions) if has_failures else iter(values)
+
+    def _noted(self, part: Part) -> Part:
+        values, has_failures, timing = part
+        if timing is not None:
+            self._pace.note(len(values), timing.seconds)
+        if has_failures:  # An error's text names a node and a process, which differ in a task's next run.
+            note_doubt("its worker has been shown an error by the runtime")
+        return part
+
+
+def _with_errors(values: list[Any], return_exceptions: bool) -> Iterator[Any]:
+    for value in values:
+        if type(value) is not Failure:
+            yield value
+        elif return_exceptions:
+            yield value.error()
+        else:
+            raise value.error()

@@ -1,0 +1,181 @@
+"""The iterables that are given to `map`, and how each is cut into the arguments of parts."""
+
+import bisect
+import itertools
+import sys
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence, Sized
+from typing import Any, cast
+
+from tenure._api import session
+from tenure._batches.batch import Batch
+from tenure._batches.plan import Source
+from tenure._functions import loaded
+from tenure._interpreter import expiry
+from tenure._native import ObjectRef, checksum, unpickle
+from tenure._script_globals.data import is_of_the_job
+from tenure._script_globals.namespaces import Loads
+from tenure._values import circles, pickling
+
+Column = Batch[Any] | Sequence[Any]
+
+_LATEST_CALLS = 4
+
+_INLINE_BYTES = 256
+"""A piece that is no larger costs less among a task's arguments than as a result of its own."""
+
+
+def read(iterables: Sequence[Iterable[Any]]) -> tuple[list[Column], int]:
+    """Also returns the length, which is that of the shortest, as for the built-in `map`."""
+    if not iterables:
+        raise TypeError("map() needs at least one iterable. Give the fixed arguments by keyword.")
+    if ObjectRef in map(type, iterables):
+        raise TypeError("map() takes iterables by position. Give a handle that all items share by keyword.")
+    sliceable = Batch, range, getattr(sys.modules.get("numpy"), "ndarray", None)
+    length = min((len(it) for it in iterables if isinstance(it, Sized)), default=None)
+    columns: list[Any] = list(iterables)
+    others = [at for at, it in enumerate(iterables) if type(it) not in sliceable]
+    if len(others) == 1 or all(isinstance(it, Sized) for it in iterables):
+        for at in others:
+            columns[at] = list(itertools.islice(iterables[at], length))
+    elif others:  # Some may be endless, so they are read in step.
+        rows = list(itertools.islice(zip(*(iterables[at] for at in others), strict=False), length))
+        for position, at in enumerate(others):
+            columns[at] = [row[position] for row in rows]
+    return columns, min(map(len, columns))
+
+
+def needed_cuts(column: Column) -> Iterable[int]:
+    """Where a part must begin, for the sake of this column.
+
+    A handle is an input of the part's task, which fails if the handle has. So only neighbours that have the
+    same handle share a part.
+    """
+    if isinstance(column, Batch):
+        return column._starts
+    if type(column) is not list or ObjectRef not in map(type, column):
+        return ()
+    handles = [it if type(it) is ObjectRef else None for it in column]
+    return [at for at in range(1, len(handles)) if handles[at] != handles[at - 1]]
+
+
+class _Stored:
+    def __init__(self, handle: ObjectRef[Any]) -> None:
+        self.handle = handle
+
+
+class _Latest:
+    """Keeps the driver's latest items stored for a few seconds, since a loop may drop each batch at once."""
+
+    def __init__(self) -> None:
+        self._stored: deque[object] = deque(maxlen=_LATEST_CALLS)
+        self._is_in_use = False
+
+    def keep(self, stored: object) -> None:
+        self._stored.append(stored)
+        self._is_in_use = True
+        expiry.expire_soon(self)
+
+    def expire(self) -> bool:
+        was_in_use, self._is_in_use = self._is_in_use, False
+        if not was_in_use:
+            self._stored.clear()
+        return was_in_use
+
+
+_stored = weakref.WeakValueDictionary[object, _Stored]()
+"""By content. A book that is mapped in a hundred scenarios is stored once."""
+
+_latest = _Latest()
+
+
+class Packer:
+    """Copies the items of one call of `map`."""
+
+    def __init__(self) -> None:
+        self.stored: list[object] = []
+        """While these live, other calls use the same stored values for equal items."""
+        self.handles: set[ObjectRef[Any]] = set()
+        """Those that it has met, at any depth."""
+        self.classes: dict[int, type] = {}
+        """The script's classes that it has met, by `id`."""
+        self._shortcuts: dict[int, Callable[[object], Any]] = {}
+        """The reducers of plain classes, by `id`. The next list keeps those alive."""
+        self._records: list[type] = []
+
+    def argument(self, column: Column, span: range) -> tuple[Source, object]:
+        if isinstance(column, Batch):
+            part = bisect.bisect_right(column._starts, span.start) - 1
+            return span.start - column._starts[part], column._parts[part]
+        items = column[span.start : span.stop]
+        if type(items) is range:
+            return "items", items
+        if type(items[0]) is ObjectRef:
+            self.handles.add(items[0])
+            return "one value", items[0]
+        try:
+            pickled, is_plain = self._pickle(items)
+        except (TypeError, AttributeError, ValueError) as error:
+            error.add_note(f"It was raised while items {span.start} to {span[-1]} were pickled for map().")
+            raise
+        data, buffers, handles = pickled
+        # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of
+        # functions and classes, which must come before the task starts.
+        copy = items if buffers else data if is_plain else Loads(unpickle, data, None, handles)
+        is_small = not buffers and len(data) <= _INLINE_BYTES
+        return "pickled items" if copy is data else "items", copy if is_small else self._put(copy, pickled)
+
+    def store(self, value: object) -> ObjectRef[Any]:
+        return self._put(value, self._pickle(value)[0])
+
+    def _pickle(self, value: object) -> tuple[pickling.Pickled, bool]:
+        """Also says whether it has only built-in numbers, strings and containers."""
+        met: list[object] = []
+        token = pickling.on_definition.set(met.append)
+        try:
+            pickled = pickling.dump_value(value, self._pickler)
+        finally:
+            pickling.on_definition.reset(token)
+        self.handles.update(pickled[2])
+        self.classes.update(
+            (id(it), it) for it in met if isinstance(it, type) and it.__module__ == "__main__"
+        )
+        return pickled, not met and not pickled[2]
+
+    def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:
+        client, (data, buffers, handles) = session.client(), pickled
+        contents = map(checksum, (data, *map(bytes, buffers)))
+        key = client.session_key, *contents, *(it.binary() for it in handles)
+        stored = _stored.get(key) or _stored.setdefault(key, _Stored(client.put(value)))
+        if not self.stored and not loaded.is_worker:
+            _latest.keep(self.stored)
+        self.stored.append(stored)
+        return stored.handle
+
+    def _pickler(self, *args: Any, **kwargs: Any) -> pickling.ValuePickler:
+        """It is no subclass, since only that class itself pickles values as arguments."""
+        pickler = pickling.ValuePickler(*args, **kwargs)
+        pickler.dates_classes = False  # Equal items must have equal pickles.
+        own, shortcuts = weakref.ref(pickler), self._shortcuts
+
+        # The usual search for a special case takes ten times as long as pickling a small record.
+        def reduce(obj: object) -> Any:
+            if (shortcut := shortcuts.get(id(type(obj)))) is not None:
+                return shortcut(obj)
+            reduced = pickling.ValuePickler.reducer_override(cast(Any, own()), obj)
+            if reduced is NotImplemented and _is_record(kind := type(obj)):
+                self._records.append(kind)
+                shortcuts[id(kind)] = circles.reduce if circles.is_key(kind) else lambda _: NotImplemented
+            return reduced
+
+        pickler.__dict__["reducer_override"] = reduce
+        return pickler
+
+
+def _is_record(kind: type) -> bool:
+    """Whether it is the job's own class, and is derived from no library's."""
+    return is_of_the_job(kind) and all(
+        it in (object, tuple) or it.__module__ in ("abc", "typing") or is_of_the_job(it)
+        for it in kind.__mro__
+    )

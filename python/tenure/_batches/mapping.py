@@ -1,0 +1,72 @@
+"""The caller's side of `f.map`: it submits every part before it returns."""
+
+import itertools
+from collections.abc import Iterable, Sequence
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from tenure._api import session
+from tenure._api.options import Options, whole_number
+from tenure._api.remote import RemoteFunction
+from tenure._batches import columns, sizes
+from tenure._batches.batch import Batch
+from tenure._batches.harness import Harness
+from tenure._batches.plan import Fixed, Submitter
+from tenure._batches.running import run_part
+from tenure._functions import loaded
+
+_paces = WeakKeyDictionary[object, sizes.Pace]()
+
+
+def submit_map(
+    function: RemoteFunction[Any],
+    iterables: Sequence[Iterable[Any]],
+    keywords: dict[str, Any],
+    chunksize: int | None,
+) -> Batch[Any]:
+    chunksize = _checked_size(chunksize, function._options)
+    table, length = columns.read(iterables)
+    function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
+    # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
+    name = f"{function._options.name or function._function.name}.map"
+    function = function.options(name=name)
+    # A task's batch must be cut alike in each of its runs, since the task may return it.
+    pace = sizes.Pace() if loaded.is_worker else _paces.setdefault(function._function, sizes.Pace())
+    starts = _starts(table, length, chunksize, pace)
+    spans = list(itertools.starmap(range, itertools.pairwise([*starts, length])))
+
+    client, packer = session.client(), columns.Packer()
+    packed = [[packer.argument(column, span) for column in table] for span in spans]
+    classes, items = list(packer.classes.values()), [it for it in table if type(it) is list]
+    template, code, options = function._freeze(client, (*keywords.values(), *packer.handles, *classes), items)
+    may_split = chunksize is None and len(spans) < length
+    fixed = Fixed(keywords, classes, packer.store(code) if may_split else None, options)
+    submitter = Submitter(client, template, client.put(Harness(run_part, fixed)), fixed.inputs())
+    parts = [
+        submitter.submit(span, it, may_raise=len(span) == 1) for span, it in zip(spans, packed, strict=True)
+    ]
+    batch = Batch[Any](name, starts, parts, length, options.verify)
+    batch._pace, batch._stored_items = pace, packer.stored
+    return batch
+
+
+def _checked_size(chunksize: int | None, options: Options) -> int | None:
+    if options.num_returns != 1:
+        raise ValueError(f"map() needs num_returns=1, not {options.num_returns}. Return a tuple instead.")
+    if chunksize is not None:
+        chunksize = whole_number(1, 2**63)("chunksize", chunksize)
+    if options.timeout is None and not options.retry_exceptions:
+        return chunksize
+    if chunksize not in (None, 1):
+        raise ValueError(
+            "With timeout or retry_exceptions, each item is a task of its own, so chunksize can only be 1."
+        )
+    return 1
+
+
+def _starts(table: list[columns.Column], length: int, chunksize: int | None, pace: sizes.Pace) -> list[int]:
+    """The index of each part's first item."""
+    cuts = set[int]().union(*map(columns.needed_cuts, table))
+    if chunksize is not None or not any(isinstance(it, Batch) for it in table):
+        cuts.update(range(0, length, chunksize or sizes.part_size(length, pace)))
+    return sorted(it for it in cuts if it < length)

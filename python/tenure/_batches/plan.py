@@ -1,0 +1,57 @@
+"""What a part's task is told, and the one place where such a task is submitted.
+
+Its own arguments are built-in values and handles, since each class among them doubles the cost of a call.
+"""
+
+import marshal
+from collections.abc import Sequence
+from typing import Any, Literal, NamedTuple
+
+from tenure._api.options import Options
+from tenure._batches.harness import Harness
+from tenure._batches.parts import Part
+from tenure._native import Client, Code, ObjectRef, Template
+
+Source = Literal["items", "pickled items", "one value"] | int
+"""What one of the task's arguments is: a sequence, its pickle, a value that all the items share, or a part of
+another batch. For the last, this is the position in that part of the first item."""
+
+
+class Fixed(NamedTuple):
+    """What all the parts of a batch are given. It is stored once, as the settings of their harness."""
+
+    keywords: dict[str, Any]
+    """The handles among these are also the task's inputs."""
+    classes: list[type]
+    """The items' classes as they are at the call, since the items may have been stored for an earlier one."""
+    code: ObjectRef[Code] | None
+    """The caller's own pickle of the function, for a part's children. `None` if no part may be split."""
+    options: Options
+
+    def inputs(self) -> dict[str, ObjectRef[Any]]:
+        return {key: it for key, it in self.keywords.items() if type(it) is ObjectRef}
+
+
+Shared = tuple[ObjectRef[Harness], dict[int, ObjectRef[Any]]]
+"""Handles on the arguments that a part's items share, for loading them again or passing them on."""
+
+
+class Submitter(NamedTuple):
+    """The caller's state was checked when the template was taken, and the template has it as it was then."""
+
+    client: Client
+    template: Template
+    harness: ObjectRef[Harness]
+    inputs: dict[str, ObjectRef[Any]]
+
+    def submit(self, items: range, columns: Sequence[tuple[Source, Any]], may_raise: bool) -> ObjectRef[Part]:
+        """The range is among the arguments, so a rebuild covers the same items.
+
+        With `may_raise`, the task has one item, whose exception is then the task's own.
+        """
+        sources, arguments = zip(*columns, strict=True)
+        by_position = {at: it for at, (source, it) in enumerate(columns) if source == "one value"}
+        shared: Shared | None = None if may_raise else (self.harness, by_position)
+        args = self.harness, items.start, items.stop, marshal.dumps(sources, 0), shared, *arguments
+        part: ObjectRef[Part] = self.client.submit(self.template, args, self.inputs, lambda: True)
+        return part

@@ -1,0 +1,70 @@
+"""`Batch.reduce`, whose tree depends only on the number of items.
+
+Items 0 and 1 are combined, and 2 and 3, and then those two values, and so on: each *block* of 2**k items that
+starts at a multiple of 2**k has one value. A task reduces its range to the largest blocks that lie within it,
+and leaves the rest to a task that has the neighbouring ranges too. The blocks that remain at the end, one for
+each bit of the length, are combined from the right. So a sum of floats is the same however it was cut.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from tenure._api import session
+from tenure._api.remote import RemoteFunction
+from tenure._batches.harness import Harness
+from tenure._batches.parts import Part, checked
+from tenure._native import ObjectRef
+
+Combine = Callable[[Any, Any], Any]
+
+Block = tuple[int, int, Any]
+"""The index of its first item, its number of items, and its value."""
+
+_FAN_IN = 16
+
+
+def submit_tree(
+    function: RemoteFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
+) -> ObjectRef[Any]:
+    client = session.client()
+    template, *_ = function._freeze(client, (), ())
+
+    def submit(*args: object) -> Any:
+        return client.submit(template, args, {}, lambda: True)
+
+    leaf = client.put(Harness(_reduce_part, None))
+    level = [submit(leaf, start, part) for start, part in zip(starts, parts, strict=True)]
+    while len(level) > _FAN_IN:
+        groups = (level[at : at + _FAN_IN] for at in range(0, len(level), _FAN_IN))
+        level = [submit(Harness(_merge, False), *it) for it in groups]
+    root: ObjectRef[Any] = submit(Harness(_merge, True), *level)
+    return root
+
+
+def _reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
+    values, size = checked(part), 1
+    left: list[Block] = []
+    right: list[Block] = []
+    while values:
+        if start // size % 2:
+            left.append((start, size, values[0]))
+            start, values = start + size, values[1:]
+        if len(values) % 2:
+            right.append((start + (len(values) - 1) * size, size, values[-1]))
+        values, size = [combine(a, b) for a, b in zip(values[::2], values[1::2], strict=False)], 2 * size
+    return left + right[::-1]
+
+
+def _merge(combine: Combine, is_root: bool, *ranges: list[Block]) -> Any:
+    stack: list[Block] = []
+    for blocks in ranges:
+        for start, size, value in blocks:
+            while stack and stack[-1][1] == size and start // size % 2:
+                start, size, value = start - size, 2 * size, combine(stack.pop()[2], value)
+            stack.append((start, size, value))
+    if not is_root:
+        return stack
+    value = stack.pop()[2]
+    while stack:
+        value = combine(stack.pop()[2], value)
+    return value

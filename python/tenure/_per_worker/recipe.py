@@ -1,0 +1,51 @@
+"""The caller's side: the handle, and the value behind it."""
+
+import inspect
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any, TypeVar
+
+from tenure._api.remote import RemoteFunction, check_signature
+from tenure._api.results import put
+from tenure._native import ObjectRef
+
+T = TypeVar("T")
+
+Call = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
+
+
+class Recipe(SimpleNamespace):
+    """Every task that is given the handle loads this, so the builder and its arguments are stored apart.
+
+    Its base class lets `put` find the inner handle, and so follow the script's globals that the builder uses.
+    """
+
+    def __init__(self, name: str, call: ObjectRef[Call]) -> None:
+        self._name, self._call = name, call
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Recipe, (self._name, self._call)
+
+    def __getattr__(self, attribute: str) -> Any:
+        raise AttributeError(
+            f"{self!r} has no attribute {attribute!r}. The object is built only for a task that is given "
+            "the handle itself as an argument."
+        )
+
+    def __repr__(self) -> str:
+        return f"<unbuilt tenure.per_worker({self._name})>"
+
+
+def per_worker(builder: Callable[..., T], /, *args: Any, **kwargs: Any) -> ObjectRef[T]:
+    """Returns a handle that arrives in a task as `builder(*args, **kwargs)`, which each worker calls once.
+
+    The object is never pickled, and a task must leave it unchanged. Handles among the arguments arrive as
+    their values. Workers drop the object once the handle is freed.
+    """
+    if isinstance(builder, RemoteFunction) or not callable(builder) or inspect.iscoroutinefunction(builder):
+        raise TypeError(f"per_worker() takes an ordinary function or a class, not {builder!r}.")
+    name = getattr(builder, "__name__", type(builder).__name__)
+    check_signature(builder, name, args, kwargs)
+    handle: ObjectRef[Any] = put(Recipe(name, put((builder, args, kwargs))))
+    handle._mark_as_recipe()
+    return handle
