@@ -9,9 +9,10 @@ worker had.
 import builtins
 import functools
 import inspect
+import math
 import os
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
 
@@ -45,6 +46,15 @@ class _Pickled(NamedTuple):
     code: Code
     sending: Sending
     templates: dict[Options, Template]
+
+
+class Frozen(NamedTuple):
+    """A function with its options and its caller's state, as they were at one time."""
+
+    template: Template
+    sending: Sending
+    code: Code
+    options: Options
 
 
 class _Function:
@@ -288,13 +298,14 @@ class RemoteFunction(Generic[Handles_co]):
 
         return submit_map(self, iterables, fixed, chunksize)
 
-    def _freeze(
-        self, client: Client, arguments: tuple[object, ...], items: Iterable[object]
-    ) -> tuple[Template, Code, Options]:
-        """Checks the caller's state once, for many calls. All their handles are inside `arguments`."""
+    def _freeze(self, client: Client, arguments: tuple[object, ...]) -> Iterator[Frozen]:
+        """Checks the caller's state once, for many calls. The last that it yields is good for them all.
+
+        Their arguments are to be pickled in each turn, since the last check comes after that.
+        """
         if (code := sender.current) is not None:
             code.note_call()
-        function, new_from = self._function, next(numbers)
+        function, new_from = self._function, math.inf
         while True:
             function.look_for_changes()
             template, sending = function.template(client, self._options)
@@ -302,11 +313,13 @@ class RemoteFunction(Generic[Handles_co]):
             function.note_user(self)
             if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
                 continue
-            has_variables = not puts.by_handle or function.has_variables_for(arguments, sending)
-            if has_variables and sending.is_current(new_from):
-                if sending.keys or (caller.reader.keys and sending.has_state):
-                    keys.check(sending.keys, (*arguments, *items))
-                return template, pickled.code, _with_group(self._options, sending)
+            if sending.keys or (caller.reader.keys and sending.has_state):
+                keys.check(sending.keys, arguments)
+            if not puts.by_handle or function.has_variables_for(arguments, sending):
+                yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
+                if sending.is_current(new_from):
+                    return
+                new_from = min(new_from, next(numbers))
 
     @overload
     def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...

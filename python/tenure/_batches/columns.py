@@ -5,8 +5,8 @@ import itertools
 import sys
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence, Sized
-from typing import Any, cast
+from collections.abc import Iterable, Sequence, Sized
+from typing import Any
 
 from tenure._api import session
 from tenure._batches.batch import Batch
@@ -14,9 +14,9 @@ from tenure._batches.plan import Source
 from tenure._functions import loaded
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
-from tenure._script_globals.data import is_of_the_job
-from tenure._script_globals.namespaces import Loads
-from tenure._values import circles, pickling
+from tenure._script_globals import arguments
+from tenure._values import pickling
+from tenure._values.stand_ins import Loads
 
 Column = Batch[Any] | Sequence[Any]
 
@@ -96,13 +96,12 @@ class Packer:
     def __init__(self) -> None:
         self.stored: list[object] = []
         """While these live, other calls use the same stored values for equal items."""
-        self.handles: set[ObjectRef[Any]] = set()
-        """Those that it has met, at any depth."""
-        self.classes: dict[int, type] = {}
+        self.definitions: dict[int, object] = {}
         """The script's classes that it has met, by `id`."""
-        self._shortcuts: dict[int, Callable[[object], Any]] = {}
-        """The reducers of plain classes, by `id`. The next list keeps those alive."""
-        self._records: list[type] = []
+
+    def arguments(self, table: list[Column], spans: list[range]) -> list[list[tuple[Source, object]]]:
+        """For each part, one for each column."""
+        return [[self.argument(column, span) for column in table] for span in spans]
 
     def argument(self, column: Column, span: range) -> tuple[Source, object]:
         if isinstance(column, Batch):
@@ -112,7 +111,6 @@ class Packer:
         if type(items) is range:
             return "items", items
         if type(items[0]) is ObjectRef:
-            self.handles.add(items[0])
             return "one value", items[0]
         try:
             pickled, is_plain = self._pickle(items)
@@ -130,17 +128,10 @@ class Packer:
         return self._put(value, self._pickle(value)[0])
 
     def _pickle(self, value: object) -> tuple[pickling.Pickled, bool]:
-        """Also says whether it has only built-in numbers, strings and containers."""
+        """Also says whether it has neither handles nor any of the script's code."""
         met: list[object] = []
-        token = pickling.on_definition.set(met.append)
-        try:
-            pickled = pickling.dump_value(value, self._pickler)
-        finally:
-            pickling.on_definition.reset(token)
-        self.handles.update(pickled[2])
-        self.classes.update(
-            (id(it), it) for it in met if isinstance(it, type) and it.__module__ == "__main__"
-        )
+        pickled = arguments.dump(value, undated=met)
+        self.definitions.update((id(it), it) for it in met if isinstance(it, type))
         return pickled, not met and not pickled[2]
 
     def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:
@@ -152,30 +143,3 @@ class Packer:
             _latest.keep(self.stored)
         self.stored.append(stored)
         return stored.handle
-
-    def _pickler(self, *args: Any, **kwargs: Any) -> pickling.ValuePickler:
-        """It is no subclass, since only that class itself pickles values as arguments."""
-        pickler = pickling.ValuePickler(*args, **kwargs)
-        pickler.dates_classes = False  # Equal items must have equal pickles.
-        own, shortcuts = weakref.ref(pickler), self._shortcuts
-
-        # The usual search for a special case takes ten times as long as pickling a small record.
-        def reduce(obj: object) -> Any:
-            if (shortcut := shortcuts.get(id(type(obj)))) is not None:
-                return shortcut(obj)
-            reduced = pickling.ValuePickler.reducer_override(cast(Any, own()), obj)
-            if reduced is NotImplemented and _is_record(kind := type(obj)):
-                self._records.append(kind)
-                shortcuts[id(kind)] = circles.reduce if circles.is_key(kind) else lambda _: NotImplemented
-            return reduced
-
-        pickler.__dict__["reducer_override"] = reduce
-        return pickler
-
-
-def _is_record(kind: type) -> bool:
-    """Whether it is the job's own class, and is derived from no library's."""
-    return is_of_the_job(kind) and all(
-        it in (object, tuple) or it.__module__ in ("abc", "typing") or is_of_the_job(it)
-        for it in kind.__mro__
-    )

@@ -22,7 +22,7 @@ class Fixed(NamedTuple):
 
     keywords: dict[str, Any]
     """The handles among these are also the task's inputs."""
-    classes: list[type]
+    definitions: list[object]
     """The items' classes as they are at the call, since the items may have been stored for an earlier one."""
     code: ObjectRef[Code] | None
     """The caller's own pickle of the function, for a part's children. `None` if no part may be split."""

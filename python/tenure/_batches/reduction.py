@@ -27,10 +27,10 @@ def submit_tree(
     function: RemoteFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
 ) -> ObjectRef[Any]:
     client = session.client()
-    template, *_ = function._freeze(client, (), ())
+    *_, frozen = function._freeze(client, ())
 
     def submit(*args: object) -> Any:
-        return client.submit(template, args, {}, lambda: True)
+        return client.submit(frozen.template, args, {}, lambda: True)
 
     leaf = client.put(Harness(_reduce_part, None))
     level = [submit(leaf, start, part) for start, part in zip(starts, parts, strict=True)]

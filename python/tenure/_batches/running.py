@@ -17,7 +17,7 @@ from tenure._batches import sizes, splitting
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
 from tenure._batches.plan import Fixed, Shared, Source, Submitter
 from tenure._native import ObjectRef, is_disrupted, unpickle
-from tenure._script_globals.contents import PickleWatch
+from tenure._script_globals.watch import Watch
 from tenure.exceptions import ObjectStoreFullError
 
 
@@ -78,7 +78,7 @@ class _Run:
     def all_items(self, shared: Shared) -> Part:
         began, self._shared = time.perf_counter(), shared
         keys = [it for it in self._given if type(it) is str or it in shared[1]]
-        watch = PickleWatch(follows_code=False)
+        watch = Watch(follows_code=False)
         watch.begin(*(self._given[it] for it in keys if it not in self._built))
         # Most functions that change an argument do so at once, and then no item has to run twice.
         self._run(self._with_keywords(), 1)

@@ -2,23 +2,21 @@
 
 import inspect
 from collections.abc import Callable
-from types import SimpleNamespace
 from typing import Any, TypeVar
 
+from tenure._api import session
 from tenure._api.remote import RemoteFunction, check_signature
 from tenure._api.results import put
 from tenure._native import ObjectRef
+from tenure._script_globals import puts
 
 T = TypeVar("T")
 
 Call = tuple[Callable[..., Any], tuple[Any, ...], dict[str, Any]]
 
 
-class Recipe(SimpleNamespace):
-    """Every task that is given the handle loads this, so the builder and its arguments are stored apart.
-
-    Its base class lets `put` find the inner handle, and so follow the script's globals that the builder uses.
-    """
+class Recipe:
+    """Every task that is given the handle loads this, so the builder and its arguments are stored apart."""
 
     def __init__(self, name: str, call: ObjectRef[Call]) -> None:
         self._name, self._call = name, call
@@ -46,6 +44,7 @@ def per_worker(builder: Callable[..., T], /, *args: Any, **kwargs: Any) -> Objec
         raise TypeError(f"per_worker() takes an ordinary function or a class, not {builder!r}.")
     name = getattr(builder, "__name__", type(builder).__name__)
     check_signature(builder, name, args, kwargs)
-    handle: ObjectRef[Any] = put(Recipe(name, put((builder, args, kwargs))))
+    # The recipe is put as if it were the inner handle, so calls follow the globals that the builder uses.
+    handle = puts.put(lambda call: session.client().put(Recipe(name, call)), put((builder, args, kwargs)))
     handle._mark_as_recipe()
     return handle

@@ -37,10 +37,12 @@ class _Pickler(ValuePickler):
     skips_new = watches_torch = parts_frames = True
     guarded_arrays = ("memmap",)  # A plain array is read-only anyway.
 
-    def __init__(self, kept: dict[Any, list[object]], file: io.BytesIO, **options: Any) -> None:
+    def __init__(
+        self, kept: dict[Any, list[object]], file: io.BytesIO, is_dated: bool, **options: Any
+    ) -> None:
         """It adds to `kept` the script's classes and functions, each with the values that it brings."""
         super().__init__(file, **options)
-        self._kept, self._file = kept, file
+        self._kept, self._file, self.dates_classes = kept, file, is_dated
 
     def reduce_class(self, cls: type) -> Any:
         if callable(note := purpose.get()):
@@ -61,7 +63,7 @@ class _Pickler(ValuePickler):
                 name: it for name, it in slots["__globals__"].items() if name not in brought.names
             }
         self._kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
-        state = (attributes, slots), classes.now()
+        state = (attributes, slots), classes.now() if self.dates_classes else 0
         return _make_function, (classes.running is None, *arguments), state, None, None, _set_state
 
 
@@ -81,16 +83,23 @@ class _SecondPickler(_Pickler):
         super().dump(value)
 
 
-def dump(value: object) -> Pickled:
-    """Only the first pickle shows whether the value has the script's code, and what that keeps."""
+def dump(value: object, undated: list[Any] | None = None) -> Pickled:
+    """Only the first pickle shows whether the value has the script's code, and what that keeps.
+
+    With `undated`, equal values have equal pickles. The script's classes and functions are added to that
+    list, and the caller must also send the classes in a dated pickle, so that they count as the newest.
+    """
     by_definition: dict[Any, list[object]] = {}
-    pickled = dump_value(value, functools.partial(_Pickler, by_definition))
+    pickled = dump_value(value, functools.partial(_Pickler, by_definition, is_dated=undated is None))
     if not by_definition:
         return pickled
+    if undated is not None:
+        undated += by_definition
     keeps_nans = stand_ins.may_have_nan(pickled[0]) and _has_a_modules_nan(list(by_definition.values()))
     if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
         return pickled
-    data, buffers, handles = dump_value(value, functools.partial(_SecondPickler, levels, keeps_nans))
+    pickler = functools.partial(_SecondPickler, levels, keeps_nans, is_dated=undated is None)
+    data, buffers, handles = dump_value(value, pickler)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))
         data = dump_value(call)[0] + private_memory.MARK * data.endswith(private_memory.MARK)
