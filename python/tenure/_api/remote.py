@@ -9,9 +9,10 @@ worker had.
 import builtins
 import functools
 import inspect
+import math
 import os
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
 
@@ -24,11 +25,14 @@ from tenure._functions import loaded
 from tenure._functions.sending import Sending, numbers
 from tenure._interpreter import expiry, lazy_annotations, unsupported
 from tenure._native import Client, Code, ObjectRef, Template
-from tenure._script_globals import keys, puts
+from tenure._script_globals import anchors, keys, puts
 from tenure._script_globals.watch import Watch
 from tenure._state import caller, history, references
 from tenure._values import classes
 from tenure._values.digests import Uncompared
+
+if TYPE_CHECKING:
+    from tenure._batches import Batch
 
 R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
@@ -44,6 +48,15 @@ class _Pickled(NamedTuple):
     templates: dict[Options, Template]
 
 
+class Frozen(NamedTuple):
+    """A function with its options and its caller's state, as they were at one time."""
+
+    template: Template
+    sending: Sending
+    code: Code
+    options: Options
+
+
 class _Function:
     """What is worth remembering of a callable, shared by all its sets of options."""
 
@@ -54,6 +67,7 @@ class _Function:
         self.given = puts.Given()
         """The variables that the script has changed since it `put` a value that mentions them."""
         self._inherited, self._own = self.given, puts.Brought()
+        self._anchored = anchors.Wanted()
         self.accepted_shapes: set[object] = set()
         self._pickled_in: object = None
         self._pickled: _Pickled | None = None
@@ -74,15 +88,7 @@ class _Function:
         return getattr(function, "__name__", type(function).__name__)
 
     def check_call(self, shape: object, args: tuple[object, ...], kwargs: dict[str, object]) -> None:
-        try:
-            signature = lazy_annotations.signature_of(self.function)
-        except (TypeError, ValueError):
-            pass  # Some built-in functions do not publish one.
-        else:
-            try:
-                signature.bind(*args, **kwargs)
-            except TypeError as error:
-                raise TypeError(f"{self.name}{signature} cannot be called like this: {error}") from None
+        check_signature(self.function, self.name, args, kwargs)
         self.accepted_shapes.add(shape)
 
     def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
@@ -113,7 +119,7 @@ class _Function:
             return True
         if (call := puts.Call(records, arguments)).key in sending.checked:
             return True
-        if (given := call.to_give(sending.given, self._own, now)) != sending.given:
+        if (given := call.to_give(sending.given, self._own, now, sending.globals)) != sending.given:
             self.given, self.sending = given, None
             return False
         sending.checked.add(call.key)
@@ -126,6 +132,7 @@ class _Function:
         if (sending := self.sending) is None:
             return
         if sending.watch.has_changed():
+            sending.check_labels()
             # Even if the new value equals the old, since tasks may have changed their copies of that.
             self._drop_pickle()
         elif sending.is_outdated:
@@ -164,7 +171,7 @@ class _Function:
     def _pickle_if_needed(self) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
             self.given = puts.that_can_travel(self.given | self._inherited)
-            sending = Sending(self.function, self.given)
+            sending = Sending(self.function, self.given, self._anchored)
             code = Code(sending, self.name, self._identity, classes.now())
             if sending.may_be_reset:
                 # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
@@ -181,6 +188,19 @@ class _Function:
             if self.expires:
                 loaded.at_end.append(self._end_with_task)
         return known
+
+
+def check_signature(
+    function: Callable[..., object], name: str, args: tuple[object, ...], kwargs: dict[str, object]
+) -> None:
+    try:
+        signature = lazy_annotations.signature_of(function)
+    except (TypeError, ValueError):
+        return  # Some built-in functions do not publish one.
+    try:
+        signature.bind(*args, **kwargs)
+    except TypeError as error:
+        raise TypeError(f"{name}{signature} cannot be called like this: {error}") from None
 
 
 def _with_group(options: Options, sending: Sending) -> Options:
@@ -256,10 +276,50 @@ class RemoteFunction(Generic[Handles_co]):
             if not puts.by_handle or self._function.has_variables_for((*args, *kwargs.values()), known[1]):
                 check = known[1].is_current
                 check = check if new_from is None else functools.partial(check, new_from)
-                handles = client.submit(known[0], args, kwargs, check)
+                handles = known[1].submit(client.submit, known[0], args, kwargs, check)
                 if handles is NotImplemented and new_from is None:
                     new_from = next(numbers)
         return handles
+
+    def map(
+        self: "RemoteFunction[ObjectRef[R]]",
+        /,
+        *iterables: Iterable[Any],
+        chunksize: int | None = None,
+        **fixed: Any,
+    ) -> "Batch[R]":
+        """Calls the function for each item, many in each task, and returns without waiting for any.
+
+        Iterables go by position, as for the built-in `map`, and arguments that all items share by keyword.
+        Handles among either arrive as their values, and so do the items of another batch. `chunksize` is
+        how many items each task runs. By default the runtime chooses that.
+        """
+        from tenure._batches import submit_map  # That package is built on this one.
+
+        return submit_map(self, iterables, fixed, chunksize)
+
+    def _freeze(self, client: Client, arguments: tuple[object, ...]) -> Iterator[Frozen]:
+        """Checks the caller's state once, for many calls. The last that it yields is good for them all.
+
+        Their arguments are to be pickled in each turn, since the last check comes after that.
+        """
+        if (code := sender.current) is not None:
+            code.note_call()
+        function, new_from = self._function, math.inf
+        while True:
+            function.look_for_changes()
+            template, sending = function.template(client, self._options)
+            pickled = function._pickled
+            function.note_user(self)
+            if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
+                continue
+            if sending.keys or (caller.reader.keys and sending.has_state):
+                keys.check(sending.keys, arguments)
+            if not puts.by_handle or function.has_variables_for(arguments, sending):
+                yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
+                if sending.is_current(new_from):
+                    return
+                new_from = min(new_from, next(numbers))
 
     @overload
     def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...

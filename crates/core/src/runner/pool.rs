@@ -186,11 +186,10 @@ impl Pool {
 
     /// The idle worker that such a task would get.
     pub fn idle_for(&self, template: &Template, is_confined: bool) -> Option<ProcessId> {
-        self.idle
-            .get(&template.job.id)?
-            .iter()
-            .copied()
-            .rfind(|id| self.workers[id].suits(template, is_confined))
+        let idle = self.idle.get(&template.job.id)?.iter().copied();
+        let mut alike = idle.filter(|id| self.workers[id].suits(template, is_confined));
+        // A build goes to the one that has been idle longest, since the others' next tasks may be on their way.
+        alike.clone().rfind(|id| self.workers[id].built.suits(template)).or_else(|| alike.next())
     }
 
     pub fn take_idle(&mut self, template: &Template, is_confined: bool, now: Time) -> Option<ProcessId> {
