@@ -1,4 +1,6 @@
-# K21: a driver that is killed while the head is cut off keeps its workers until long after the cut (open)
+# K21: a driver that is killed while the head is cut off keeps its workers until long after the cut (fixed)
+
+Closed by [leases](../leases.md): its tasks end within 25 s, with or without a head.
 
 **Open.** It costs CPUs and memory for a while.
 

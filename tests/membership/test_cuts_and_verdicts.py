@@ -240,6 +240,14 @@ def compute_and_write(path, held_on, rows=50):
     write_rows(open_natively(path), rows, 0.3 if is_held else 0)
 
 
+def stays_whole(path, seconds):
+    """An earlier attempt that was still running would reopen the file as soon as it may go on."""
+    written = path.stat().st_mtime_ns
+    flag("go on").touch()
+    time.sleep(seconds)
+    assert (path.stat().st_size, path.stat().st_mtime_ns) == (50, written)
+
+
 def an_attempt_opens_its_file_behind_a_cut():
     stage = Stage(0, networked=True)
     node, path = stage.add_node(), flag("rows")
@@ -249,15 +257,13 @@ def an_attempt_opens_its_file_behind_a_cut():
     heal = stage.unplug(node)
     stage.cluster.add_node(2, host=host.address, prefix=host.prefix)
     tenure.get(result, timeout=60)
-    time.sleep(7)  # for the verdict
-    flag("go on").touch()
-    wait_until(lambda: path.stat().st_size < 50, 10, "the file to be opened again")
+    stays_whole(path, 2)
     heal()
-    wait_until(lambda: path.stat().st_size == 50, 18, "the file to be whole")
+    stays_whole(path, 5)
 
 
 def test_an_attempt_that_was_running_when_its_node_was_cut_off_leaves_its_file_whole(sandboxed):
-    """It opens the file after its task has succeeded elsewhere. Its node then hears its own verdict."""
+    """It would open the file after its task has succeeded elsewhere."""
     sandboxed(an_attempt_opens_its_file_behind_a_cut)
 
 
@@ -286,19 +292,16 @@ def an_attempt_writes_while_its_node_is_stopped(write):
     stage.add_node()
     tenure.get(result, timeout=60)
     wait_until(lambda: stage.live_nodes() == 1, 30, "the verdict")
-    flag("go on").touch()
-    wait_until(lambda: path.stat().st_size < 50, 10, "the file to be opened again")
+    stays_whole(path, 2)
     node.process.resume()
-    wait_until(lambda: path.stat().st_size == 50, 7, "the file to be whole")
+    stays_whole(path, 2)
 
 
-@pytest.mark.xfail(reason="W70", strict=True)
 def test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole(sandboxed):
-    """It has closed the file between two parts, so its node cannot see that it is unfinished."""
     sandboxed(an_attempt_writes_while_its_node_is_stopped, "compute_and_append")
 
 
-def test_a_dead_nodes_attempt_whose_subprocess_has_reopened_its_file_leaves_it_whole(sandboxed):
+def test_a_dead_nodes_attempt_whose_subprocess_would_reopen_its_file_leaves_it_whole(sandboxed):
     sandboxed(an_attempt_writes_while_its_node_is_stopped, "write_in_a_subprocess")
 
 
@@ -337,7 +340,7 @@ def write_or_die(first_node, ending):
             wait_until(flag("reopened").exists, 30, "the second attempt")
         elif not flag("reopened").exists():
             flag("reopened").touch()
-            time.sleep(600 if ending == "hangs" else 60 if "node" in ending else 3)
+            time.sleep(60 if "node" in ending else 3)
             if ending == "raises":
                 raise OSError("the second attempt")
             os._exit(1)
@@ -345,15 +348,14 @@ def write_or_die(first_node, ending):
             file.write(b"\n" * 50)
 
 
-def a_repeat_dies_with_its_file_open(ending, may_race=""):
+def a_repeat_dies_with_its_file_open(ending):
     stage = Stage(0)
     node = stage.add_node()
-    racing = {"backup": may_race != "never"} if may_race else {}
-    result = submit(write_or_die, node.name, ending, retry_exceptions=True, **racing)
+    result = submit(write_or_die, node.name, ending, retry_exceptions=True)
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
     second = stage.add_node()
-    wait_until(flag("reopened").exists, 30, "the second attempt")
+    wait_until(flag("reopened").exists, 25 + 30, "the lease's end and the second attempt")
     if ending == "node dies first":
         second.kill()
     node.resume()
@@ -362,32 +364,39 @@ def a_repeat_dies_with_its_file_open(ending, may_race=""):
         if "no head" in ending:
             stage.cluster.head.kill()
         second.kill()
-    tenure.get(result, timeout=120 if ending == "hangs" else 60)
+    tenure.get(result, timeout=60)
     assert flag("rows").stat().st_size == 50
 
 
 @pytest.mark.parametrize("ending", ["exits", "raises", "node dies", "node dies first", "node dies, no head"])
 def test_a_repeat_that_dies_does_not_leave_the_file_of_a_finished_task_short(sandboxed, ending):
-    """The first attempt returns after a short pause. The second has emptied the file by then, and never fills it."""
+    """The first attempt loses its lease in a pause. The second empties the file, and never fills it."""
     sandboxed(a_repeat_dies_with_its_file_open, ending)
 
 
-def test_a_repeat_is_waited_for_though_its_task_allows_backups(sandboxed):
-    sandboxed(a_repeat_dies_with_its_file_open, "exits", "may race")
-
-
-def write_over_the_other_attempt(first_node):
-    if os.environ["ACCEPTANCE_NODE"] == first_node:
+def write_through_a_pause(first_node):
+    """An attempt on any other node would empty the file, and then hang."""
+    with open(flag("attempts"), "ab", buffering=0) as log:
+        log.write(b".")
+    with open(flag("rows"), "wb", buffering=0) as file:
+        if os.environ["ACCEPTANCE_NODE"] != first_node:
+            time.sleep(600)
         flag("begun").touch()
-        wait_until(flag("written").exists, 30, "the second attempt")
-        with open(flag("rows"), "wb") as file:
-            flag("reopened").touch()
-            time.sleep(2)
-            file.write(b"\n" * 50)
-    else:
-        write_rows(flag("rows"), 50, 0)
-        flag("written").touch()
-        wait_until(flag("reopened").exists, 30, "the first attempt")
+        wait_until(flag("go on").exists, 60, "the end of the pause")
+        file.write(b"\n" * 50)
+
+
+def pause_until_the_second_attempt(**options):
+    """Returns the node and the result. With no head, the node gets no verdict however slowly the second attempt starts."""
+    stage = Stage(0)
+    node = stage.add_node()
+    written = submit(write_through_a_pause, node.name, **options)
+    wait_until(flag("begun").exists, 30, "the first attempt")
+    tenure.get(submit(os.getpid, **stage.add_node().pin), timeout=30)
+    stage.cluster.head.kill()
+    node.pause()
+    wait_until(lambda: flag("attempts").stat().st_size == 2, 20, "the second attempt")
+    return node, written
 
 
 def count_rows(_written):
@@ -401,20 +410,15 @@ def count_own_runs(_written):
 
 
 def the_next_task_of_a_chain_counts(count, expected):
-    stage = Stage(0)
-    node = stage.add_node()
-    written = submit(write_over_the_other_attempt, node.name)
-    wait_until(flag("begun").exists, 30, "the first attempt")
-    node.pause()
-    stage.add_node()
-    wait_until(flag("written").exists, 30, "the second attempt")
+    node, written = pause_until_the_second_attempt()
     counted = submit(globals()[count], written)
     time.sleep(0.2)
     node.resume()
+    flag("go on").touch()
     assert (found := tenure.get(counted, timeout=60)) == expected, f"it counted {found}"
 
 
-def test_a_repeat_is_waited_for_though_the_next_task_of_a_chain_has_begun(sandboxed):
+def test_the_next_task_of_a_chain_finds_the_file_whole_after_a_second_attempt(sandboxed):
     sandboxed(the_next_task_of_a_chain_counts, "count_rows", 50)
 
 
@@ -422,9 +426,17 @@ def test_the_next_task_of_a_chain_runs_once_if_it_reads_no_file(sandboxed):
     sandboxed(the_next_task_of_a_chain_counts, "count_own_runs", 1)
 
 
+def a_repeat_would_hang_with_its_file_open(backup):
+    node, written = pause_until_the_second_attempt(**({"backup": False} if backup else {}))
+    node.resume()
+    flag("go on").touch()
+    tenure.get(written, timeout=60)
+    assert flag("rows").read_bytes() == b"\n" * 50
+
+
 @pytest.mark.parametrize("backup", ["", "never"])
 def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed, backup):
-    sandboxed(a_repeat_dies_with_its_file_open, "hangs", backup)
+    sandboxed(a_repeat_would_hang_with_its_file_open, backup)
 
 
 def return_or_poll_under_a_lock(first_node):
@@ -813,7 +825,6 @@ def driver_dies_while_the_head_is_cut_off():
         wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 15, "the end of the dead driver's worker")
 
 
-@pytest.mark.xfail(reason="K21", strict=True)
 def test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker(sandboxed):
     sandboxed(driver_dies_while_the_head_is_cut_off)
 

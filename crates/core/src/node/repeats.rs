@@ -4,11 +4,15 @@
 //! **Only this node and those that have reported repeats are asked**, so a job that met no fault leaves at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Node;
 use crate::context::Context;
 use crate::timing::VERDICT_AFTER;
 use crate::{AttemptId, JobId, Message, NodeId, Reply, RequestId, Stop, Time};
+
+/// The descendants of a try that raised may never end, and their functions' times are known only to their owners.
+const DESCENDANTS_AWAITED_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Repeats {
@@ -49,6 +53,11 @@ impl Node {
                 awaited.push((runner, attempt, services.cx.now + patience));
             }
         }
+        for (runner, attempt, task) in services.placement.repeated_attempts() {
+            if self.owners.job_of(task.owner.process) == Some(job) {
+                awaited.push((runner, attempt, services.cx.now + DESCENDANTS_AWAITED_FOR));
+            }
+        }
         self.repeats.awaited.insert(driver, awaited);
     }
 
@@ -56,7 +65,7 @@ impl Node {
         let (cx, placement) = (&mut self.services.cx, &self.services.placement);
         self.repeats.awaited.retain(|&driver, attempts| {
             attempts.retain(|&(runner, attempt, until)| {
-                cx.now < until && placement.task_of(runner, attempt).is_some() && is_in_reach(runner, cx)
+                cx.now < until && placement.is_unfinished(runner, attempt) && is_in_reach(runner, cx)
             });
             if attempts.is_empty() {
                 cx.send(driver, Message::RepeatsFinished);

@@ -53,6 +53,8 @@ struct Grant {
 struct Rival {
     runner: NodeId,
     has_children: bool,
+    /// It raised, and its task was retried. So its descendants may reopen files that the retry's have finished.
+    is_repeated: bool,
     state: State,
     loss: Option<Loss>,
 }
@@ -78,7 +80,7 @@ impl Rivals {
         self.all.entry(key).or_insert_with(|| {
             self.by_runner.insert((runner, key.1), key.0);
             self.timed.insert(key);
-            Rival { runner, has_children: false, state: State::Outstanding, loss: None }
+            Rival { runner, has_children: false, is_repeated: false, state: State::Outstanding, loss: None }
         })
     }
 
@@ -158,7 +160,8 @@ impl Placement {
                     self.rivals.enter(rival.runner, key).state = State::Void(cx.now);
                 }
                 State::Outstanding | State::Ended => self.give_up(key, cx),
-                State::Void(_) | State::Counted | State::GivenUp(_) => {}
+                State::Counted => self.rivals.enter(rival.runner, key).is_repeated = true,
+                State::Void(_) | State::GivenUp(_) => {}
             }
         }
     }
@@ -226,6 +229,9 @@ impl Placement {
         }
         for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
             if rival.loss.is_none() {
+                if rival.is_repeated {
+                    continue;
+                }
                 cx.send(rival.runner, Message::ToChildren { attempt: key.1, order: ChildOrder::Forget });
             }
             self.rivals.remove(key);
@@ -366,6 +372,17 @@ impl Placement {
     /// Whether anything of the task's may be running, apart from its current attempt.
     pub fn has_remains(&self, task: TaskId) -> bool {
         self.rivals.all.range(of_task(task)).next().is_some()
+    }
+
+    /// The attempts whose unfinished descendants a later attempt has submitted again. It is for the end of a job.
+    pub fn repeated_attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, TaskId)> {
+        let repeated = self.rivals.all.iter().filter(|(_, it)| it.is_repeated && it.loss.is_none());
+        repeated.map(|(&(task, attempt), rival)| (rival.runner, attempt, task))
+    }
+
+    /// Whether the attempt or one of its descendants is unfinished, on a node that has had no verdict.
+    pub fn is_unfinished(&self, runner: NodeId, attempt: AttemptId) -> bool {
+        self.task_of(runner, attempt).is_some() || self.rivals.by_runner.contains_key(&(runner, attempt))
     }
 
     /// Whether a new attempt of the task might overlap another, or another's descendants.

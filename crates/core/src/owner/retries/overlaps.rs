@@ -7,7 +7,7 @@
 
 use super::rule::{self, Admission, Reason};
 use crate::owner::state::OwnerState;
-use crate::owner::tasks::{Phase, Run, followers, starting};
+use crate::owner::tasks::{Phase, Run, followers, repeats, starting};
 use crate::services::Services;
 use crate::timing::LEASE;
 use crate::{AttemptId, TaskId, TaskSeq};
@@ -28,6 +28,9 @@ pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &m
         attempts.truncate(1);
         let wanted = attempts.clone();
         placement.give_up_rivals(id, |attempt| wanted.iter().any(|&(_, it)| it == attempt), cx);
+        if placement.has_remains(id) {
+            repeats::tell_driver(state, cx);
+        }
         for (_, attempt) in before.into_iter().filter(|it| !wanted.contains(it)) {
             followers::take_back(state, attempt, services);
         }
