@@ -17,6 +17,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [bounded-steps](bounded-steps.md) | Bound the work of each turn, so that a busy node is not declared dead. |
 | [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
+| [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
