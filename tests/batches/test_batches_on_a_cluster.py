@@ -78,12 +78,17 @@ def test_the_children_of_a_long_part_have_the_callers_state(script, project):
     source = f"""
         import os, time, rates, tenure
 
+        DESK = []
+
         class Trade:
+            desk = DESK
+
             def __init__(self, index):
                 self.index = index
 
         @tenure.remote
         def price(trade, scale):
+            assert trade.desk is DESK
             rates.MEMO[trade.index] = 1
             if trade.index in {SLOW}:
                 time.sleep(0.2)

@@ -124,16 +124,16 @@ def test_the_tree_of_a_reduction_depends_only_on_the_length(local):
 @pytest.mark.parametrize("first_change", [0, 25])
 def test_no_item_sees_what_another_has_done_to_a_shared_argument(local, first_change):
     @tenure.remote
-    def draw(index, seen, generator, log):
-        if index >= first_change:
+    def draw(item, seen, generator, log):
+        if (index := item.pop()) >= first_change:
             seen.append(index)
             log.append(index)
             return generator.random(), seen, log
         return None, seen, log
 
     seen, generator, log = tenure.put([]), random.Random(1), tenure.put([])
-    batch = draw.map(range(40), [seen] * 40, generator=generator, log=log, chunksize=40)
-    assert tenure.get(batch) == tenure.get([draw.remote(it, seen, generator, log) for it in range(40)])
+    batch = draw.map([[it] for it in range(40)], [seen] * 40, generator=generator, log=log, chunksize=40)
+    assert tenure.get(batch) == tenure.get([draw.remote([it], seen, generator, log) for it in range(40)])
 
 
 def test_wait_cancel_and_progress_take_batches(local, trace, capsys):

@@ -298,10 +298,11 @@ class RemoteFunction(Generic[Handles_co]):
 
         return submit_map(self, iterables, fixed, chunksize)
 
-    def _freeze(self, client: Client, arguments: tuple[object, ...]) -> Iterator[Frozen]:
+    def _freeze(self, client: Client, arguments: list[object], items: list[Any]) -> Iterator[Frozen]:
         """Checks the caller's state once, for many calls. The last that it yields is good for them all.
 
-        Their arguments are to be pickled in each turn, since the last check comes after that.
+        Their arguments are to be pickled in each turn, since the last check comes after that. The handles
+        and classes in `items` are then to be added to `arguments`, since a search for them would be slow.
         """
         if (code := sender.current) is not None:
             code.note_call()
@@ -314,9 +315,9 @@ class RemoteFunction(Generic[Handles_co]):
             if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
                 continue
             if sending.keys or (caller.reader.keys and sending.has_state):
-                keys.check(sending.keys, arguments)
-            if not puts.by_handle or function.has_variables_for(arguments, sending):
-                yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
+                keys.check(sending.keys, (*arguments, *items))
+            yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
+            if not puts.by_handle or function.has_variables_for(tuple(arguments), sending):
                 if sending.is_current(new_from):
                     return
                 new_from = min(new_from, next(numbers))

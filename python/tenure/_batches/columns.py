@@ -96,6 +96,8 @@ class Packer:
     def __init__(self) -> None:
         self.stored: list[object] = []
         """While these live, other calls use the same stored values for equal items."""
+        self.handles: set[ObjectRef[Any]] = set()
+        """Those that it has met, at any depth."""
         self.definitions: dict[int, object] = {}
         """The script's classes that it has met, by `id`."""
 
@@ -111,6 +113,7 @@ class Packer:
         if type(items) is range:
             return "items", items
         if type(items[0]) is ObjectRef:
+            self.handles.add(items[0])
             return "one value", items[0]
         try:
             pickled, is_plain = self._pickle(items)
@@ -121,7 +124,7 @@ class Packer:
         # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of
         # functions and classes, which must come before the task starts.
         copy = items if buffers else data if is_plain else Loads(unpickle, data, None, handles)
-        is_small = not buffers and len(data) <= _INLINE_BYTES
+        is_small = copy is data and len(data) <= _INLINE_BYTES
         return "pickled items" if copy is data else "items", copy if is_small else self._put(copy, pickled)
 
     def store(self, value: object) -> ObjectRef[Any]:
@@ -132,6 +135,7 @@ class Packer:
         met: list[object] = []
         pickled = arguments.dump(value, undated=met)
         self.definitions.update((id(it), it) for it in met if isinstance(it, type))
+        self.handles.update(pickled[2])
         return pickled, not met and not pickled[2]
 
     def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:

@@ -35,18 +35,17 @@ def submit_map(
     starts = _starts(table, length, chunksize, pace)
     spans = list(itertools.starmap(range, itertools.pairwise([*starts, length])))
 
-    client = session.client()
+    client, arguments = session.client(), list(keywords.values())
     # If the caller's state has changed while the items were pickled, the loop takes another turn.
-    for frozen in function._freeze(client, (*keywords.values(), *(it for it in table if type(it) is list))):
+    for frozen in function._freeze(client, arguments, [it for it in table if type(it) is list]):
         packer = columns.Packer()
         packed = frozen.sending.submit(packer.arguments, table, spans)
+        arguments += *packer.handles, *packer.definitions.values()
         code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
         fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options)
         harness = frozen.sending.submit(client.put, Harness(run_part, fixed))
     submitter = Submitter(client, frozen.template, harness, fixed.inputs())
-    parts = [
-        submitter.submit(span, it, may_raise=len(span) == 1) for span, it in zip(spans, packed, strict=True)
-    ]
+    parts = [submitter.submit(span, it, None) for span, it in zip(spans, packed, strict=True)]
     batch = Batch[Any](name, starts, parts, length, frozen.options.verify)
     batch._pace, batch._stored_items = pace, packer.stored
     return batch

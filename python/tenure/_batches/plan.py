@@ -32,8 +32,8 @@ class Fixed(NamedTuple):
         return {key: it for key, it in self.keywords.items() if type(it) is ObjectRef}
 
 
-Shared = tuple[ObjectRef[Harness], dict[int, ObjectRef[Any]]]
-"""Handles on the arguments that a part's items share, for loading them again or passing them on."""
+Handles = tuple[ObjectRef[Harness], dict[int, ObjectRef[Any]]]
+"""The handles among a task's positional arguments, for loading them again or passing them on."""
 
 
 class Submitter(NamedTuple):
@@ -44,14 +44,18 @@ class Submitter(NamedTuple):
     harness: ObjectRef[Harness]
     inputs: dict[str, ObjectRef[Any]]
 
-    def submit(self, items: range, columns: Sequence[tuple[Source, Any]], may_raise: bool) -> ObjectRef[Part]:
+    def submit(
+        self, items: range, columns: Sequence[tuple[Source, Any]], first: int | None
+    ) -> ObjectRef[Part]:
         """The range is among the arguments, so a rebuild covers the same items.
 
-        With `may_raise`, the task has one item, whose exception is then the task's own.
+        A child is given the columns of its whole part, and `first` is the index at which those begin.
         """
         sources, arguments = zip(*columns, strict=True)
-        by_position = {at: it for at, (source, it) in enumerate(columns) if source == "one value"}
-        shared: Shared | None = None if may_raise else (self.harness, by_position)
-        args = self.harness, items.start, items.stop, marshal.dumps(sources, 0), shared, *arguments
+        by_position = {at: it for at, it in enumerate(arguments) if type(it) is ObjectRef}
+        # A part of one item has no use for them. Its item's exception is its task's own.
+        handles: Handles | None = None if first is None and len(items) == 1 else (self.harness, by_position)
+        order = items.start, items.stop, items.start if first is None else first, sources
+        args = self.harness, marshal.dumps(order, 0), handles, *arguments
         part: ObjectRef[Part] = self.client.submit(self.template, args, self.inputs, lambda: True)
         return part

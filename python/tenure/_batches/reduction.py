@@ -27,7 +27,7 @@ def submit_tree(
     function: RemoteFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
 ) -> ObjectRef[Any]:
     client = session.client()
-    *_, frozen = function._freeze(client, ())
+    *_, frozen = function._freeze(client, [], [])
 
     def submit(*args: object) -> Any:
         return client.submit(frozen.template, args, {}, lambda: True)

@@ -15,27 +15,23 @@ from tenure import _per_worker
 from tenure._api import session
 from tenure._batches import sizes, splitting
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
-from tenure._batches.plan import Fixed, Shared, Source, Submitter
+from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._native import ObjectRef, is_disrupted, unpickle
 from tenure._script_globals.watch import Watch
-from tenure.exceptions import ObjectStoreFullError
 
 
 def run_part(
     function: Callable[..., object],
     fixed: Fixed,
-    start: int,
-    stop: int,
-    sources: bytes,
-    shared: Shared | None,
+    order: bytes,
+    handles: Handles | None,
     /,
     *arguments: Any,
     **inputs: object,
 ) -> Part:
     splitting.cost_of_a_worker_s()
-    given: dict[Any, Any] = {**dict(enumerate(arguments)), **fixed.keywords, **inputs}
-    run = _Run(function, fixed, range(start, stop), marshal.loads(sources), given)
-    return run.one_item() if shared is None else run.all_items(shared)
+    run = _Run(function, fixed, order, arguments, inputs)
+    return run.one_item() if handles is None else run.all_items(handles)
 
 
 class _Run:
@@ -43,28 +39,28 @@ class _Run:
         self,
         function: Callable[..., object],
         fixed: Fixed,
-        items: range,
-        sources: Sequence[Source],
-        given: dict[Any, Any],
+        order: bytes,
+        arguments: Sequence[Any],
+        inputs: dict[str, object],
     ) -> None:
-        """`given` has the task's arguments, by position and by keyword."""
-        self._client, self._fixed, self._items, self._sources = session.client(), fixed, items, list(sources)
+        start, stop, self._first, sources = marshal.loads(order)
+        self._items, self._sources = range(start, stop), list[Source](sources)
+        self._client, self._fixed, self._arguments = session.client(), fixed, arguments
         running = self._client.running_task()
         assert running is not None
         self._name = running[1]
-        for at, source in enumerate(sources):
-            if source == "pickled items":
-                self._sources[at], given[at] = "items", unpickle(given[at], None, [])
+        # Its keys are positions and keywords.
+        given: dict[Any, Any] = {**dict(enumerate(arguments)), **fixed.keywords, **inputs}
+        given |= {at: unpickle(given[at], None, []) for at, it in enumerate(sources) if it == "pickled items"}
         self._built = _per_worker.build_among(given)
         self._given = given | {key: it.value for key, it in self._built.items()}
         self._has_failures = any(type(it) is int and given[at][1] for at, it in enumerate(sources))
         self._function = functools.partial(_unless_failed, function) if self._has_failures else function
         self._values: list[Any] = []
-        self._own = len(items)
+        self._own = len(self._items)
         """How many of the items, from the first on, this task is to run itself."""
         self._children: list[ObjectRef[Part]] = []
-        self._shared: Shared | None = None
-        self._may_split = fixed.code is not None
+        self._handles: Handles | None = None
 
     def one_item(self) -> Part:
         began = time.perf_counter()
@@ -75,26 +71,40 @@ class _Run:
             raise
         return self._result(time.perf_counter() - began)
 
-    def all_items(self, shared: Shared) -> Part:
-        began, self._shared = time.perf_counter(), shared
-        keys = [it for it in self._given if type(it) is str or it in shared[1]]
+    def all_items(self, handles: Handles) -> Part:
+        began, self._handles = time.perf_counter(), handles
         watch = Watch(follows_code=False)
-        watch.begin(*(self._given[it] for it in keys if it not in self._built))
+        watch.begin(*(self._given[it] for it in self._shared_keys()))
         # Most functions that change an argument do so at once, and then no item has to run twice.
         self._run(self._with_keywords(), 1)
         is_changed = watch.has_surely_changed()
         if not is_changed:
             self._run(self._with_keywords(), self._own)
             if is_changed := watch.has_surely_changed():
-                self._values.clear()  # Even the first may refer to what has changed.
+                self._start_again(handles[1])
         if is_changed:
-            self._run(functools.partial(self._call_with_copies, shared), self._own)
+            self._run(self._call_with_copies, self._own)
         seconds = time.perf_counter() - began
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
             self._has_failures |= has_failures
             seconds += timing.seconds if timing else 0
         return self._result(seconds)
+
+    def _start_again(self, by_position: dict[int, ObjectRef[Any]]) -> None:
+        """Even the first value may refer to what has changed, and each call may have changed its own item."""
+        self._values.clear()
+        for at, source in enumerate(self._sources):
+            if source != "one value":
+                [fresh] = (
+                    self._client.get([by_position[at]], None) if at in by_position else [self._arguments[at]]
+                )
+                self._given[at] = unpickle(fresh, None, []) if source == "pickled items" else fresh
+
+    def _shared_keys(self) -> list[Any]:
+        """Those of the arguments that all the items share, apart from per-worker objects."""
+        keys = (it for it in self._given if type(it) is str or self._sources[it] == "one value")
+        return [it for it in keys if it not in self._built]
 
     def _result(self, seconds: float) -> Part:
         return self._values, self._has_failures and Failure in map(type, self._values), Timing(seconds)
@@ -113,7 +123,7 @@ class _Run:
                 values.append(Failure.of(error))
                 self._has_failures = True
             elapsed_s = time.perf_counter() - checked_at
-            if self._may_split and elapsed_s >= splitting.CHECK_EVERY_S:
+            if self._fixed.code is not None and elapsed_s >= splitting.CHECK_EVERY_S:
                 left_s = (self._own - len(values)) * elapsed_s / (len(values) - done_by_then)
                 build_s = sum(it.seconds for it in self._built.values())
                 if splitting.is_worthwhile(self._client, left_s, elapsed_s, build_s):
@@ -123,17 +133,19 @@ class _Run:
 
     def _rows(self, count: int) -> Iterator[tuple[Any, ...]]:
         """The positional arguments of the items that have no value yet, among the first `count`."""
-        span = range(len(self._values), min(count, self._own))
+        skipped = self._items.start - self._first
+        span = range(skipped + len(self._values), skipped + min(count, self._own))
         return zip(*(_column(it, self._given[at], span) for at, it in enumerate(self._sources)), strict=True)
 
     def _with_keywords(self) -> Callable[..., object]:
         keywords = {key: it for key, it in self._given.items() if type(key) is str}
         return functools.partial(self._function, **keywords) if keywords else self._function
 
-    def _call_with_copies(self, shared: Shared, *row: object) -> object:
-        harness, by_position = shared
+    def _call_with_copies(self, *row: object) -> object:
+        assert self._handles is not None
+        harness, by_position = self._handles
         handles: dict[Any, Any] = {**by_position, **self._fixed.inputs()}
-        keys = [it for it in handles if it not in self._built]
+        keys = [it for it in self._shared_keys() if it in handles]
         copy, *inputs = self._client.get([harness, *(handles[it] for it in keys)], None)
         given: dict[Any, Any] = self._given | dict(enumerate(row)) | copy.settings.keywords
         given |= zip(keys, inputs, strict=True)
@@ -144,36 +156,21 @@ class _Run:
     def _split(self, left_s: float) -> None:
         """The children run the caller's own pickle of the function, so they have the caller's state."""
         client, fixed = self._client, self._fixed
-        assert self._shared is not None and fixed.code is not None
-        (harness, by_position), [code] = self._shared, client.get([fixed.code], None)
+        assert self._handles is not None and fixed.code is not None
+        (harness, by_position), [code] = self._handles, client.get([fixed.code], None)
         submitter = Submitter(client, client.define(code, self._name, fixed.options), harness, fixed.inputs())
-        for span in reversed(sizes.pieces(range(len(self._values), self._own), left_s)[1:]):
-            columns = [
-                (it, by_position[at] if it == "one value" else _narrowed(it, self._given[at], span))
-                for at, it in enumerate(self._sources)
-            ]
-            try:
-                child = submitter.submit(self._items[span.start : span.stop], columns, may_raise=False)
-            except (TypeError, ObjectStoreFullError):  # The items cannot leave this worker, so they run here.
-                self._may_split = False
-                return
-            self._children.insert(0, child)
-            self._own = span.start
+        columns = [(it, by_position.get(at, self._arguments[at])) for at, it in enumerate(self._sources)]
+        own, *others = sizes.pieces(self._items[len(self._values) : self._own], left_s)
+        self._children[:0] = [submitter.submit(it, columns, self._first) for it in others]
+        self._own = own.stop - self._items.start
 
 
 def _column(source: Source, argument: Any, span: range) -> Iterable[object]:
     if source == "one value":
         return itertools.repeat(argument, len(span))
-    narrowed = _narrowed(source, argument, span)
-    items: Iterable[object] = narrowed if source == "items" else narrowed[0]
+    values, offset = (argument[0], source) if isinstance(source, int) else (argument, 0)
+    items: Iterable[object] = values[offset + span.start : offset + span.stop]
     return items
-
-
-def _narrowed(source: Source, argument: Any, span: range) -> Any:
-    """The same kind of argument, with only these of the part's items."""
-    if isinstance(source, int):
-        return argument[0][source + span.start : source + span.stop], argument[1], None
-    return argument[span.start : span.stop]
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:
