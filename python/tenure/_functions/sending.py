@@ -99,9 +99,11 @@ class _NanKeepingPickler(_TaskPickler):
 class Sending:
     """A task's function on its way, with its caller's state. Pickling it fills in the rest."""
 
-    def __init__(self, function: object, given: puts.Given, anchored: anchors.Wanted) -> None:
+    def __init__(
+        self, function: object, given: puts.Given = frozenset(), anchored: anchors.Wanted | None = None
+    ) -> None:
         self.function, self.given = function, given
-        self.globals = anchors.Globals(anchored)
+        self.globals = anchors.Globals(set() if anchored is None else anchored)
         self.handles: list[int] = []
         """The hashes of the handles among its own variables."""
         self.names = frozenset[str]()
@@ -154,6 +156,8 @@ class Sending:
 
     def submit(self, submit: Callable[..., Any], *args: object) -> Any:
         """The arguments that `submit` pickles may rely on what this pickle of the function has."""
+        if not self.globals.names:
+            return submit(*args)
         token = purpose.set(self.globals)
         try:
             return submit(*args)

@@ -37,18 +37,14 @@ class _Pickler(ValuePickler):
     skips_new = watches_torch = parts_frames = True
     guarded_arrays = ("memmap",)  # A plain array is read-only anyway.
 
-    def __init__(
-        self, kept: dict[Any, list[object]], file: io.BytesIO, is_dated: bool, **options: Any
-    ) -> None:
-        """It adds to `kept` the script's classes and functions, each with the values that it brings."""
-        super().__init__(file, **options)
-        self._kept, self._file, self.dates_classes = kept, file, is_dated
+    kept: dict[Any, list[object]]
+    """The script's classes and functions that it has met, each with the values that it brings."""
 
     def reduce_class(self, cls: type) -> Any:
         if callable(note := purpose.get()):
             note(cls)
         if cls.__module__ == "__main__":
-            self._kept[cls] = reach.kept_by(cls)
+            self.kept[cls] = reach.kept_by(cls)
         return super().reduce_class(cls)
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
@@ -62,19 +58,32 @@ class _Pickler(ValuePickler):
             slots["__globals__"] = {
                 name: it for name, it in slots["__globals__"].items() if name not in brought.names
             }
-        self._kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
+        self.kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
         state = (attributes, slots), classes.now() if self.dates_classes else 0
         return _make_function, (classes.running is None, *arguments), state, None, None, _set_state
 
 
+def _first_pickler(
+    kept: dict[Any, list[object]], is_dated: bool, file: io.BytesIO, protocol: int, buffer_callback: Any
+) -> _Pickler:
+    pickler = _Pickler(file, protocol, buffer_callback)
+    pickler.kept, pickler.dates_classes = kept, is_dated
+    return pickler
+
+
 class _SecondPickler(_Pickler):
     def __init__(
-        self, levels: list[anchors.StandIns], keeps_nans: bool, file: io.BytesIO, **options: Any
+        self,
+        levels: list[anchors.StandIns],
+        keeps_nans: bool,
+        is_dated: bool,
+        file: io.BytesIO,
+        **options: Any,
     ) -> None:
         if keeps_nans:
             self.persistent_id = stand_ins.home_of_nan
-        super().__init__({}, file, **options)
-        self._levels = levels
+        super().__init__(file, **options)
+        self.kept, self.dates_classes, self._levels, self._file = {}, is_dated, levels, file
 
     def dump(self, value: object) -> None:
         levels, self._levels = self._levels, []
@@ -90,7 +99,7 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     list, and the caller must also send the classes in a dated pickle, so that they count as the newest.
     """
     by_definition: dict[Any, list[object]] = {}
-    pickled = dump_value(value, functools.partial(_Pickler, by_definition, is_dated=undated is None))
+    pickled = dump_value(value, functools.partial(_first_pickler, by_definition, undated is None))
     if not by_definition:
         return pickled
     if undated is not None:
@@ -98,7 +107,7 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     keeps_nans = stand_ins.may_have_nan(pickled[0]) and _has_a_modules_nan(list(by_definition.values()))
     if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
         return pickled
-    pickler = functools.partial(_SecondPickler, levels, keeps_nans, is_dated=undated is None)
+    pickler = functools.partial(_SecondPickler, levels, keeps_nans, undated is None)
     data, buffers, handles = dump_value(value, pickler)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))

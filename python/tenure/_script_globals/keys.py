@@ -3,22 +3,27 @@
 An object that equals only itself arrives as a copy, which the task would not find in that table.
 """
 
-import functools
-import itertools
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NoReturn
 
 from tenure._native import ObjectRef
 from tenure._state import caller, declarations
-from tenure._values.reach import is_jobs, objects_in
+from tenure._values.reach import Objects, is_jobs, keys_of_tables_in, objects_in
 from tenure.exceptions import StateError
 
-_TABLES: tuple[Any, ...] = dict, frozenset, set
 _HOOKS = "__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__"
 
-_in_puts: dict[int, tuple[weakref.ref[object], set[int]]] = {}
-"""By `id`, the objects in `put` values that equal only themselves, each with the hashes of those handles."""
+
+class _InAPut(weakref.ref[object]):
+    __slots__ = "handles", "key"
+    key: int
+    handles: set[int]
+    """The hashes of the handles. Objects that were first put together share this, which saves much memory."""
+
+
+_in_puts: dict[int, _InAPut] = {}
+"""By `id`, the objects in `put` values that equal only themselves."""
 
 
 def is_found_only_by_identity(kind: type) -> bool:
@@ -28,22 +33,21 @@ def is_found_only_by_identity(kind: type) -> bool:
 
 def among(variables: Mapping[str, object]) -> dict[int, str]:
     """By `id`, the keys that equal only themselves, each with the global that has the table."""
-    found: dict[int, str] = {}
-    for name, value in variables.items():
-        tables = [it for it in objects_in([value]).values() if issubclass(type(it), _TABLES)]
-        each = (base.__iter__(it) for it in tables for base in _TABLES if issubclass(type(it), base))
-        members = list(itertools.chain.from_iterable(each))
-        kinds = set(filter(is_found_only_by_identity, set(map(type, members))))
-        found |= {id(it): name for it in members if type(it) in kinds}
-    return found
+    return {key: name for name, value in variables.items() for key in _keys_in(objects_in([value]))}
+
+
+def _keys_in(objects: Objects) -> set[int]:
+    members = keys_of_tables_in(objects)
+    kinds = set(filter(is_found_only_by_identity, set(map(type, members))))
+    return {id(it) for it in members if type(it) in kinds}
 
 
 def check(of_the_script: Mapping[int, str], arguments: Iterable[object]) -> None:
     objects = objects_in(arguments)
     if _in_puts and (handles := {hash(it) for it in objects.values() if type(it) is ObjectRef}):
         for key in (_in_puts.keys() & of_the_script.keys()) | (_in_puts.keys() & caller.reader.keys.keys()):
-            if not handles.isdisjoint(_in_puts[key][1]):
-                objects[key] = _in_puts[key][0]()
+            if (known := _in_puts.get(key)) is not None and not handles.isdisjoint(known.handles):
+                objects[key] = known()
     for key in filter(of_the_script.__contains__, objects):
         if not declarations.is_local(name := f"__main__.{of_the_script[key]}"):
             _refuse(objects[key], name)
@@ -56,12 +60,17 @@ def check(of_the_script: Mapping[int, str], arguments: Iterable[object]) -> None
 
 def note_put(handle: ObjectRef[Any], value: object, kinds: set[type]) -> None:
     """A value that has its own table with such a key is taken to look it up there."""
-    found = {key: it for key, it in objects_in([value]).items() if type(it) in kinds}
-    for key in found.keys() - among({"": value}).keys():
-        if type(found[key]).__weakrefoffset__:
-            if key not in _in_puts:
-                _in_puts[key] = weakref.ref(found[key], functools.partial(_in_puts.pop, key)), set()
-            _in_puts[key][1].add(hash(handle))
+    objects, kinds = objects_in([value]), {it for it in kinds if it.__weakrefoffset__}
+    own_keys, number, first = _keys_in(objects), hash(handle), set[int]()
+    for key in [key for key, it in objects.items() if type(it) in kinds and key not in own_keys]:
+        if (known := _in_puts.get(key)) is None:
+            known = _in_puts[key] = _InAPut(objects[key], _forget)
+            known.key, known.handles = key, first
+        known.handles.add(number)
+
+
+def _forget(dead: _InAPut, pop: Callable[[int, None], object] = _in_puts.pop) -> None:
+    pop(dead.key, None)  # It may run after the interpreter has cleared this module.
 
 
 def _refuse(key: object, name: str) -> NoReturn:

@@ -137,7 +137,7 @@ class Watch:
         for value in values:
             self._parts.add(0, value)
         if issubclass(kind, dict):  # The collector skips the values that an instance stores for its dict.
-            self._found += chain(*map(dict.keys, values), *map(dict.values, values))
+            self._found += chain.from_iterable(chain(map(dict.keys, values), map(dict.values, values)))
         if kind is not dict:
             self._found += gc.get_referents(*values)
 

@@ -6,15 +6,13 @@ show that those give the same hash, or the pickling raises `StateError`.**
 """
 
 import copyreg
-import gc
-from itertools import chain
 from types import FunctionType
 from typing import Any
 
 from tenure._values import derived, early_keys, reach
 from tenure.exceptions import StateError
 
-_TABLES: tuple[Any, ...] = dict, frozenset, set
+_SHORT_LOOK_LEVELS, _SHORT_LOOK_PARTS = 6, 100
 
 
 def is_key(kind: Any) -> bool:
@@ -28,10 +26,10 @@ class Search:
     def __init__(self) -> None:
         self._walked = reach.Objects()
         self._in_circles = set[int]()
+        self._is_open = reach.OpenClasses()
 
     def is_in_a_circle(self, key: object) -> bool:
-        parts = (it for it in gc.get_referents(key) if it is not type(key))
-        if id(key) not in self._walked and any(map(gc.is_tracked, parts)):
+        if id(key) not in self._walked and self._may_lead_back(key):
             objects = near = self._new_objects_in([key])
             # Each round drops the outermost tables. What is never dropped is in a circle, or behind one.
             while (keys := _keys_in(near)) and len(fewer := self._new_objects_in(keys)) < len(near):
@@ -40,15 +38,28 @@ class Search:
             self._walked |= objects
         return id(key) in self._in_circles
 
+    def _may_lead_back(self, key: object) -> bool:
+        """Most keys have only a few levels of numbers, strings and other keys, which a short look shows."""
+        level = [key]
+        for _ in range(_SHORT_LOOK_LEVELS):
+            if len(parts := reach.parts_of(*level)) > _SHORT_LOOK_PARTS:
+                break
+            level = [
+                it
+                for it in parts
+                if type(it) not in reach.ATOMS and self._is_open[type(it)] and id(it) not in self._walked
+            ]
+            if not level:
+                return False
+        return True
+
     def _new_objects_in(self, values: list[object]) -> reach.Objects:
-        found = reach.objects_in(values, self._walked)
+        found = reach.objects_in(values, self._walked, self._is_open)
         return {key: it for key, it in found.items() if key not in self._walked}
 
 
 def _keys_in(objects: reach.Objects) -> list[object]:
-    tables = [it for it in objects.values() if issubclass(type(it), _TABLES)]
-    keys = chain(*(base.__iter__(it) for it in tables for base in _TABLES if issubclass(type(it), base)))
-    return [it for it in keys if type(it) not in reach.ATOMS and reach.is_hashed_by_value(type(it))]
+    return [it for it in reach.keys_of_tables_in(objects) if reach.is_hashed_by_value(type(it))]
 
 
 def reduce(key: Any) -> Any:
@@ -77,8 +88,8 @@ def _first_attributes(kind: type, attributes: dict[str, Any], state: Any, wanted
 
     What a `__getstate__` leaves out must stay behind, since it may be a hash that has been cached.
     """
-    parts = gc.get_referents(state)
-    in_state = set(map(id, [*parts, *gc.get_referents(*(it for it in parts if type(it) is dict))]))
+    parts = reach.parts_of(state)
+    in_state = set(map(id, [*parts, *reach.parts_of(*(it for it in parts if type(it) is dict))]))
     first = {name: it for name, it in attributes.items() if id(it) in in_state}
     for name in [name for name, it in first.items() if not _is_simple(it)]:
         others = {other: it for other, it in first.items() if other != name}

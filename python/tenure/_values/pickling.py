@@ -82,10 +82,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     library_reducers: ClassVar[Reducers] = WeakKeyDictionary()
     """The job's own classes are looked at again for each pickle, since a program may change them."""
 
-    def __init__(self, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        self.reducers: Reducers = {}
-        """For each class whose instances it has met."""
+    @functools.cached_property
+    def reducers(self) -> Reducers:
+        """For each class whose instances it has met. Plain data needs none of these properties."""
+        return {}
 
     @functools.cached_property
     def _circles(self) -> circles.Search:

@@ -3,6 +3,7 @@
 import enum
 import functools
 import gc
+import itertools
 import sys
 import types
 from collections import Counter
@@ -46,6 +47,8 @@ _CONSTANTS = {
 }
 """By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
 
+_TABLES: tuple[Any, ...] = dict, frozenset, set
+_CONTAINERS: dict[type, bool] = dict.fromkeys((dict, list, set, tuple), True)
 _CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
 """Loggers and remote functions lead to much of the process, and unrelated frames share inner parts."""
 _CLOSED = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
@@ -91,21 +94,42 @@ def is_hashed_by_value(kind: type) -> bool:
     return kind.__hash__ is not None and kind.__hash__ is not vars(object)["__hash__"]
 
 
-def objects_in(values: Iterable[object], leaves: Container[int] = ()) -> Objects:
-    """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
-    found, is_open = Objects(), _IsOpen({dict: True, list: True, set: True, tuple: True})
-    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
-        found |= level
-        values = gc.get_referents(
-            *[it for key, it in level.items() if is_open[type(it)] and key not in leaves]
-        )
-    return found
+class OpenClasses(dict[type, bool]):
+    """Which classes' instances a walk enters. Many small walks are quicker if they share one."""
 
-
-class _IsOpen(dict[type, bool]):
     def __missing__(self, kind: type) -> bool:
         is_closed = is_code(kind) or issubclass(kind, _CLOSED) or package_of(kind) in _CLOSED_PACKAGES
         return self.setdefault(kind, not is_closed)
+
+
+def objects_in(
+    values: Iterable[object], leaves: Container[int] = (), is_open: OpenClasses | None = None
+) -> Objects:
+    """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
+    found: Objects = {}
+    is_open = OpenClasses(_CONTAINERS) if is_open is None else is_open
+    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
+        found |= level
+        values = parts_of(*[it for key, it in level.items() if is_open[type(it)] and key not in leaves])
+    return found
+
+
+def parts_of(*objects: Any) -> list[Any]:
+    parts = gc.get_referents(*objects)
+    if sys.version_info[:2] == (
+        3,
+        13,
+    ):  # Its collector skips the values that an instance stores for its dict.
+        parts += (value for it in objects if type(it) is dict for value in it.copy().values())
+    return parts
+
+
+def keys_of_tables_in(objects: Objects) -> list[object]:
+    """The keys of the dicts and the members of the sets, but for numbers and strings."""
+    kinds = set(map(type, objects.values()))
+    readers = {kind: base.__iter__ for kind in kinds for base in _TABLES if issubclass(kind, base)}
+    tables = (readers[type(it)](it) for it in objects.values() if type(it) in readers)
+    return [it for it in list(itertools.chain.from_iterable(tables)) if type(it) not in ATOMS]
 
 
 def mutable_among(objects: Objects) -> Objects:
@@ -130,7 +154,7 @@ def held_elsewhere(values: list[object]) -> list[object]:
     Each value may have one owner, such as its variable, besides this list.
     """
     parts = list(objects_in(values).values())
-    is_open = _IsOpen()
+    is_open = OpenClasses()
     known = Counter(map(id, gc.get_referents(*(it for it in parts if is_open[type(it)]))))
     known.update(map(id, values * 2))
     parts = [it for it in parts if _is_mutable(type(it)) or (type(it) is tuple and _has_mutable(it))]
