@@ -114,6 +114,9 @@ pub(crate) enum Look {
         /// Only the last so many lines
         #[arg(long, short = 'n', default_value_t = 1000)]
         lines: u32,
+        /// Instead, show all that this submitted job and its tasks print, until it ends
+        #[arg(long, short, value_name = "JOB", conflicts_with_all = ["job", "task", "lines", "json"])]
+        follow: Option<String>,
         #[command(flatten)]
         asking: Asking,
     },

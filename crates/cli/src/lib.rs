@@ -71,7 +71,7 @@ fn dispatch(
         Command::Head(options) => serve::head(options, credentials()?, interpreter),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
         Command::Look(look) => look::run(look, credentials()?, &interpreter),
-        Command::Overnight(command) => overnight::run(command, &interpreter),
+        Command::Overnight(command) => overnight::run(command, || Ok(credentials()?), &interpreter),
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
         Command::Kill(options) => kill::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),

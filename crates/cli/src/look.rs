@@ -12,7 +12,7 @@ use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey};
 use tenure_link::Credentials;
 
 use crate::arguments::{Asking, Look, OfJob, Target};
-use crate::local;
+use crate::{local, overnight};
 
 pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> Result<()> {
     match look {
@@ -38,7 +38,10 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
         Look::Explain { asking: Asking { target, json }, handle } => {
             show(&target.cluster(credentials)?.survey()?.explain(handle), json)
         }
-        Look::Logs { asking: Asking { target, json }, job, task, lines } => {
+        Look::Logs { asking: Asking { target, .. }, follow: Some(job), .. } => {
+            overnight::follow(&target.cluster(credentials)?, interpreter, &job)
+        }
+        Look::Logs { asking: Asking { target, json }, job, task, lines, follow: None } => {
             show(&target.cluster(credentials)?.survey()?.logs(job.job.as_deref(), task, lines)?, json)
         }
         Look::Timeline { asking: Asking { target, .. }, job } => {

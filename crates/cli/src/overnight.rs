@@ -1,23 +1,67 @@
-//! The commands for unattended jobs. They read and write folders and buckets, so Python carries them out.
+//! The commands for unattended jobs. They deal in folders, buckets and scripts, so Python carries them out.
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use clap::{Args, Subcommand};
 use serde::Serialize;
+use serde_json::json;
+use tenure_insight::Cluster;
+use tenure_link::Credentials;
+
+use crate::arguments::Target;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Overnight {
+    /// Run a script on the cluster, and again if its driver dies, and print the job's id
+    Submit {
+        #[command(flatten)]
+        target: Target,
+        #[command(flatten)]
+        options: Submit,
+    },
+    /// Wait for a submitted job, and exit with its status
+    Wait {
+        /// Its id, or its name for the latest that has it
+        job: String,
+        /// The --run that it was submitted with, in case no node remembers the job
+        #[arg(long, value_name = "ADDRESS")]
+        run: Option<String>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// List the runs that jobs have saved checkpoints in, or delete those that have no driver
-    Runs(Runs),
+    Runs {
+        #[command(flatten)]
+        options: Runs,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Debug, Args, Serialize)]
+pub(crate) struct Submit {
+    /// What to call the job [default: the script's name]
+    #[arg(long, env = "TENURE_JOB_NAME")]
+    name: Option<String>,
+    /// How often to start the script again after its driver or that machine has died
+    #[arg(long, value_name = "K", default_value_t = 10)]
+    restarts: u32,
+    /// The shared folder or s3://bucket/prefix of its run [default: one under the head's --history]
+    #[arg(long, value_name = "ADDRESS")]
+    run: Option<String>,
+    /// The script, which is sent with its folder, and then its arguments
+    #[arg(value_name = "SCRIPT [ARGS]", required = true, trailing_var_arg = true)]
+    script: Vec<String>,
 }
 
 #[derive(Debug, Args, Serialize)]
 pub(crate) struct Runs {
-    /// A run, or a folder or s3://bucket/prefix with runs up to three levels below it
-    address: String,
+    /// A run, or a folder or s3://bucket/prefix with runs up to three levels below it [default: the history's]
+    #[arg(value_name = "RUNS")]
+    place: Option<String>,
     /// Delete the runs that have no live driver, with their checkpoints
     #[arg(long)]
     prune: bool,
@@ -29,14 +73,52 @@ pub(crate) struct Runs {
     json: bool,
 }
 
-pub(crate) fn run(command: Overnight, interpreter: &Path) -> Result<()> {
+pub(crate) fn run(
+    command: Overnight,
+    credentials: impl FnOnce() -> Result<Credentials>,
+    interpreter: &Path,
+) -> Result<()> {
     match command {
-        Overnight::Runs(options) => hand_over(interpreter, "tenure._resume.command", &options),
+        Overnight::Submit { target, options } => {
+            of_submissions(&target.cluster(credentials()?)?, interpreter, "submit", json!(options))
+        }
+        Overnight::Wait { job, run, target } => of_submissions(
+            &target.cluster(credentials()?)?,
+            interpreter,
+            "wait",
+            json!({"job": job, "run": run}),
+        ),
+        Overnight::Runs { mut options, target } => {
+            if options.place.is_none() {
+                let runs = runs_of_history(&target.cluster(credentials()?)?)?;
+                options.place = Some(runs.context("the head keeps no history; name a folder or a bucket")?);
+            }
+            hand_over(interpreter, "tenure._resume.command", &json!(options))
+        }
     }
 }
 
+/// `tenure logs -f`.
+pub(crate) fn follow(cluster: &Cluster, interpreter: &Path, job: &str) -> Result<()> {
+    of_submissions(cluster, interpreter, "follow", json!({"job": job}))
+}
+
+fn of_submissions(
+    cluster: &Cluster,
+    interpreter: &Path,
+    command: &str,
+    options: serde_json::Value,
+) -> Result<()> {
+    let (heads, runs) = (cluster.heads.to_string(), runs_of_history(cluster)?);
+    hand_over(interpreter, "tenure._submit.command", &json!([command, heads, runs, options]))
+}
+
+fn runs_of_history(cluster: &Cluster) -> Result<Option<String>> {
+    Ok(cluster.survey()?.past(None, 0)?.history.map(|address| format!("{address}/runs")))
+}
+
 /// Replaces this process with the Python module, so it returns only if that fails.
-fn hand_over(interpreter: &Path, module: &str, options: &impl Serialize) -> Result<()> {
-    let error = Command::new(interpreter).args(["-P", "-m", module, &serde_json::to_string(options)?]).exec();
+fn hand_over(interpreter: &Path, module: &str, options: &serde_json::Value) -> Result<()> {
+    let error = Command::new(interpreter).args(["-P", "-m", module, &options.to_string()]).exec();
     Err(anyhow!("cannot start {}: {error}", interpreter.display()))
 }

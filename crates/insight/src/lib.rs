@@ -10,9 +10,11 @@
 //! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
 //! | `status`, `jobs`, `tasks`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
 //! | `history` | `jobs --past`, from the record that the head keeps |
+//! | `agents` | nothing: it carries the requests of `tenure submit` |
 //! | `kill` | `tenure kill` |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
 
+mod agents;
 mod dashboard;
 mod explain;
 mod history;

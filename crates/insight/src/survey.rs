@@ -224,8 +224,16 @@ impl Survey {
 
 impl Witness {
     pub async fn inquire<T: TryFrom<Report>>(&mut self, inquiry: Inquiry) -> Result<T, DialError> {
+        self.inquire_within(PATIENCE, inquiry).await
+    }
+
+    pub async fn inquire_within<T: TryFrom<Report>>(
+        &mut self,
+        patience: Duration,
+        inquiry: Inquiry,
+    ) -> Result<T, DialError> {
         let report =
-            timeout(PATIENCE, self.interview.ask(&inquiry)).await.map_err(|_| DialError::Silent)??;
+            timeout(patience, self.interview.ask(&inquiry)).await.map_err(|_| DialError::Silent)??;
         report.try_into().map_err(|_| io::Error::other("it answered another question").into())
     }
 

@@ -8,6 +8,7 @@
 //! [`Event`]: tenure_core::Event
 //! [`Effect`]: tenure_core::Effect
 
+mod agent;
 mod alarm;
 mod calendar;
 mod disk;

@@ -45,6 +45,8 @@ pub struct NodeOptions {
     pub driver: Option<Box<dyn Driver>>,
     /// What to call that driver's job.
     pub program: String,
+    /// The first ten hex digits of its id, which all the launches of a submitted job share.
+    pub id_prefix: Option<u64>,
     /// Whether this process has been sent a signal that ends it, even if no handler has run yet.
     pub is_signalled: fn() -> bool,
 }
@@ -68,6 +70,7 @@ impl NodeOptions {
             checks_reachability: false,
             driver: None,
             program: String::new(),
+            id_prefix: None,
             is_signalled: || false,
         }
     }

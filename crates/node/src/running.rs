@@ -41,7 +41,7 @@ pub struct RunningNode {
 
 /// Returns once the node listens. It joins the cluster in the background.
 pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
-    let id = random_id()?;
+    let id = random_id(options.id_prefix)?;
     let mut folder = claim_folder(options.dir.as_deref(), id)?;
     if options.cpus != Some(0.0) || !options.resources.is_empty() {
         folder.protect_code();
@@ -190,10 +190,11 @@ fn claim_folder(given: Option<&Path>, id: NodeId) -> Result<Folder, StartError> 
     claimed.map_err(|source| StartError::Folder { path, source })
 }
 
-fn random_id() -> io::Result<NodeId> {
+fn random_id(prefix: Option<u64>) -> io::Result<NodeId> {
     let mut bytes = [0; 8];
     getrandom(&mut bytes, GetRandomFlags::empty())?;
-    Ok(NodeId(u64::from_le_bytes(bytes)))
+    let random = u64::from_le_bytes(bytes);
+    Ok(NodeId(prefix.map_or(random, |prefix| prefix << 24 | random >> 40)))
 }
 
 fn describe(panic: &(dyn Any + Send)) -> String {

@@ -79,6 +79,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
         program: name.clone(),
+        id_prefix: variable("TENURE_SUBMISSION").and_then(|id| u64::from_str_radix(&id, 16).ok()),
         platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
         checks_reachability: head.is_none(),
@@ -209,11 +210,11 @@ pub fn platform(py: Python<'_>) -> PyResult<Platform> {
     py.import("tenure._api.platform")?.call_method0("describe")?.extract().map(Platform)
 }
 
-fn credentials(py: Python<'_>) -> PyResult<Credentials> {
+pub fn credentials(py: Python<'_>) -> PyResult<Credentials> {
     Ok(Credentials::new(&Secret::load().map_err(could_not_start)?, crate::versions::versions(py)?))
 }
 
-fn parse_heads(address: &str) -> PyResult<Heads> {
+pub fn parse_heads(address: &str) -> PyResult<Heads> {
     address.parse().map_err(|error| PyValueError::new_err(format!("{error}")))
 }
 

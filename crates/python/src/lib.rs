@@ -5,6 +5,7 @@
 //!
 //! No lock here is ever held while Python code runs, which is what makes those drops safe in the collector.
 
+mod agents;
 mod arguments;
 mod channel;
 mod client;
@@ -64,6 +65,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Worker>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<graph::Graph>()?;
+    module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;
+    module.add_function(wrap_pyfunction!(agents::ask_agents, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note_native_library, module)?)?;

@@ -75,7 +75,7 @@ def init(
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
         resume: A shared folder or `s3://bucket/prefix`, at which `checkpoint` saves results for a later
-            launch of this script. `True` takes the address from `TENURE_RUN`.
+            launch of this script. `True` takes the address from `tenure submit`.
         resume_despite: What may differ from the earlier launches, by the names that a `ResumeError` gives.
         ignored: Those of Ray's options that mean nothing here, such as `include_dashboard`.
 

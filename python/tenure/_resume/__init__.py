@@ -68,7 +68,7 @@ def _begin(
     if isinstance(despite, str) or not all(isinstance(it, str) for it in despite):
         raise TypeError(f"resume_despite must be a list of names, not {despite!r}.")
     if resume is True and (resume := os.environ.get("TENURE_RUN") or None) is None:
-        warn("This job cannot resume: resume=True takes its address from TENURE_RUN, which is not set.")
+        warn("This job cannot resume: resume=True takes its address from `tenure submit`, and got none.")
     if resume is None or isinstance(resume, bool):
         return None
     from tenure._resume.launch import Launch  # Most programs never need it.

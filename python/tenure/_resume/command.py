@@ -26,7 +26,7 @@ class Summary(NamedTuple):
 
 
 def runs_in(storage: Storage, depth: int = _DEPTH) -> Iterator[Run]:
-    if (run := Run(storage)).has_claims():
+    if (run := Run(storage)).exists():
         yield run
     elif depth:
         for name in storage.names():
@@ -34,12 +34,23 @@ def runs_in(storage: Storage, depth: int = _DEPTH) -> Iterator[Run]:
 
 
 def summarize(run: Run) -> Summary:
+    """A submitted job may be between two drivers, or its script may save nothing."""
+    own, submissions = (
+        _of_claims(run),
+        sorted(map(_of_claims, run.submissions()), key=lambda it: it.last_active),
+    )
+    if submissions and (not own.last_active or submissions[-1].state == "running"):
+        own = own._replace(state=submissions[-1].state, last_active=submissions[-1].last_active)
+    return own
+
+
+def _of_claims(run: Run) -> Summary:
     try:
         last = run.last_claim()
     except DamagedError:
         return Summary(run.storage.address, "damaged")
     if last is None:
-        return Summary(run.storage.address, "pruned")
+        return Summary(run.storage.address, "abandoned")
     state = "finished" if last.is_end else "abandoned"
     if (lease := run.lease(last)) is None:
         return Summary(run.storage.address, state, last_active=last.time)
@@ -52,9 +63,15 @@ def prune(run: Run, older_than_s: float) -> Summary:
     """The listing trusts clocks, but this watches the lease. It closes the run first, which fences it."""
     if time.time() - (summary := summarize(run)).last_active < older_than_s:
         return summary
-    with contextlib.suppress(DamagedError):
-        if (last := run.last_claim()) and (run.live_driver(last) or not run.close(last)):
-            return summary._replace(state="running")
+    for each in [*(submissions := run.submissions()), run]:
+        with contextlib.suppress(DamagedError):
+            last = each.last_claim()
+            if last and (each is run or not last.is_end) and (each.live_driver(last) or not each.close(last)):
+                return summary._replace(state="running")
+    for each in submissions:
+        for name in "job", "folder.tar.gz":
+            each.storage.remove(name)
+        each.delete()
     run.delete()
     return summary._replace(state="pruned")
 
@@ -73,13 +90,13 @@ def main() -> None:
     act = (lambda run: prune(run, options["older_than"] * 24 * 3600)) if options["prune"] else summarize
     try:
         with ThreadPoolExecutor(_THREADS) as threads:
-            summaries = list(threads.map(act, runs_in(open_address(options["address"]))))
+            summaries = list(threads.map(act, runs_in(open_address(options["place"]))))
     except (OSError, ValueError, ImportError, ResumeError) as error:
         sys.exit(f"error: {error}")
     if options["json"]:
         print(json.dumps({"runs": [it._asdict() for it in summaries]}))
     else:
-        print(_table(summaries) if summaries else f"There are no runs at {options['address']}.")
+        print(_table(summaries) if summaries else f"There are no runs at {options['place']}.")
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+from tenure._api import runs
 from tenure._api.remote import remote
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._native import Client, ObjectRef
@@ -36,6 +37,7 @@ class Launch:
         self._has_checked_a_worker = False
         with self._run.explaining_errors("open"):
             self._claim = self._begin()
+        runs.addresses.add(self._run.storage.address)
         self._names, self._lock = set[str](), threading.Lock()
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
         self._loader = Loader(folder)

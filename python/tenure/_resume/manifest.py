@@ -32,10 +32,12 @@ def packages_here() -> dict[str, str]:
 
 
 def refusal(run: Run, problem: str, names: Collection[str]) -> ResumeError:
-    return ResumeError(
+    error = ResumeError(
         f"{problem} Resuming would mix old results with new ones. If the saved values are still right, pass "
         f"resume_despite={json.dumps(sorted(names))} to init(). {run.how_to_start_afresh()}"
     )
+    error.differences = sorted(names)
+    return error
 
 
 class Manifest:

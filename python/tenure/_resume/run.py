@@ -20,9 +20,13 @@ from tenure.exceptions import ResumeError
 LEASE_S = 10.0
 """A driver that has not renewed its lease for this long is taken to be dead."""
 
+SUBMISSION_PREFIX = "submission-"
+"""Starts the name of each folder in which `tenure submit` keeps a job of the run."""
+
 _POLL_S = 0.25
 _CLAIM_START_BYTES = 100
 _CLAIM = re.compile(r"launch-([1-9][0-9]*)")
+_SUBMISSION = re.compile(SUBMISSION_PREFIX + "[0-9a-f]{10}")
 _FOLDER = re.compile(r"([1-9][0-9]*)-[0-9a-f]{16}")
 
 
@@ -127,8 +131,12 @@ class Run:
             for part in ("index", "damaged", "values") if int(folder[1]) < before else ():
                 self.storage.remove(f"{folder[0]}/{part}")
 
-    def has_claims(self) -> bool:
-        return any(map(_CLAIM.fullmatch, self.storage.names()))
+    def exists(self) -> bool:
+        return any(_CLAIM.fullmatch(it) for run in (self, *self.submissions()) for it in run.storage.names())
+
+    def submissions(self) -> list["Run"]:
+        """The supervisors of a submitted job make claims as a run's drivers do."""
+        return [Run(self.storage.under(it)) for it in self.storage.names() if _SUBMISSION.fullmatch(it)]
 
     def delete(self) -> None:
         """It leaves whatever else the user keeps at the address. The last claim goes last."""

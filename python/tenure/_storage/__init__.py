@@ -9,7 +9,7 @@ import os
 from tenure._storage.base import Storage
 from tenure._storage.folder import Folder
 
-__all__ = ["Storage", "open_address"]
+__all__ = ["Storage", "absolute", "open_address"]
 
 
 def open_address(address: str | os.PathLike[str]) -> Storage:
@@ -19,12 +19,19 @@ def open_address(address: str | os.PathLike[str]) -> Storage:
         ValueError: The address is neither.
         ImportError: It is a bucket's, and s3fs is not installed.
     """
+    if (text := absolute(address)).startswith("/"):
+        return Folder(text)
+    from tenure._storage.bucket import Bucket
+
+    return Bucket(text)
+
+
+def absolute(address: str | os.PathLike[str]) -> str:
+    """The address as any other process would need it. Raises `ValueError` if it is of an unknown kind."""
     text = os.fspath(address)
     scheme, has_scheme, rest = text.partition("://")
     if text and not has_scheme:
-        return Folder(os.path.abspath(os.path.expanduser(text)))
+        return os.path.abspath(os.path.expanduser(text))
     if scheme == "s3" and rest.partition("/")[0]:
-        from tenure._storage.bucket import Bucket
-
-        return Bucket(text.rstrip("/"))
+        return text.rstrip("/")
     raise ValueError(f"{text!r} is neither the path of a folder nor an address such as s3://bucket/prefix.")

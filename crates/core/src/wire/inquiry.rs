@@ -22,6 +22,11 @@ pub enum Inquiry {
     /// Only the waiting tasks take more than one page.
     Tasks(TaskList, TaskQuery, Cursor),
     Stack(TaskId),
+    /// For the process that supervises the scripts of `tenure submit`. Unlike the others, it may start or stop one.
+    Agent {
+        request: String,
+        may_start: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,9 +83,14 @@ reports! {
     Spans(Newest<Span>),
     Workers(Vec<(ProcessId, u32)>),
     Logs(Logs),
+    Agent(AgentAnswer),
     Tasks(Page<TaskRow>),
     Stack(Result<String, String>),
 }
+
+/// `None` if the node has no agent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentAnswer(pub Option<String>);
 
 /// How far a walk through the tables of a node's owners has got. The default is the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

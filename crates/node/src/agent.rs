@@ -1,0 +1,88 @@
+//! Relays requests to this node's agent, the Python process that supervises the scripts of `tenure submit`.
+//!
+//! The agent starts with the first request that needs it, and ends when its input does. Requests and answers are
+//! lines that start with a number, so one that waits for storage holds up no other. The node reads nothing else in them.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use tenure_core::{AgentAnswer, NodeId, Report};
+use tenure_link::Inquirer;
+
+use crate::NodeOptions;
+
+/// More are refused, so that a stopped agent cannot fill the node's memory.
+const MOST_UNANSWERED: usize = 1024;
+
+pub struct Agent {
+    /// A driver's node has none.
+    command: Option<Command>,
+    running: Option<Running>,
+    next_number: u64,
+}
+
+struct Running {
+    lines: mpsc::Sender<String>,
+    unanswered: Arc<Mutex<BTreeMap<u64, Inquirer>>>,
+    reader: JoinHandle<()>,
+}
+
+impl Agent {
+    pub fn new(options: &NodeOptions, node: NodeId) -> Self {
+        let mut command = Command::new(&options.interpreter);
+        command
+            .args(["-P", "-m", "tenure._submit.agent", &node.to_string()])
+            .env("TENURE_ADDRESS", options.heads.to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
+            .process_group(0);
+        Self { command: options.driver.is_none().then_some(command), running: None, next_number: 0 }
+    }
+
+    /// An inquirer that is dropped is hung up on.
+    pub fn relay(&mut self, request: &str, may_start: bool, inquirer: Inquirer) {
+        self.running.take_if(|it| it.reader.is_finished());
+        if let (None, Some(command), true) = (&self.running, &mut self.command, may_start) {
+            let started = Running::start(command);
+            self.running = started.inspect_err(|error| tracing::warn!(%error, "cannot start the agent")).ok();
+        }
+        match &self.running {
+            Some(it) if !request.contains('\n') && it.unanswered.lock().len() < MOST_UNANSWERED => {
+                self.next_number += 1;
+                it.unanswered.lock().insert(self.next_number, inquirer);
+                let _ = it.lines.send(format!("{} {request}\n", self.next_number));
+            }
+            _ => inquirer.tell(Report::Agent(AgentAnswer(None))),
+        }
+    }
+}
+
+impl Running {
+    fn start(command: &mut Command) -> io::Result<Self> {
+        let mut process = command.spawn()?;
+        let (mut input, output) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
+        let (lines, unsent) = mpsc::channel::<String>();
+        let write = move || unsent.iter().try_for_each(|line| input.write_all(line.as_bytes()));
+        thread::Builder::new().name("tenure-to-agent".into()).spawn(write)?;
+        let unanswered = Arc::<Mutex<BTreeMap<u64, Inquirer>>>::default();
+        let inquirers = Arc::clone(&unanswered);
+        let reader = thread::Builder::new().name("tenure-agent".into()).spawn(move || {
+            for line in BufReader::new(output).lines().map_while(Result::ok) {
+                if let Some((number, answer)) = line.split_once(' ')
+                    && let Some(inquirer) = number.parse().ok().and_then(|it| inquirers.lock().remove(&it))
+                {
+                    inquirer.tell(Report::Agent(AgentAnswer(Some(answer.to_owned()))));
+                }
+            }
+            let _ = process.wait();
+            inquirers.lock().clear();
+        })?;
+        Ok(Self { lines, unanswered, reader })
+    }
+}

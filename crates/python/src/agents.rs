@@ -1,0 +1,38 @@
+//! How `tenure submit` and the nodes' agents find and call each other. Neither is a member of the cluster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use tenure_core::NodeId;
+use tenure_insight::Cluster;
+
+use crate::driver;
+
+/// The nodes that can have an agent: each one's id, its machine's name, whether it runs tasks, and whether it drains.
+#[pyfunction]
+pub fn agent_hosts(py: Python<'_>, address: &str) -> PyResult<Vec<(u64, String, bool, bool)>> {
+    let cluster = cluster(py, address)?;
+    let nodes = py.detach(|| cluster.status()).map_err(driver::could_not_connect)?.nodes.into_iter();
+    let hosts = nodes.filter(|it| it.alive && !it.has_driver);
+    Ok(hosts.map(|it| (it.node.0, it.hostname, it.cpus.0 > 0, it.draining.is_some())).collect())
+}
+
+/// See [`Survey::ask_agents`](tenure_insight::Survey::ask_agents).
+#[pyfunction]
+pub fn ask_agents(
+    py: Python<'_>,
+    address: &str,
+    nodes: Option<Vec<u64>>,
+    requests: Vec<String>,
+    patience_s: u64,
+) -> PyResult<BTreeMap<u64, String>> {
+    let (cluster, nodes) = (cluster(py, address)?, nodes.map(|ids| ids.into_iter().map(NodeId).collect()));
+    let patience = Duration::from_secs(patience_s);
+    let answers = py.detach(|| cluster.survey().map(|mut it| it.ask_agents(nodes, &requests, patience)));
+    Ok(answers.map_err(driver::could_not_connect)?.into_iter().map(|(node, it)| (node.0, it)).collect())
+}
+
+fn cluster(py: Python<'_>, address: &str) -> PyResult<Cluster> {
+    Ok(Cluster { heads: driver::parse_heads(address)?, credentials: driver::credentials(py)? })
+}

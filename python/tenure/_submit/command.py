@@ -1,0 +1,163 @@
+"""`tenure submit`, `tenure wait` and `tenure logs -f`. It is given the command and its options as JSON."""
+
+import base64
+import contextlib
+import getpass
+import json
+import os
+import signal
+import sys
+import time
+from typing import NamedTuple
+
+from tenure._native import checksum
+from tenure._storage import absolute
+from tenure._submit import agents, folders
+from tenure._submit.agents import AgentError, Agents, Request, SilenceError
+from tenure._submit.submission import Job, Outcome, Position
+from tenure.exceptions import ClusterConnectionError
+
+_PIECE_BYTES = 45_000
+"""In Base64 it fits the largest inquiry that a node accepts."""
+_NODES_TRIED = 3
+_OUTAGE_S = 300.0
+
+
+class Found(NamedTuple):
+    time: float
+    id: str
+    address: str
+    is_shared: bool
+    node: int
+
+
+class Commands(NamedTuple):
+    cluster: Agents
+    runs: str | None
+    """Where runs go by default, if the head keeps a history."""
+
+    def submit(self, name: str | None, restarts: int, run: str | None, script: list[str]) -> int:
+        id, file = os.urandom(5).hex(), os.path.basename(os.path.realpath(script[0]))
+        address = absolute(run) if run is not None else self.runs and f"{self.runs}/{id}"
+        job = Job(id, name or file, time.time(), [file, *script[1:]], _identity(), restarts, bool(address))
+        node, stored_at = self._store(job, address, folders.pack(script[0], address))
+        try:
+            standbys = self.cluster.ask(node, ("start", {"address": stored_at, "id": id}))
+        except (AgentError, ClusterConnectionError) as error:
+            raise AgentError(
+                f"{error}; job {id} may have started, so kill it before you submit again"
+            ) from None
+        print(id)
+        if address is None:
+            _tell(
+                f"Job {id} cannot resume, and will be lost if its machine dies. Give it --run, or start the "
+                "head with --history."
+            )
+        elif not standbys:
+            _tell(f"No other node can read {address} yet, so none stands by to start job {id} again.")
+        return 0
+
+    def wait(self, job: str, run: str | None) -> int:
+        outcome = self._await_outcome(found := self._find(job, run), position=None)
+        _tell(
+            f"Job {found.id} {outcome.reason}." + f" See `tenure logs -f {found.id}`." * bool(outcome.status)
+        )
+        return outcome.status
+
+    def follow(self, job: str) -> int:
+        with contextlib.suppress(
+            BrokenPipeError
+        ):  # Whoever reads the output, such as `head`, has had enough.
+            self._await_outcome(self._find(job, None), position=(1, 0))
+        return 0
+
+    def _hosts(self) -> list[int]:
+        if not (hosts := self.cluster.hosts()):
+            raise SilenceError("the cluster has no node that could run a script")
+        return [it.node for it in hosts[:_NODES_TRIED]]
+
+    def _store(self, job: Job, address: str | None, folder: bytes) -> tuple[int, str]:
+        pieces = (folder[at : at + _PIECE_BYTES] for at in range(0, len(folder), _PIECE_BYTES))
+        requests: list[Request] = [
+            ("upload", {"id": job.id, "piece": base64.b64encode(it).decode()}) for it in pieces
+        ]
+        requests.append(("store", {"address": address, "fields": job, "folder_checksum": checksum(folder)}))
+        *others, last = self._hosts()
+        for node in others:
+            with contextlib.suppress(AgentError):
+                return node, self.cluster.ask(node, *requests)
+        return last, self.cluster.ask(last, *requests)
+
+    def _find(self, job: str, run: str | None) -> Found:
+        known = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
+        if found := [Found._make([*it, node]) for node, each in known.items() for it in each]:
+            return max(found)
+        if address := (absolute(run) if run is not None else self.runs and f"{self.runs}/{job}"):
+            for node in self._hosts():
+                with contextlib.suppress(AgentError):
+                    self.cluster.ask(node, ("check", {"address": address, "id": job}))
+                    return Found(0, job, address, True, node)
+        raise AgentError(
+            f"no node knows of a submitted job {job!r}; give its whole id, and its --run if it had one"
+        )
+
+    def _await_outcome(self, found: Found, position: Position | None) -> Outcome:
+        """With a position, it prints the output from there on. It outlasts the death of nodes and heads."""
+        node, last_answer = found.node, time.monotonic()
+        place: dict[str, object] = {"address": found.address, "id": found.id}
+        # If all its supervisors have died together, nothing else would start the job again.
+        first: list[Request] = [("stand_by", place)] if position is None else []
+        while True:
+            try:
+                output, position, outcome = self.cluster.ask(
+                    node, *first, ("read", place | {"position": position})
+                )
+            except (AgentError, ClusterConnectionError) as error:
+                if time.monotonic() - last_answer > _OUTAGE_S:
+                    raise AgentError(
+                        f"nothing has been heard of job {found.id} for 5 minutes: {error}"
+                    ) from None
+                time.sleep(1)
+                node = self._next_node(found) or node
+                continue
+            last_answer = time.monotonic()
+            with open(sys.stdout.fileno(), "wb", closefd=False) as stdout:
+                stdout.write(base64.b64decode(output))
+            if outcome is not None:
+                return Outcome(*outcome)
+
+    def _next_node(self, found: Found) -> int | None:
+        try:
+            nodes = [it.node for it in self.cluster.hosts()]
+        except ClusterConnectionError:
+            return None
+        if not found.is_shared and found.node not in nodes:
+            raise AgentError(f"job {found.id} was lost with its machine, since it had no run")
+        return next(iter(nodes), None) if found.is_shared else None
+
+
+def _identity() -> dict[str, str]:
+    """The job is its submitter's, whichever user runs the node."""
+    user = f"uid {os.getuid()}"
+    with contextlib.suppress(KeyError, OSError):
+        user = getpass.getuser()
+    return {"TENURE_USER": user} | {
+        it: os.environ[it] for it in ("TENURE_USER", "TENURE_ACCOUNT") if os.environ.get(it)
+    }
+
+
+def _tell(text: str) -> None:
+    print(text, file=sys.stderr)
+
+
+def main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # Python's handler would wait for the request in progress.
+    command, heads, runs, options = json.loads(sys.argv[1])
+    try:
+        sys.exit(getattr(Commands(Agents(heads), runs), command)(**options))
+    except (AgentError, OSError, ValueError) as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,95 @@
+"""The process of one launch of a submitted script, and what it prints."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+from tenure._native import die_with_node
+from tenure._submit import exit_note
+
+_MOST_UNSAVED_BYTES = 64 << 20
+_LAST_OUTPUT_S = 2.0
+
+
+class Output:
+    """It never holds up the script. What does not fit while the storage fails is dropped, and counted."""
+
+    def __init__(self, write: Callable[[int, bytes], None]) -> None:
+        self._write, self._lock = write, threading.Lock()
+        self._new, self._dropped_bytes = bytearray(), 0
+        self._unconfirmed, self._pieces = b"", 0
+
+    def add(self, data: bytes) -> None:
+        with self._lock:
+            if len(self._new) < _MOST_UNSAVED_BYTES:
+                self._new += data
+            else:
+                self._dropped_bytes += len(data)
+
+    def say(self, text: str) -> None:
+        self.add(os.fsencode(f"tenure: {text}\n"))
+
+    def save(self) -> None:
+        """A piece whose write failed is written again unchanged, since somebody may have read it."""
+        self._confirm()
+        with self._lock:
+            if self._dropped_bytes:
+                self._new += b"\ntenure: %d bytes of output were dropped.\n" % self._dropped_bytes
+            self._unconfirmed, self._new, self._dropped_bytes = bytes(self._new), bytearray(), 0
+        self._confirm()
+
+    def _confirm(self) -> None:
+        if self._unconfirmed:
+            self._write(self._pieces, self._unconfirmed)
+            self._unconfirmed, self._pieces = b"", self._pieces + 1
+
+
+class Driver:
+    """The kernel kills it if the thread that made it ends."""
+
+    def __init__(self, argv: list[str], folder: Path, environment: dict[str, str], output: Output) -> None:
+        self._note_file = folder.with_name("exit-note")
+        self._process = subprocess.Popen(
+            [sys.executable, "-u", folder / argv[0], *argv[1:]],
+            cwd=folder,
+            env=os.environ | environment | {exit_note.VARIABLE: str(self._note_file), "PWD": str(folder)},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+            preexec_fn=die_with_node,
+        )
+        self._reader = threading.Thread(target=self._read, args=[output], daemon=True)
+        self._reader.start()
+
+    def status(self, within_s: float) -> int | None:
+        """`None` while it runs. Once it has ended, so have the processes that it has left in its group."""
+        try:
+            status = self._process.wait(within_s)
+        except subprocess.TimeoutExpired:
+            return None
+        self._kill_group()
+        self._reader.join(_LAST_OUTPUT_S)  # A process of another group may keep the pipe open.
+        return status
+
+    def note(self) -> exit_note.ExitNote:
+        return exit_note.ExitNote.read(self._note_file)
+
+    def kill(self) -> None:
+        if self._process.returncode is None:
+            self._kill_group()
+
+    def _kill_group(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+
+    def _read(self, output: Output) -> None:
+        assert self._process.stdout is not None
+        with self._process.stdout as pipe:
+            while data := os.read(pipe.fileno(), 1 << 16):
+                output.add(data)
