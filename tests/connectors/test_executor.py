@@ -75,6 +75,7 @@ def test_the_interpreter_finishes_its_calls_before_it_exits_and_takes_no_more(sc
 def test_calls_run_on_the_nodes_with_the_options_given(cluster, pair):
     with tenure.Executor(**pair[1].pin) as pool:
         assert set(pool.map(lambda _: this_node(), range(100))) == {"n1"}
+        assert {it.result() for it in [pool.submit(this_node) for _ in range(100)]} == {"n1"}
     cluster.wait_until_finished(100)
 
 

@@ -25,7 +25,7 @@ from tenure._api import futures as _futures
 from tenure._api import session
 from tenure._api.options import TaskOptions
 from tenure._api.remote import remote
-from tenure._connectors import lost_calls, only_worker, pool_worker, worker_exit
+from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Pool, as_raised, count_cpus
 from tenure._connectors.script.parcels import State
@@ -100,7 +100,7 @@ class Executor(concurrent.futures.Executor):
         self._events: SimpleQueue[tuple[CallFuture[Any], Future[Any]] | None] = SimpleQueue()
         self._thread = _futures.OnDemandThread("tenure-executor")
         self._resolver = _futures.resolver(self._client)
-        self._is_shut_down = False
+        self._is_shut_down = self._cancels_futures = False
         self._awaits_room = False
         """The running calls have filled the store, so the next starts only once one has ended."""
         self._unfinished_on: set[int] = set()
@@ -113,31 +113,28 @@ class Executor(concurrent.futures.Executor):
         _futures.interruptible(future)
         try:
             self._check_session()
-            name = self._name or getattr(fn, "__name__", type(fn).__name__)
+            name = self._name_of(fn)
             site = self._client.site(name)
             call = self._pack(functools.partial(fn, *args, **kwargs))
-            call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
+            self._hold(call)
         except Exception as error:
             future.set_exception(error)
             return future
-        with self._lock:
-            self._check_open()
-            self._queued.append((future, call, name, site))
-        try:
-            self._wake()
-        except RuntimeError:  # No thread can be started.
-            future.cancel()
-            raise
+        self._enqueue((future, call, name, site))
         return future
 
     def map(
         self, fn: Callable[..., T], *iterables: Iterable[Any], chunksize: int = 1, **options: Any
     ) -> Iterator[T]:
-        """Each task makes `chunksize` of the calls."""
+        """With a `chunksize`, each task makes that many calls. Otherwise quick calls are grouped."""
         if chunksize < 1:
             raise ValueError("chunksize must be >= 1.")
         if chunksize == 1:
-            return super().map(fn, *iterables, **options)
+            own = self._task._options
+            is_each_a_task = own.timeout or own.retry_exceptions or own.backup or options.keys() - {"timeout"}
+            if is_each_a_task or not self._client.is_open or not executor_map.can_group(iterables):
+                return super().map(fn, *iterables, **options)
+            return executor_map.submit_all(self, fn, iterables, options.get("timeout"))
         calls = zip(*iterables, strict=False)
         chunks = iter(lambda: list(itertools.islice(calls, chunksize)), [])
         return _flattened(super().map(functools.partial(_chunk, fn), chunks, **options))
@@ -146,6 +143,7 @@ class Executor(concurrent.futures.Executor):
         """The session goes on. `tenure.shutdown()` ends that."""
         with self._lock:
             self._is_shut_down = True
+            self._cancels_futures |= cancel_futures
         for future, *_ in list(self._queued) if cancel_futures else []:
             future.cancel()
         if wait and self._has_work() and self._is_in_callback():
@@ -170,6 +168,22 @@ class Executor(concurrent.futures.Executor):
     def _pack(self, call: functools.partial[Any]) -> Call:
         self._pool.follow_caller(self._is_in_callback())
         return self._pool.pack(call)
+
+    def _name_of(self, function: object) -> str:
+        return self._name or str(getattr(function, "__name__", type(function).__name__))
+
+    def _hold(self, call: Call) -> None:
+        call.hold(is_next=len(self._running) + len(self._queued) < self._max_workers)
+
+    def _enqueue(self, entry: tuple[CallFuture[Any], Call, str, int]) -> None:
+        with self._lock:
+            self._check_open()
+            self._queued.append(entry)
+        try:
+            self._wake()
+        except RuntimeError:  # No thread can be started.
+            entry[0].cancel()
+            raise
 
     def _unsettled(self) -> list[CallFuture[Any]]:
         return [future for future, *_ in list(self._queued)] + list(self._running)
@@ -329,11 +343,12 @@ def _run(
     state: State | None,
     load: Callable[[], Callable[[], object]],
     turn: only_worker.Turn | None,
+    *args: object,
 ) -> tuple[Writable, _Report]:
     with only_worker.taking(turn) as worker:
         try:
             with pool_worker.running(start, state, load) as call:
-                return pool_worker.pack_result(call()), _Report(worker, _own_node())
+                return pool_worker.pack_result(call(*args)), _Report(worker, _own_node())
         except Exception as error:
             _attach(_Report(worker, _own_node()), error)
             raise

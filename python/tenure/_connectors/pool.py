@@ -219,6 +219,9 @@ class Call:
         self._start, self.workers, self._state = pool.start, pool.workers, state
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
+    def is_small(self) -> bool:
+        return isinstance(self._packed, Deferred) and self._packed.detach_if_small()
+
     def hold(self, is_next: bool) -> None:
         """Copies a call that is submitted later. Until then its buffers are the program's own arrays."""
         packed = self._packed

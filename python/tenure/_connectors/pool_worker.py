@@ -67,7 +67,7 @@ _kept: list[object] = []
 @contextlib.contextmanager
 def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterator[_T]:
     """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
-    try:
+    with carrying_exit():
         _prepare(start, () if state is None else state.modules)
         if state is not None:
             worker.current.update(state)
@@ -77,9 +77,18 @@ def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterat
         _state.check()
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
         _state.confirm()
-    except SystemExit as request:  # It would end the worker, and the call would be tried again.
-        vars(error := ExitError(request.code))["request"] = request
-        raise error from request
+
+
+class carrying_exit:
+    """Turns a call's `SystemExit` into an error. It would end the worker, and the call would run again."""
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, request: BaseException | None, trace: object) -> None:
+        if isinstance(request, SystemExit):
+            vars(error := ExitError(request.code))["request"] = request
+            raise error from request
 
 
 def _prepare(start: Start, modules: Iterable[str]) -> None:

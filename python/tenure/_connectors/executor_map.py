@@ -1,0 +1,202 @@
+"""`Executor.map`, which runs many calls in one task once it has seen that they are quick.
+
+**Each call still has its own copies of the function, its arguments and its result**, as with `submit`. The
+calls are pickled in blocks when `map` is called. How many of a block go in one task is decided only as that
+task starts, and a task that overruns leaves its other calls to later ones. So slow calls run one to a task.
+"""
+
+import functools
+import itertools
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from types import BuiltinFunctionType, FunctionType
+from typing import TYPE_CHECKING, Any
+
+from tenure._api import futures
+from tenure._batches import sizes
+from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure
+from tenure._connectors import pool_worker
+from tenure._connectors.lost_calls import CallFuture
+from tenure._connectors.pool import Apart, Call, as_raised
+
+if TYPE_CHECKING:
+    from tenure._connectors.executor import Executor
+
+_ATOMS = frozenset({type(None), bool, bytes, complex, float, int, str})
+_AT_HAND = {
+    *(bytes, dict, frozenset, list, range, set, str, tuple),
+    *map(type, ({}.keys(), {}.values(), {}.items())),
+    *(itertools.combinations, itertools.count, itertools.permutations, itertools.product, itertools.repeat),
+}
+
+_MOST_CALLS = 1024
+_GROWTH = 8
+"""A block has this many times the calls of the one before, or as many times fewer if that was too large."""
+
+
+def can_group(iterables: Iterable[object]) -> bool:
+    """A generator may wait for earlier calls, or change what it has yielded, so it cannot be read ahead."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    return all(it in _AT_HAND or it is array for it in map(type, iterables))
+
+
+def submit_all(
+    executor: "Executor", function: Callable[..., object], iterables: Iterable[Any], timeout: float | None
+) -> Iterator[Any]:
+    deadline = None if timeout is None else time.monotonic() + timeout
+    calls = Map(executor, function)
+    calls.submit(list(zip(*iterables, strict=False)))
+    return calls.results(deadline)
+
+
+class Map:
+    """One call of `map`."""
+
+    def __init__(self, executor: "Executor", function: Callable[..., object]) -> None:
+        self.executor, self.pace = executor, sizes.Pace()
+        self._function = function
+        self._name = executor._name_of(function)
+        self._site = executor._client.site(self._name)
+        self._futures: dict[int, CallFuture[list[Any]]] = {}
+        """By the index of its first call. Each gives the values of one or more calls."""
+        self._length = 0
+        self._is_closed = False
+
+    def submit(self, rows: Sequence[tuple[Any, ...]]) -> None:
+        size = 1
+        while block := rows[self._length : self._length + size]:
+            self.executor._check_open()
+            span = range(self._length, self._length + len(block))
+            try:
+                call: Call | Exception = self._pack(block)
+            except Exception as error:
+                call = error
+            # Each of a block's tasks carries all of it, and a call that cannot be pickled must fail alone.
+            is_good = isinstance(call, Call) and call.is_small()
+            size = min(_GROWTH * size, _MOST_CALLS) if is_good else max(len(block) // _GROWTH, 1)
+            if not is_good and len(block) > 1:
+                continue
+            self._length = span.stop
+            if isinstance(call, Call):
+                self.executor._hold(call)
+                self.executor._enqueue(self.entry(call, span.start, span))
+            else:
+                self._futures[span.start] = CallFuture()
+                self._futures[span.start].set_exception(call)
+
+    def results(self, deadline: float | None) -> Iterator[Any]:
+        """To close it cancels the calls that have not started."""
+        try:
+            done = 0
+            while done < self._length:
+                values = self._futures[done].result(None if deadline is None else deadline - time.monotonic())
+                del self._futures[done]
+                done += len(values)
+                values.reverse()
+                while values:  # As with the standard pool, nothing here keeps a value that has been yielded.
+                    if type(values[-1]) is Failure:
+                        raise as_raised(values.pop().error())
+                    yield values.pop()
+        finally:
+            self._is_closed = True
+            while self._futures:
+                self._futures.popitem()[1].cancel()
+
+    def entry(self, block: Call, first: int, span: range) -> Any:
+        """For the executor's queue: some calls of a block whose first has the index `first`."""
+        calls = _Calls(self, block, first, span)
+        futures.interruptible(calls)
+        self._futures[span.start] = calls
+        return calls, calls, self._name, self._site
+
+    def requeue(self, position: int, block: Call, first: int, span: range) -> None:
+        """On the executor's own thread."""
+        if span:
+            self.executor._queued.insert(position, entry := self.entry(block, first, span))
+            if self._is_closed or self.executor._cancels_futures:
+                entry[0].cancel()
+
+    def _pack(self, block: Sequence[tuple[Any, ...]]) -> Call:
+        """A row stays a tuple if nothing in it can change. Any other arrives as a loader of its call."""
+        function, rows = self._function, list[Any]()
+        if len(block) == 1:
+            return self.executor._pack(functools.partial(_run_calls, function, False, block))
+        for row in block:
+            is_constant = _ATOMS.issuperset(map(type, row))
+            rows.append(row if is_constant else Apart(functools.partial(function, *row)))
+        is_copied = _has_own_state(function)
+        sent = Apart(function) if is_copied else function
+        return self.executor._pack(functools.partial(_run_calls, sent, is_copied, rows))
+
+
+class _Calls(CallFuture[list[Any]]):
+    """Consecutive calls of one block. To the executor it is both a packed call and its future."""
+
+    def __init__(self, owner: Map, block: Call, first: int, span: range) -> None:
+        super().__init__()
+        self._owner, self._block, self._first, self._span = owner, block, first, span
+        # Otherwise a map whose results are never read would be a cycle that keeps its executor's workers.
+        self.add_done_callback(lambda done: vars(done).update(_owner=None, _block=None))
+
+    @property
+    def workers(self) -> object:
+        return self._block.workers
+
+    def submit(self, *args: Any, **options: Any) -> Any:
+        owner, count = self._owner, self._owner.pace.items_in(sizes.PART_S) or 1
+        owner.requeue(1, self._block, self._first, self._span[count:])
+        span = self._span = self._span[:count]
+        return self._block.submit(*args, span.start - self._first, span.stop - self._first, **options)
+
+    def set_result(self, result: Any) -> None:
+        values, seconds = result
+        if len(values) < len(self._span):  # The calls have become slower, so earlier times no longer count.
+            self._owner.pace = sizes.Pace()
+        else:
+            self._owner.pace.note(len(values), seconds)
+        self._owner.requeue(0, self._block, self._first, self._span[len(values) :])
+        super().set_result(values)
+
+
+def _has_own_state(function: Any) -> bool:
+    """Whether a call could change what the function's pickle has, as with a `partial` or a bound method."""
+    if type(function) is BuiltinFunctionType:
+        return not isinstance(function.__self__, type(sys))
+    if type(function) is not FunctionType:
+        return True
+    parts = function.__closure__, function.__defaults__, function.__kwdefaults__, vars(function)
+    return "<" in function.__qualname__ and any(parts)
+
+
+def _run_calls(
+    function: Any, is_copied: bool, rows: Sequence[Any], start: int, stop: int
+) -> tuple[list[Any], float]:
+    def call(row: Any) -> object:
+        with pool_worker.carrying_exit():
+            if type(row) is not tuple:
+                value = row()()
+            else:
+                value = (_load_again(function) if is_copied else function)(*row)
+        return value if type(value) in _ATOMS else pool_worker.pack_result(value)
+
+    def call_or_fail(row: Any) -> object:
+        try:
+            return call(row)
+        except ERRORS_OF_THE_TASK:
+            raise
+        except Exception as error:
+            return Failure.of(error)
+
+    values: list[Any] = []
+    began = time.perf_counter()
+    sizes.run_for(
+        2 * sizes.PART_S, call if stop - start == 1 else call_or_fail, zip(rows[start:stop]), values
+    )
+    return values, time.perf_counter() - began
+
+
+def _load_again(deferred: functools.partial[Any]) -> Any:
+    """Loading empties the list of buffers that it is given."""
+    data, buffers, handles = deferred.args
+    return deferred.func(data, list(buffers), handles)
