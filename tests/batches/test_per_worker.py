@@ -169,3 +169,26 @@ def test_it_is_never_used_under_other_state_than_it_was_built_with(script, proje
             assert tenure.get([same.remote(scaled), same.map([scaled] * 2, chunksize=2)]) == [SCALE, [SCALE] * 2]
     """
     script(source, PYTHONPATH=str(project.folder)).succeed()
+
+
+def test_no_object_lives_through_the_other_date_of_a_late_import(script, project):
+    project.write({"reports.py": "import QuantLib\n"})
+    source = """
+        import importlib, pyarrow, reports, tenure, QuantLib as ql
+
+        def build():
+            notices = []
+            curve, observer = ql.FlatForward(0, ql.TARGET(), 0.01, ql.Actual360()), ql.Observer(lambda: notices.append(1))
+            curve.discount(1.0)
+            observer.registerWith(curve)
+            return notices, curve, observer
+
+        tenure.init(num_cpus=1)
+        ql.Settings.instance().evaluationDate = ql.Date(4, 1, 2021)
+        model = tenure.per_worker(build)
+        notices = tenure.remote(lambda model, module: importlib.import_module(module) and model[0])
+        assert tenure.get(notices.remote(model, "pyarrow")) == []
+        tenure.get(tenure.remote(lambda: reports.__name__).remote())
+        assert tenure.get(notices.remote(model, "math")) == []
+    """
+    script(source, PYTHONPATH=str(project.folder)).succeed()

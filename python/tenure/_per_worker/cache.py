@@ -19,7 +19,7 @@ from tenure._functions import loaded
 from tenure._native import ObjectRef, checksum, digest_pickle
 from tenure._per_worker.recipe import Call, Recipe
 from tenure._state import refusal
-from tenure._state.surroundings import moment
+from tenure._state.surroundings import moment, quantlib
 from tenure._values import pickling
 
 K = TypeVar("K")
@@ -145,3 +145,8 @@ def _resident_bytes() -> int:
         _, resident, shared, *_ = map(int, file.read().split())
         return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
     return 0
+
+
+# A late import is repeated with the evaluation date of its own time. A curve that lived through that would be
+# bootstrapped again, and could differ in its last bits from one that had not.
+quantlib.before_writing.append(lambda: _drop(list(_objects)))

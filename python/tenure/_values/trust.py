@@ -54,7 +54,7 @@ _FAMILIES = {
 }
 """The subclasses that each of these has in its own package are trusted as those above are."""
 
-_LIBRARIES = {
+LIBRARIES = {
     *sys.stdlib_module_names,
     *("tenure", "numpy", "scipy", "pandas", "pyarrow", "psutil"),
     # These only parse, hash, compress or regroup data. Dask, pandas and requests load them if they are there.
@@ -98,7 +98,7 @@ def watch_libraries(keep: bool | None) -> None:
 
 
 def _note_extension(module: str) -> None:
-    if module.partition(".")[0] not in _LIBRARIES:
+    if module.partition(".")[0] not in LIBRARIES:
         note_native_library(module)
 
 

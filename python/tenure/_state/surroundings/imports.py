@@ -30,6 +30,7 @@ from tenure._state.surroundings import (
     variables,
 )
 from tenure._state.surroundings.moment import Moment
+from tenure._values import trust
 
 _THE_SAME_EVERYWHERE = sys.stdlib_module_names | {"__main__", "cloudpickle", "tenure"}
 
@@ -214,12 +215,20 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
         if name in _received.values:
             stack.callback(library_values.write, library_values.wanted())
             library_values.write(_received.values[name])
+        if not is_job and name.partition(".")[0] in trust.LIBRARIES:
+            start = _with_present_quantlib(start)
         _set_for_import(start, stack)
         stack.enter_context(file_guard.guarding(name if is_job else None, _received.written.get(name, ())))
         _thread.repeats.append(name)
         stack.callback(_thread.repeats.pop)
         yield
     _repeated.add(name)
+
+
+def _with_present_quantlib(start: Moment) -> Moment:
+    """For a library that does not use QuantLib. Any change of the date makes every live curve recalculate."""
+    present = moment.now().options.get("QuantLib")
+    return start if present is None else start._replace(options=start.options | {"QuantLib": present})
 
 
 def _set_for_import(start: Moment, stack: contextlib.ExitStack) -> None:

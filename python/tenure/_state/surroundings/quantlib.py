@@ -36,6 +36,8 @@ _WRITERS = (
 
 library: Any = None
 version = 0
+before_writing: list[Callable[[], None]] = []
+"""They are called before the runtime changes the settings, which live objects observe."""
 _exchange_rates: dict[str, list[object]] = {}
 _read: tuple[int, Tables] = -1, {}
 
@@ -50,6 +52,8 @@ def read_settings(ql: Any) -> dict[str, Any]:
 
 
 def write_settings(ql: Any, options: dict[str, Any]) -> None:
+    for listener in before_writing:
+        listener()
     settings = ql.Settings.instance()
     for name, default in _FLAGS.items():
         setattr(settings, name, options.get(name, default))
