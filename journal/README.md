@@ -18,6 +18,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
+| [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |
+| [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
