@@ -281,15 +281,7 @@ def with_a_database(site, source: str, argument: object):
     return start(site, f"import helper, sqlite3; OUT = sys.argv[2]\n{source}", ADDS_A_TRADE, [argument])
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        pytest.param(
-            it, marks=[pytest.mark.xfail(reason=it[:4], raises=AssertionError, strict=True)] * (it[0] == "W")
-        )
-        for it in RESETS
-    ],
-)
+@pytest.mark.parametrize("way", RESETS)
 def test_an_import_that_resets_a_database_leaves_the_drivers_rows(site, tmp_path, way):
     argument = f"file:{tmp_path}/out?mode=rwc" if way == "a URI" else tmp_path / "out"
     driver = with_a_database(site, RESETS[way], argument)

@@ -224,7 +224,6 @@ LIBRARY = """
 
 
 LIMITS = {
-    "part_of_an_imported_object": 1,  # A global of the script's is a copy, unless it is a module's variable.
     "loop_of_graphs_that_draw": 1,  # Every worker starts a module's seeded generator alike.
     "generator_of_a_fitted_model": 1,
     "global_that_a_module_looks_up_in_main": 1,  # A worker does not run the script.

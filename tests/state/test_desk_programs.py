@@ -187,9 +187,7 @@ MAY_RAISE = {
 FIRST_RUN = "test_a_program_is_right_or_raises_state_error"
 
 OPEN_CASES = {
-    f"{FIRST_RUN}[script_holds_a_part_of_a_module]": "Q2",
     f"{FIRST_RUN}[common_random_numbers]": "Q3",
-    f"{FIRST_RUN}[configuration_found_by_name]": "Q4",
     f"{FIRST_RUN}[extra_holiday_in_pandas]": "Q5",
     f"{FIRST_RUN}[fit_falls_back_on_a_warning]": "Q6",
     f"{FIRST_RUN}[accessor_of_a_house_module]": "Q7",

@@ -122,10 +122,9 @@ def test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call(site
     ("when", "declared"),
     [
         *((it, ["registry.ROUTES"]) for it in ("after", "during")),
-        pytest.param("after", [], marks=pytest.mark.xfail(reason="R41", raises=AssertionError, strict=True)),
         ("control", []),
     ],
-    ids=["after, local", "during, local", "after", "control"],
+    ids=["after, local", "during, local", "control"],
 )
 def test_a_worker_does_not_import_a_module_for_a_registry_that_no_task_reads(site, when, declared):
     registry = """

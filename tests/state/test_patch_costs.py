@@ -99,21 +99,6 @@ def test_a_worker_does_not_start_a_report_afresh_for_a_plugin_in_a_local_registr
     assert driver.read(180) is False
 
 
-@pytest.mark.xfail(reason="R41", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("plugin", ["export", "Export"], ids=["function", "class"])
-def test_a_worker_does_not_start_a_report_afresh_for_a_plugin_that_no_task_uses(site, plugin):
-    source = f"""
-        import os, registry
-        os.HAS_EMPTIED_THE_REPORT = True
-        def export(): pass
-        class Export: pass
-        registry.PLUGINS.append({plugin})
-        """
-    registry = "import os\nPLUGINS = []\ndef work(): return hasattr(os, 'HAS_EMPTIED_THE_REPORT')"
-    program = "import registry, plugin\nreport(run(registry.work))"
-    assert start(site, program, registry=registry, plugin=source).read(180) is False
-
-
 @pytest.mark.parametrize("count", [8, 0], ids=["imports", "control"])
 def test_a_driver_keeps_no_copy_of_a_table_for_each_later_import(site, count):
     program = f"""{PEAK}

@@ -7,6 +7,7 @@ Native code and subprocesses raise none. Their writes count as damage: see `writ
 import contextlib
 import os
 import resource
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -73,9 +74,13 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
     return ""
 
 
+def count_of_calls(whose: str = "self") -> int:
+    """How often this process, or with "thread-self" this thread, has written. Unknown, it always grows."""
+    with contextlib.suppress(OSError), open(f"/proc/{whose}/io") as counters:
+        return next(int(line.split()[1]) for line in counters if line.startswith("syscw"))
+    return time.monotonic_ns()
+
+
 def write_activity() -> object:
     """A value that stays equal for as long as this process writes to no file and runs no subprocess."""
-    with contextlib.suppress(OSError), open("/proc/self/io") as counters:
-        writes = [line for line in counters if line.startswith("syscw")]
-        return writes, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
-    return object()
+    return count_of_calls(), resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt

@@ -22,7 +22,7 @@ from tenure._native import ObjectRef
 from tenure._script_globals import anchors, cached_results, keys, namespaces, puts, slices
 from tenure._script_globals.arguments import callers_namespace, purpose
 from tenure._script_globals.watch import Watch
-from tenure._state import references, subclasses, surroundings
+from tenure._state import parts, references, subclasses, surroundings
 from tenure._state.digests import caches
 from tenure._values import classes as _classes
 from tenure._values import reach, script_reducers, stand_ins, wrappers
@@ -292,12 +292,12 @@ def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
             yield from globals_changed_by(code) if is_plain else cloudpickle._extract_code_globals(code)
 
 
-def _objects_of_modules(pickler: _TaskPickler) -> list[tuple[object, Loads]]:
+def _objects_of_modules(
+    pickler: _TaskPickler, snapshot: _state.Snapshot, views: slices.Slices
+) -> list[tuple[object, Loads]]:
     """Those that it has met inside other values, each with the step that loads the worker's own."""
-    if not (homes := references.homes()):
-        return []
-    met = (it for key, (_, it) in pickler.memo.copy().items() if key in homes)
-    return [(it, Loads(references.share, *place)) for it in met if (place := references.place_of(it))]
+    met = [it for _, it in pickler.memo.copy().values()]
+    return [(it, Loads(*step)) for it, step in parts.steps(met, snapshot, views)]
 
 
 def _dump_with_state(
@@ -308,9 +308,9 @@ def _dump_with_state(
         sending.watch.add_shallow(found)  # No other object may come to have the `id` of one.
         first.dump(last := Loads(anchors.receive, sending.globals.to_send(found)))
         function = Loads(operator.getitem, (function, last), 0)
-    shared = _objects_of_modules(first)
     pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
     pickler.handles, pickler.slices = {}, slices.among(first.script_values, first.arrays)
+    shared = _objects_of_modules(first, sending.snapshot, pickler.slices) if sending.snapshot else []
     stand_ins.write_step(pickler, file, Loads(loaded.receive, sending.surroundings, sending.snapshot))
     stand_ins.write(pickler, file, shared)
     if isinstance(pickler, _NanKeepingPickler):

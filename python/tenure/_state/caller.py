@@ -99,6 +99,16 @@ def variable_with_key(key: object, other_than: Container[int]) -> str | None:
         return reader.variable_with_key(key, other_than)
 
 
+def holders_of(objects: list[object], among: list[str]) -> dict[modules.Place, list[object]]:
+    """Those that these modules' variables led to at the latest snapshot, each under one such variable."""
+    with _lock:
+        return reader.holders_of(objects, among)
+
+
+def scope() -> digests.Scope:
+    return declarations.scope(declarations.in_force, ())
+
+
 def _let_go() -> None:
     global _taken, _sender
     _taken, _sender = None, sent.Sender()

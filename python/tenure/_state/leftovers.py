@@ -8,7 +8,7 @@ on their changes to those, as with any of its globals, but another function gets
 from collections.abc import Iterator
 
 from tenure._script_globals.watch import Watch
-from tenure._state import declarations, digests, modules, references, refusal
+from tenure._state import declarations, digests, modules, parts, references, refusal
 from tenure._state.history import LAST
 from tenure._state.modules import Place
 from tenure._state.proof import worker
@@ -22,6 +22,7 @@ def clear_for(function: object, snapshot: Snapshot) -> None:
     """Comes before a task's arguments are loaded. `function` stands for one pickle of a function."""
     global _last_function
     last, _last_function = _last_function, function
+    parts.finish_loading()
     if snapshot.values:
         _put_back_sent(snapshot, is_first=last is None)
     if function is not last:
@@ -44,7 +45,8 @@ def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:
         if (sent := versions[-1]).time != LAST or not worker.receiver.has_shown(place):
             continue
         if _may_have_changed(place) and not is_first:
-            if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
+            # Others would keep the parts that they share with it.
+            if place in references.shared_in_part or (sent.copy is not None and sent.copy.common is not None):
                 _insist(place, sent.digest)
             changed = worker.receiver.put_back(place)
             if changed is not modules.read(place) and _has_other_holders(place, snapshot):

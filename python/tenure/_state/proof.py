@@ -14,6 +14,7 @@ from tenure._script_globals import namespaces
 from tenure._state import declarations, digests, history, modules, received, refusal
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
+from tenure._state.surroundings import file_guard
 
 
 class Worker:
@@ -92,7 +93,8 @@ class Worker:
         for name in names:
             if self.is_due(name) and self.snapshot.facts.began[name] <= self._latest:
                 try:
-                    importlib.import_module(name)
+                    with file_guard.importing_plugin(name if name in self.snapshot.plugins else None):
+                        importlib.import_module(name)
                 except (Exception, SystemExit) as error:  # It is reported if a loaded module needs this one.
                     self._failed_imports[name] = f"{type(error).__name__}: {error}"
 

@@ -20,6 +20,9 @@ _MOST_SPARE_BYTES = 8 << 10
 shared: set[Place] = set()
 """The variables whose objects this worker has given to the script's functions as their globals."""
 
+shared_in_part: set[Place] = set()
+"""Those of them of which the script has a part."""
+
 _homes: dict[int, Place] | None = None
 """By an object's `id`, the variable through which a worker finds its own. It is made on first use."""
 

@@ -45,6 +45,17 @@ class Snapshot:
         return [handle for it in copies if it is not None for handle in it.handles]
 
     @functools.cached_property
+    def plugins(self) -> set[str]:
+        """The modules that another needs, although its own import ended without them."""
+        ended = {name: index for index, name in enumerate(self.facts.digests)}
+        pairs = ((name, it) for name, each in self.facts.digests.items() for it in each.needs & ended.keys())
+        return {
+            it
+            for name, it in pairs
+            if ended[it] > ended[name] and self.facts.began[it] > self.facts.began[name]
+        }
+
+    @functools.cached_property
     def _packed(self) -> bytes:
         return zlib.compress(pickle.dumps(self.facts, protocol=5), 1)
 

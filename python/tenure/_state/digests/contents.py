@@ -14,7 +14,7 @@ import sys
 import weakref
 from collections.abc import Callable, Iterable
 from itertools import chain
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from tenure._code.stand_ins import StandIn
@@ -226,6 +226,8 @@ class Contents:
             base = obj.owner.base
             self.has_met_results |= type(base.obj if type(base) is memoryview else base) is Buffer
             return ["memory"]
+        if kind is FunctionType and (names := definitions.looked_up_by(obj.__code__)):
+            content.needs = frozenset(filter(self.scope.is_job, names))
         if definitions.is_definition(kind):
             return self._parts_of_definition(obj, hold)
         if (parts := self._parts_of_immutable(obj, kind, content)) is not None:

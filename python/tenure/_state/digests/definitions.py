@@ -8,6 +8,7 @@ from collections.abc import Callable
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
+from tenure._state import history
 from tenure._state.digests.scope import module_of, namespace_of, peek
 
 Cached = functools._lru_cache_wrapper
@@ -119,6 +120,20 @@ def parts_of_function(
         return [*parts, name]  # A copy of the function has its own copy of these globals.
     hold(namespace)
     return [*parts, tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace)]
+
+
+def looked_up_by(code: CodeType) -> set[str]:
+    """The modules that it may look for in `sys.modules`. This is a guess, and only causes imports.
+
+    With no module's name as a constant, it may compute that of any which the program has assigned to.
+    """
+    found = set[str]().union(*(looked_up_by(it) for it in code.co_consts if type(it) is CodeType))
+    if "modules" not in code.co_names or "sys" not in code.co_names:
+        return found
+    named = {it for it in code.co_consts if type(it) is str and it in sys.modules}
+    is_about_own_code = not {"__name__", "__module__"}.isdisjoint(code.co_names)
+    is_computed = not named and not is_about_own_code and "get" in code.co_names
+    return found | ({module for module, _ in history.assigned.copy()} if is_computed else named)
 
 
 def _names_in(code: CodeType) -> list[str]:

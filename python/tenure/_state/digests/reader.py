@@ -2,7 +2,7 @@
 
 import gc
 import time
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -68,6 +68,17 @@ class Reader:
             return None
         tables = [it for it in self.keys.get(id(key), ()) if id(objects.objects[it]) not in other_than]
         return next(map(".".join, self._holders_of(tables, objects)), None)
+
+    def holders_of(self, values: list[object], modules: Collection[str]) -> dict[Place, list[object]]:
+        """Each value that a variable of these modules leads to, under the first such variable."""
+        if (objects := self._objects) is None or not modules:
+            return {}
+        wanted, found = {node: it for it in values if (node := objects.node_of(it)) is not None}, {}
+        for place in self._holders_of([*wanted], objects) if wanted else ():
+            if wanted and place[0] in modules:
+                nodes = objects.graph.reachable([self._nodes[place]], [])
+                found[place] = [wanted.pop(it) for it in nodes if it in wanted]
+        return {place: it for place, it in found.items() if it}
 
     def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
         checks = self._cache_checks.items()

@@ -26,6 +26,7 @@ from tenure._state.surroundings import (
     inherited,
     library_values,
     moment,
+    native_writes,
     options,
     quantlib,
     registrations,
@@ -168,12 +169,13 @@ class importing:
         self._is_repeat = imports.is_repeat(spec.name) and not is_reload
 
     def __enter__(self) -> None:
+        native_writes.pause_for_import(self._context)
         if self._is_repeat:
             self._context.enter_context(imports.repeating(self._name, is_job=self._is_job))
         elif imports.is_watched(self._name):
             self._context.enter_context(imports.recording(self._name, is_job=self._is_job))
             if imports.is_within_a_repeat():
-                self._context.enter_context(file_guard.guarding(None, ()))
+                self._context.enter_context(file_guard.guarding(None, None))
         _depth.imports += 1
 
     def __exit__(self, kind: type | None, error: BaseException | None, trace: TracebackType | None) -> None:
@@ -181,6 +183,8 @@ class importing:
         try:
             if error is None:
                 self._finish()
+            else:
+                file_guard.note_failure(error)
         finally:
             self._context.close()
         if error is not None:

@@ -19,6 +19,8 @@ _OF_AN_INDEX = ("_node", "_parent", "_rowid")
 
 _shared: list[tuple[Any, weakref.ref[Any]]] = []
 """The connections that any thread may use, each with our authorizer."""
+_read_only: list[Any] = []
+"""The connections that cannot have it, and so may not write until the import has ended."""
 
 
 class Guard(NamedTuple):
@@ -54,9 +56,11 @@ class _Connect(StandIn):
         path = os.fsdecode(cursor.execute("pragma database_list").fetchall()[0][2])
         # A connection refers to its module only through a callback, which may be its own authorizer.
         has_callback = any(type(it) is ModuleType for it in gc.get_referents(connection))
-        if has_callback or (is_shared and threading.active_count() > 1):
+        if not path or not self.guard.is_existing(path):
             return
-        if path and self.guard.is_existing(path):
+        if has_callback or (is_shared and threading.active_count() > 1):
+            _forbid_writes(connection)
+        else:
             connection.set_authorizer(authorize := _authorizer(path, self.guard))
             if is_shared:
                 _release_before_threads()
@@ -89,16 +93,33 @@ def _release_before_threads() -> None:
 
     @functools.wraps(start)
     def release_and_start(thread: threading.Thread) -> None:
-        release_shared()
+        _remove_authorizers()
         start(thread)
 
     threading.Thread.start = release_and_start  # type: ignore[method-assign,assignment]
 
 
-def release_shared() -> None:
+def _remove_authorizers() -> None:
     """Threads that share an authorizer deadlock: one has SQLite's lock, and another the interpreter's."""
     while _shared:
         connection, authorize = _shared.pop()
         if authorize() is not None:  # Otherwise the import has set its own.
             with contextlib.suppress(Exception):
                 connection.set_authorizer(None)
+                _forbid_writes(connection)
+
+
+def _forbid_writes(connection: Any) -> None:
+    connection.execute("pragma query_only = on")
+    _read_only.append(connection)
+
+
+def has_stopped_a_write(error: BaseException) -> bool:
+    return bool(_read_only) and getattr(error, "sqlite_errorname", None) == "SQLITE_READONLY"
+
+
+def release_shared() -> None:
+    _remove_authorizers()
+    while _read_only:
+        with contextlib.suppress(Exception):
+            _read_only.pop().execute("pragma query_only = off")

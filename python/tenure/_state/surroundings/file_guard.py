@@ -9,7 +9,7 @@ import functools
 import os
 import re
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from tenure._code import cache, commands, writes
@@ -26,6 +26,7 @@ _REDIRECTION = re.compile(r"""(?<!>)>\|?\s*["']?([^\s"'<>|;&]+)""")
 class _Guarded(threading.local):
     def __init__(self) -> None:
         self.module: str | None = None
+        self.plugin: str | None = None
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
 
@@ -34,7 +35,7 @@ _thread = _Guarded()
 
 
 @contextlib.contextmanager
-def guarding(module: str | None, written: Iterable[native_writes.Written]) -> Iterator[None]:
+def guarding(module: str | None, callers: native_writes.Unguarded | None) -> Iterator[None]:
     """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
     if module is not None and f"{module}.__import__" in declarations.in_force.local:
         module = None
@@ -43,13 +44,34 @@ def guarding(module: str | None, written: Iterable[native_writes.Written]) -> It
     try:
         if module is not None:
             _watch()
-            for it in filter(native_writes.Written.is_at_risk, written):
-                _refuse(f"write {it.path} in native code or a command, although that has changed since")
+            _check_beforehand(callers or native_writes.Unguarded())
         yield
     finally:
         _thread.module, _thread.made = outer
         if outer[1] is None:
             databases.release_shared()
+
+
+@contextlib.contextmanager
+def importing_plugin(name: str | None) -> Iterator[None]:
+    """A task may never use a plugin, so its import is made only if the guard can see all that it does."""
+    outer, _thread.plugin = _thread.plugin, name or _thread.plugin
+    try:
+        yield
+    finally:
+        _thread.plugin = outer
+
+
+def _check_beforehand(callers: native_writes.Unguarded) -> None:
+    for harm in filter(None, map(native_writes.Written.harm, callers.files)):
+        _refuse(harm)
+    if callers.has_reached_out and _thread.plugin is not None:
+        _refuse(f"run a command or connect to a server, only because {_thread.plugin} is a plugin")
+
+
+def note_failure(error: BaseException) -> None:
+    if _is_guarded() and databases.has_stopped_a_write(error):
+        _refuse("change a database through a connection that its threads share")
 
 
 def watch_databases() -> None:

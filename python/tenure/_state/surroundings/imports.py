@@ -51,7 +51,7 @@ class History(NamedTuple):
     effects: dict[str, Effects] = {}  # noqa: RUF012  # No part is ever changed.
     values: dict[str, library_values.Values] = {}  # noqa: RUF012
     """The declared values of libraries, as the import of each of the job's modules began."""
-    written: dict[str, tuple[native_writes.Written, ...]] = {}  # noqa: RUF012
+    written: dict[str, native_writes.Unguarded] = {}  # noqa: RUF012
 
 
 class _UnderWay(threading.local):
@@ -72,7 +72,7 @@ version = 0
 _starts: dict[str, Moment] = {}
 _effects: dict[str, Effects] = {}
 _values: dict[str, library_values.Values] = {}
-_written: dict[str, tuple[native_writes.Written, ...]] = {}
+_written: dict[str, native_writes.Unguarded] = {}
 
 
 def is_watched(name: str) -> bool:
@@ -101,15 +101,13 @@ def recording(name: str, *, is_job: bool) -> Iterator[None]:
         _values[name] = library_values.read(for_an_import=True)
     _thread.imports.append((name, inner))
     try:
-        with native_writes.observing(name, is_job) as written:
+        with native_writes.observing(name, _written) if is_job else contextlib.nullcontext():
             yield
     finally:
         _thread.imports.pop()
         version += 1
     if is_job:
         script_assignments.note_module(name)
-    if written:
-        _written[name] = tuple(written)
     if (end := moment.now()) is not start and end != start:
         _effects[name] = Effects(end, tuple(inner))
         for _, of_outer in _thread.imports:
@@ -218,7 +216,7 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
         if not is_job and name.partition(".")[0] in trust.LIBRARIES:
             start = _with_present_quantlib(start)
         _set_for_import(start, stack)
-        stack.enter_context(file_guard.guarding(name if is_job else None, _received.written.get(name, ())))
+        stack.enter_context(file_guard.guarding(name if is_job else None, _received.written.get(name)))
         _thread.repeats.append(name)
         stack.callback(_thread.repeats.pop)
         yield

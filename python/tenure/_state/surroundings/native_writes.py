@@ -1,14 +1,16 @@
 """The files that a caller's import has written in native code or in a command.
 
 No hook can stop a worker's import from emptying those, so the worker refuses the import beforehand. The
-caller looks only at the files that are left open, and at those that are named by its command line, by a
-command, or by the module's own strings.
+kernel counts what a thread writes to a disk, but does not say where. So the caller also looks at the files
+that are left open, and at those that its command line, a command or the module's strings name. A known file
+may be written again while nobody has changed it, and an unknown one never.
 """
 
 import contextlib
 import fcntl
 import functools
 import os
+import resource
 import stat
 import sys
 import threading
@@ -28,48 +30,113 @@ _Stamp = tuple[int, int, int] | None
 
 
 class Written(NamedTuple):
-    path: str
-    folder: str | None
+    path: str | None
+    """`None` if only the kernel's count shows that there is such a file."""
+    folder: str | None = None
     """Its `folders.identity`."""
-    stamp: _Stamp
+    stamp: _Stamp = None
     """As the import left it, or `None` if the import has kept it open."""
 
-    def is_at_risk(self) -> bool:
-        """Writing it again loses nothing if nobody has changed it since."""
+    def harm(self) -> str | None:
+        """What a repeat of the import would do. Writing a file again loses nothing if it is unchanged."""
+        if self.path is None:
+            return "write a file in native code, as the caller's import did"
         is_shared = folders.is_same(os.path.dirname(self.path), self.folder)
-        return is_shared and _stamp_of(self.path) not in (self.stamp, None)
+        if is_shared and _stamp_of(self.path) not in (self.stamp, None):
+            return f"write {self.path} in native code or a command, although that has changed since"
+        return None
+
+
+class Unguarded(NamedTuple):
+    """What an import has done that no guard in a worker could stop."""
+
+    files: tuple[Written, ...] = ()
+    has_reached_out: bool = False
+    """Whether it has run a command or connected to a server, either of which may have changed anything."""
+
+
+class _Meter:
+    """Runs while a module's own code does, and not during the imports that it makes."""
+
+    def __init__(self) -> None:
+        self._counts, self._open = _counts(), _open_files()
+        self.is_explained = False
+        """Whether Python has changed a file meanwhile."""
+
+    def shows_a_native_write(self) -> bool:
+        has_written = all(now > then for now, then in zip(_counts(), self._counts, strict=True))
+        return has_written and not self.is_explained and self._open <= _open_files()
+
+
+def _counts() -> tuple[int, int]:
+    """Blocks alone may be a file's metadata, and calls alone may go to a pipe."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock, writes.count_of_calls("thread-self")
+
+
+class Observer:
+    """Surrounds the caller's import of one of the job's modules."""
+
+    def __init__(self, name: str) -> None:
+        _watch()
+        words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_ARGUMENTS] for it in str(word).split("="))
+        self.name, self.named, self.literals = name, _stamps_of(words), list[str]()
+        self.of_python = set[str]()
+        self.meter: _Meter | None = None
+        self.has_reached_out = self._has_written = False
+        self._began_ns, self._descriptors = time.time_ns(), _descriptors()
+
+    def pause(self) -> None:
+        self._has_written |= self.meter is not None and self.meter.shows_a_native_write()
+        self.meter = None
+
+    def finish(self) -> Unguarded:
+        stamps = {path: new for path, old in self.named.items() if _is_rewritten(old, new := _stamp_of(path))}
+        for path, stamp in _stamps_of(self._strings()).items():
+            if path not in self.named and _is_newer(stamp, self._began_ns):
+                stamps[path] = stamp
+        opened = [it for _, it in _descriptors() - self._descriptors]
+        stamps |= dict.fromkeys(filter(os.path.isfile, opened))
+        paths = stamps.keys() - self.of_python
+        files = [Written(it, folders.identity(os.path.dirname(it)), stamps[it]) for it in paths]
+        return Unguarded(tuple(files or [Written(None)] * self._has_written), self.has_reached_out)
+
+    def _strings(self) -> list[str]:
+        """Those of the module and of the job's modules that it has. Each folder is joined to each literal."""
+        values = [*modules.namespace_of(sys.modules.get(self.name)).copy().values()]
+        own = _paths_among(values)
+        namespaces = (
+            it for it in map(modules.namespace_of, values) if modules.is_job(it.get("__name__", ""))
+        )
+        others = _paths_among(it for each in namespaces for it in each.copy().values())
+        joined = [f"{it}/{name}" for it in filter(os.path.isdir, own + others) for name in self.literals]
+        # The kernel's count shows any file that has been given data, so only an emptied one is wanted here.
+        return own + [it for it in others + joined[:_MOST_ARGUMENTS] if (_stamp_of(it) or (0, 1))[1] == 0]
 
 
 class _Observed(threading.local):
     def __init__(self) -> None:
-        self.imports: list[tuple[dict[str, _Stamp], set[str]]] = []
-        """For each that is under way, the named files as they were, and those that Python has changed."""
+        self.imports: list[Observer] = []
 
 
 _thread = _Observed()
 
 
 @contextlib.contextmanager
-def observing(name: str, is_job: bool) -> Iterator[list[Written]]:
-    """The list is filled as the import ends. Installed packages are not guarded, so theirs stays empty."""
-    if not is_job:
-        yield []
-        return
-    _watch()
-    words = (it for word in getattr(sys, "argv", [])[1:][:_MOST_ARGUMENTS] for it in str(word).split("="))
-    before, of_python, found = _stamps_of(words), set[str](), list[Written]()
-    descriptors, began_ns = _descriptors(), time.time_ns()
-    _thread.imports.append((before, of_python))
+def observing(name: str, found: dict[str, Unguarded]) -> Iterator[None]:
+    _thread.imports.append(observer := Observer(name))
     try:
-        yield found
+        yield
     finally:
-        _thread.imports.pop()
-    stamps = {path: new for path, old in before.items() if _is_rewritten(old, new := _stamp_of(path))}
-    named = _stamps_of(_paths_among(modules.namespace_of(sys.modules.get(name)).copy().values()))
-    stamps |= {path: it for path, it in named.items() if path not in before and _is_newer(it, began_ns)}
-    stamps |= dict.fromkeys(filter(None, map(_emptied_file, _descriptors() - descriptors)))
-    for path in stamps.keys() - of_python:
-        found.append(Written(path, folders.identity(os.path.dirname(path)), stamps[path]))
+        _thread.imports.pop().pause()
+    if any(unguarded := observer.finish()):
+        found[name] = unguarded
+
+
+def pause_for_import(stack: contextlib.ExitStack) -> None:
+    """An installed package may keep a cache up to date, and each of the job's modules has its own meter."""
+    if _thread.imports and (outer := _thread.imports[-1]).meter is not None:
+        outer.pause()
+        stack.callback(lambda: setattr(outer, "meter", _Meter()))
 
 
 def _paths_among(values: Iterable[object]) -> list[str]:
@@ -106,6 +173,7 @@ def _stamp_of(path: str) -> _Stamp:
 
 
 def _descriptors() -> set[tuple[int, str]]:
+    """Those that write a file from its start."""
     found = set()
     for number in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):  # It has been closed.
@@ -114,31 +182,39 @@ def _descriptors() -> set[tuple[int, str]]:
     return found
 
 
-def _emptied_file(descriptor: tuple[int, str]) -> str | None:
-    return descriptor[1] if os.path.isfile(descriptor[1]) else None
+def _open_files() -> set[_Stamp]:
+    """A write to one of these, such as a log or a redirected output, explains the kernel's count."""
+    return {_stamp_of(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
 
 
 @functools.cache
 def _watch() -> None:
     def note(event: str, args: tuple[Any, ...]) -> None:
-        for before, of_python in _thread.imports:
-            if event == "sqlite3.connect":  # `databases` guards those.
-                of_python.add(os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
-            else:
-                before.update(_stamps_of(commands.words_of(event, args)) | before)
+        if event == "sqlite3.connect":  # `databases` guards those.
+            path = os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]
+            return note_change(os.path.realpath(path), event) if _thread.imports else None
+        for each in _thread.imports:
+            each.has_reached_out |= each.meter is not None
+            if event in commands.EVENTS:
+                each.named = _stamps_of(commands.words_of(event, args)) | each.named
+        return None
 
-    def note_literals(event: str, args: tuple[Any, ...]) -> None:
+    def note_start(event: str, args: tuple[Any, ...]) -> None:
         code = args[0]
         if not _thread.imports or getattr(code, "co_name", "") != "<module>":
             return
         if code.co_filename.startswith("/") and local.is_local(code.co_filename):
-            before = _thread.imports[-1][0]
-            before.update(_stamps_of(_paths_among(code.co_consts)) | before)
+            observer = _thread.imports[-1]
+            observer.named = _stamps_of(_paths_among(code.co_consts)) | observer.named
+            observer.literals += (it for it in code.co_consts if type(it) is str and len(it) < _LONGEST_PATH)
+            observer.meter = observer.meter or _Meter()
 
     def note_change(path: str, event: str) -> None:
-        for _, of_python in _thread.imports:
-            of_python.add(path)
+        for each in _thread.imports:
+            each.of_python.add(path)
+            if each.meter is not None:
+                each.meter.is_explained |= event in ("open", "update", "sqlite3.connect")
 
-    add_audit_hook([*commands.EVENTS, "sqlite3.connect"], note)
-    add_audit_hook(["exec"], note_literals)
+    add_audit_hook([*commands.EVENTS, "socket.connect", "sqlite3.connect"], note)
+    add_audit_hook(["exec"], note_start)
     writes.watch_all(note_change)

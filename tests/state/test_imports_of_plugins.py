@@ -1,0 +1,56 @@
+"""A worker imports a registry's plugins though no task may use them. That must not cost the driver a row."""
+
+import pytest
+
+REGISTRY = """
+    FOLDER = {folder!r}
+    PLUGINS = []
+    def route(function): PLUGINS.append(function); return function
+    def report(): return FOLDER + "/report"
+    def work(): return len(PLUGINS)
+    """
+
+REGISTERS = {
+    "function": "def export(): pass\nregistry.PLUGINS.append(export)",
+    "class": "class Export: pass\nregistry.PLUGINS.append(Export)",
+    "decorator": "@registry.route\ndef index(): pass",
+}
+
+BEGINS = {
+    "a joined path": "with pyarrow.OSFile(registry.FOLDER + '/report', 'wb') as it: it.write(b'head ')\ndel it",
+    "a computed path": "with pyarrow.OSFile(registry.report(), 'wb') as it: it.write(b'head ')\ndel it",
+    "no heading": "pyarrow.OSFile(registry.FOLDER + '/report', 'wb').close()",
+    "a command": "subprocess.run('cd $F; : > report', shell=True, env={'F': registry.FOLDER})",
+}
+
+ADDS_A_ROW = """
+    import registry, plugin
+    with open(registry.report(), "a") as file: file.write("row")
+    report([run(registry.work), open(registry.report()).read().endswith("row")])
+    tenure.local("registry.PLUGINS")
+    report([run(registry.work), open(registry.report()).read().endswith("row")])
+    """
+
+
+def start(site, plugin):
+    site.write("home/job/registry.py", REGISTRY.format(folder=str(site.root)))
+    site.write("home/job/plugin.py", plugin)
+    site.add_nodes()
+    return site.start(ADDS_A_ROW)
+
+
+@pytest.mark.parametrize(
+    ("registers", "begins"),
+    [*(("function", it) for it in BEGINS), ("class", "a joined path"), ("decorator", "a joined path")],
+)
+def test_a_plugin_that_no_task_uses_does_not_begin_its_report_again(site, registers, begins):
+    driver = start(site, f"import pyarrow, registry, subprocess\n{BEGINS[begins]}\n{REGISTERS[registers]}")
+    assert driver.read() == ["error", True], driver.output()
+    assert 'tenure.local("plugin.__import__")' in driver.output()
+    assert driver.read() == [0, True], driver.output()
+
+
+def test_a_plugin_may_print_and_keep_a_log(site):
+    logs = "logging.basicConfig(filename=registry.FOLDER + '/log')\nimport fractions\nlogging.warning('here')"
+    driver = start(site, f"import logging, registry\nprint('here', flush=True)\n{logs}\n{REGISTERS['class']}")
+    assert driver.read() == [1, True], driver.output()
