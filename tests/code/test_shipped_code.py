@@ -453,7 +453,7 @@ def test_import_that_misses_a_date_is_refused_if_it_takes_the_time_instead(site)
 
 
 needs_fanotify = pytest.mark.skipif(
-    not Opens([tempfile.gettempdir()])._folders, reason="the kernel refuses fanotify"
+    not Opens()._mark(tempfile.gettempdir()), reason="the kernel refuses fanotify"
 )
 
 
@@ -557,7 +557,6 @@ def test_subprocess_does_not_read_other_data_in_the_nodes_old_checkout(site):
     assert driver.read() in ("new", "error")
 
 
-@pytest.mark.xfail(reason="W23", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("limit", ["no fanotify", "501 folders"])
 def test_native_code_does_not_read_other_data_in_an_unwatched_checkout(site, limit):
     write_checkouts(site)

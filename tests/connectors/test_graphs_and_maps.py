@@ -149,8 +149,9 @@ def test_a_package_finds_its_data_in_an_odd_folder_in_a_container(site, name):
     )
     [node] = site.add_nodes()
     restart_on(site, node, {"/dev/shm": "noexec"}, dir=site.cluster.folder / name)
-    outcome = site.start("import book; report(run(book.count))").read()
-    assert outcome == 1
+    driver = site.start("import book; report(run(book.count, max_retries=0))")
+    assert driver.read() == ("error" if "[" in name else 1)
+    assert ("give the node another --dir" in driver.output()) == ("[" in name)
 
 
 OPEN_CASES = {

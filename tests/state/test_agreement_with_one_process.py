@@ -438,7 +438,6 @@ REMEDIES = cases(
 )
 
 OPEN_CASES = {
-    "test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_too": "W84",
     "test_a_backup_that_loses_its_race_leaves_the_file_whole": "W9",
     "test_two_attempts_within_reach_do_not_append_to_one_file": "W70?",
 }

@@ -607,7 +607,8 @@ seen += [refusal(load), call(lambda: rated and load())]
         with tempfile.TemporaryDirectory() as shared, contextlib.chdir(shared):
             handle = tenure.remote(wait).remote(shared)
             while not os.path.exists("started"): time.sleep(0.01)
-        seen.append(tenure.get(handle, timeout=60))
+        try: tenure.get(handle, timeout=60)
+        except RuntimeError as error: seen.append("Wait for the task before you remove it" in str(error))
         """,
         [True],
     ),

@@ -30,6 +30,7 @@ T = TypeVar("T")
 Copy = TypeVar("Copy", bound=Unpacked)
 
 _RETRIES = 10
+_ODD_PATH = "its path has one of `:*?[`, so give the node another --dir"
 _STARTS_OF_PROGRAMS = ["os.exec", "os.posix_spawn", "os.system", "subprocess.Popen"]
 
 
@@ -56,7 +57,7 @@ class Guard:
     def add(self, parcel: Parcel) -> Unpacked:
         copy = self._unpack(Unpacked, parcel)
         withheld = [name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD]
-        unsent.refuse_to_open(copy.folder, withheld)
+        unsent.refuse_to_open(withheld)
         return copy
 
     def enter_working_dir(self, parcel: Parcel) -> str:
@@ -77,7 +78,7 @@ class Guard:
 
         def unpack(root: str) -> Copy:
             if not (cache.has_plain_path(root) or cache.is_best_for_execution(root)):
-                raise OSError(errno.EINVAL, "its path has one of `:*?[`, so give the node another --dir")
+                raise OSError(errno.EINVAL, _ODD_PATH)
             return kind(parcel, self._client, cache.Slot(root, name, parcel.unpacked_bytes))
 
         errors: list[str] = []
@@ -92,6 +93,8 @@ class Guard:
                 print(f"tenure: the job's files are in {root}, and not in {errors[0]}", file=sys.stderr)
             if not self._copies:  # They look for modules there, by `PYTHONPATH`.
                 add_audit_hook(_STARTS_OF_PROGRAMS, lambda event, args: self._keep_in_place(self._copies))
+            if not cache.has_plain_path(root):
+                self._refuse_patterns(root)
             if copy.unrunnable:
                 self._give_up_on_execution(copy)
             self._copies.append(copy)
@@ -109,6 +112,15 @@ class Guard:
                 raise self._give_up(OSError(f"{copy.slot.root} is mounted with noexec"))
 
         add_audit_hook(["import", "ctypes.dlopen", *_STARTS_OF_PROGRAMS], check)
+
+    def _refuse_patterns(self, root: str) -> None:
+        """One that a task makes from `__file__` would take the folder's brackets for its own."""
+
+        def check(event: str, args: tuple[Any, ...]) -> None:
+            if any("[" in it and it in os.fsdecode(args[0]) for it in (root, os.path.realpath(root))):
+                raise RuntimeError(f"A pattern cannot find the job's files in {root}: {_ODD_PATH}.")
+
+        add_audit_hook(["glob.glob"], check)
 
     def _keep_in_place(self, copies: list[Unpacked]) -> None:
         """Comes before code is loaded by its path, which may be another user's if a cleaner has just been."""

@@ -1,13 +1,19 @@
 """Which files this process has opened or written in some folders, even in native code.
 
 The kernel's fanotify tells any user that since Linux 5.13. It does not say which other process opened a file,
-so a subprocess's are left out. Where the kernel refuses, as in most containers, nothing is reported.
+so a subprocess's are left out. Where the kernel refuses, as in most containers, inotify takes its place. That
+reports every process's opens, so it may cause a needless error.
 """
 
 import contextlib
+import errno
+import functools
 import os
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from typing import Any
+
+from tenure._code import rewrites
 
 _FAN_CLOEXEC_NONBLOCK, _FAN_REPORT_DFID_NAME = 0x3, 0xC00
 _FAN_MARK_ADD, _FAN_MODIFY, _FAN_OPEN, _FAN_EVENT_ON_CHILD = 0x1, 0x2, 0x20, 0x8000000
@@ -21,31 +27,51 @@ _LONGEST_HANDLE_BYTES = 128
 
 
 class Opens:
-    def __init__(self, folders: Iterable[str]) -> None:
+    def __init__(self) -> None:
+        self.folders: set[str] = set()
+        self.failure: OSError | None = None
+        """For a folder that cannot be watched."""
         self._folders: dict[bytes, str] = {}
-        """By their handles."""
-        self._descriptor = -1
-        with contextlib.suppress(ImportError, AttributeError):
-            self._watch(folders)
+        """Those that fanotify watches, by their handles."""
+        self._others: rewrites.Watcher | None = None
 
-    def _watch(self, folders: Iterable[str]) -> None:
+    @functools.cached_property
+    def _fanotify(self) -> tuple[Any, int]:
         import ctypes
 
-        libc, mask = ctypes.CDLL(None), ctypes.c_uint64(_FAN_MODIFY | _FAN_OPEN | _FAN_EVENT_ON_CHILD)
-        self._descriptor = libc.fanotify_init(_FAN_CLOEXEC_NONBLOCK | _FAN_REPORT_DFID_NAME, os.O_RDONLY)
-        for folder in folders if self._descriptor >= 0 else ():
-            path, mount = os.fsencode(folder), ctypes.byref(ctypes.c_int())
-            size = _HANDLE.size + _LONGEST_HANDLE_BYTES
-            handle = ctypes.create_string_buffer(_HANDLE.pack(_LONGEST_HANDLE_BYTES), size)
-            if libc.name_to_handle_at(_AT_FDCWD, path, handle, mount, _AT_SYMLINK_FOLLOW) == 0:
-                libc.fanotify_mark(self._descriptor, _FAN_MARK_ADD, mask, _AT_FDCWD, path)
-                self._folders[_split(handle.raw)[0]] = folder
+        libc = ctypes.CDLL(None)
+        return libc, libc.fanotify_init(_FAN_CLOEXEC_NONBLOCK | _FAN_REPORT_DFID_NAME, os.O_RDONLY)
+
+    def add(self, folder: str) -> None:
+        if folder in self.folders or not os.access(folder, os.R_OK):
+            return
+        self.folders.add(folder)
+        with contextlib.suppress(ImportError, AttributeError):
+            if self._mark(folder):
+                return
+        self._others = self._others or rewrites.Watcher()
+        if not self._others.add(folder, rewrites.IN_OPEN) and os.path.isdir(folder):
+            self.failure = OSError(errno.ENOSPC, "the kernel refuses both fanotify and inotify", folder)
+
+    def _mark(self, folder: str) -> bool:
+        import ctypes
+
+        (libc, descriptor), path, mount = self._fanotify, os.fsencode(folder), ctypes.byref(ctypes.c_int())
+        size = _HANDLE.size + _LONGEST_HANDLE_BYTES
+        handle = ctypes.create_string_buffer(_HANDLE.pack(_LONGEST_HANDLE_BYTES), size)
+        mask = ctypes.c_uint64(_FAN_MODIFY | _FAN_OPEN | _FAN_EVENT_ON_CHILD)
+        if libc.name_to_handle_at(_AT_FDCWD, path, handle, mount, _AT_SYMLINK_FOLLOW) != 0:
+            return False
+        if libc.fanotify_mark(descriptor, _FAN_MARK_ADD, mask, _AT_FDCWD, path) != 0:
+            return False
+        self._folders[_split(handle.raw)[0]] = folder
+        return True
 
     def take(self) -> set[tuple[str, bool]]:
-        """Those since the last call, each with whether it was written."""
-        found: set[tuple[str, bool]] = set()
+        """Those since the last call, each with whether this process has written it."""
+        found = {(path, False) for path, _ in self._others.events()} if self._others else set()
         with contextlib.suppress(OSError):  # There are no more events.
-            while self._folders and (events := os.read(self._descriptor, 1 << 16)):
+            while self._folders and (events := os.read(self._fanotify[1], 1 << 16)):
                 found.update(self._own_in(events))
         return found
 

@@ -46,6 +46,11 @@ def follow_driver(client: Client) -> None:
     _driver = client
 
 
+def known() -> Pins:
+    """Unlike `now`, it never asks the driver."""
+    return _current
+
+
 def now() -> Pins:
     """The driver offers them before it submits a call that needs them, so once a task is often enough."""
     global _asked_in

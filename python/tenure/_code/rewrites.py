@@ -1,10 +1,11 @@
-"""Hears from the kernel of changes to the folders of packages that have been sent."""
+"""Hears from inotify what happens to the files in some folders. By default, that is their changes."""
 
 import contextlib
 import os
 import struct
 import threading
 
+IN_OPEN = 0x20
 _IN_MODIFY = 0x2
 _IN_MOVED_CREATE_DELETE = 0x3C0
 _EVENT = struct.Struct("iI4xI")
@@ -31,12 +32,14 @@ class Watcher:
                 if descriptor >= 0:
                     os.close(descriptor)
 
-    def add(self, folder: str) -> None:
+    def add(self, folder: str, kinds: int = _IN_MODIFY | _IN_MOVED_CREATE_DELETE) -> bool:
+        """False if the kernel refuses."""
         with self._lock:
-            if self._descriptor >= 0:
-                kinds = _IN_MODIFY | _IN_MOVED_CREATE_DELETE
-                watch = self._libc.inotify_add_watch(self._descriptor, os.fsencode(folder), kinds)
-                self._folders.setdefault(watch, set()).add(folder)
+            if self._descriptor < 0:
+                return False
+            watch: int = self._libc.inotify_add_watch(self._descriptor, os.fsencode(folder), kinds)
+            self._folders.setdefault(watch, set()).add(folder)
+            return watch >= 0
 
     def events(self) -> set[tuple[str, bool]]:
         """Since it was last asked: each path, and whether its name has come or gone."""

@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterator
 from types import FunctionType
 
 from tenure import _state
-from tenure._code.unsent import missing, old_checkouts
+from tenure._code import unsent
+from tenure._code.unsent import missing
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
 from tenure._state import leftovers, surroundings
@@ -103,7 +104,7 @@ class Loaded:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
             generator.note_start()
-        return old_checkouts.with_paths_checked(self._function)
+        return unsent.with_paths_checked(self._function)
 
     def _key(self) -> object:
         """The same for every pickle of one function."""

@@ -19,9 +19,9 @@ from collections.abc import Callable, Iterable
 from types import FrameType
 from typing import Any
 
-from tenure._code import commands, folders
+from tenure._code import commands, folders, pins
 from tenure._code.stand_ins import StandIn
-from tenure._code.unsent import callers, missing, old_checkouts, placeholders, places
+from tenure._code.unsent import callers, missing, native_reads, old_checkouts, placeholders, places
 from tenure._code.unsent.places import UnsentDataError
 from tenure._native import Client
 
@@ -72,22 +72,23 @@ def leave_behind(drivers: str) -> None:
     os.chdir(_NOWHERE)
     places.start, _left_behind = (os.getcwd(), drivers), os.getcwd()
     _hook()
+    watch_directory()
+
+
+def watch_directory() -> None:
     if not isinstance(os.getcwd, _CurrentFolder):
         vars(os)["getcwd"] = _CurrentFolder(os.getcwd)
 
 
 def note_module(folder: str, location: str) -> None:
     places.copies[folder] = location
+    native_reads.watch_changed_data()
     _hook()
 
 
-def refuse_to_open(folder: str, names: list[str]) -> None:
+def refuse_to_open(names: list[str]) -> None:
     """Gives a better error than the kernel's. And a reader might trust a size of 0, and never try to read."""
     placeholders.names.update(map(os.path.basename, names))
-    paths = (os.path.join(folder, name) for name in names)
-    placeholders.replaced.update(
-        placeholders.located(it) for it in paths if not placeholders.is_placeholder(it)
-    )
     if placeholders.names:
         _hook()
         if not isinstance(os.scandir, _Scan):
@@ -171,8 +172,10 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     elif event == "sqlite3.connect" and (path := places.text_of(args[0])):
         missing.check_version(path, os.O_RDWR, sys._getframe())
         old_checkouts.check_reading(path)
-    elif event in commands.EVENTS and places.checkouts:
-        old_checkouts.note_command(commands.words_of(event, args))
+        native_reads.opened_by_python.add(os.path.basename(path))
+    elif event in commands.EVENTS:
+        placeholders.check_command(words := commands.words_of(event, args))
+        native_reads.note_named(words)
     elif event in _LISTINGS and callers.is_called_by_the_job(_past_wrappers(sys._getframe().f_back)):
         missing.check_listing(*missing.pattern_of(event, args))
     elif missing.missed and event in _REMOVALS and (path := places.text_of(args[0])):
@@ -184,8 +187,8 @@ def _on_open(path: str, flags: int, hook: FrameType, *, is_of_os_open: bool) -> 
     """The path of `os.open` may be relative to a descriptor."""
     if places.copies and not is_of_os_open:
         missing.check_version(path, flags, hook)
-    if places.checkouts:
-        old_checkouts.opened_by_python.add(os.path.basename(path))
+    if places.checkouts or pins.known().changed_data:
+        native_reads.opened_by_python.add(os.path.basename(path))
     if placeholders.names:
         placeholders.check_opening(path, flags)
     if flags & os.O_ACCMODE != os.O_WRONLY and not flags & (os.O_TRUNC | os.O_DIRECTORY):
@@ -203,7 +206,14 @@ def _is_relative(event: str, args: tuple[Any, ...]) -> bool:
 
 
 def _refuse_if_left_behind(what: str) -> None:
-    if places.start is not None and posix.getcwd() == _left_behind:
+    try:
+        current = posix.getcwd()
+    except FileNotFoundError:
+        raise UnsentDataError(
+            f"This task {what}, and that directory has been removed since the call. Wait for the task before "
+            "you remove it, or use absolute paths."
+        ) from None
+    if places.start is not None and current == _left_behind:
         raise UnsentDataError(
             f"This task {what}, but its caller has moved to {places.start[1]}. {places.not_sent()}"
         )
@@ -219,6 +229,16 @@ def _past_wrappers(frame: FrameType | None) -> FrameType | None:
 def begin_task() -> None:
     missing.missed.clear()
     old_checkouts.begin_task()
+    native_reads.begin_task()
+
+
+def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
+    return native_reads.checked(function, _check_native_read)
+
+
+def _check_native_read(path: str) -> None:
+    missing.check_version(path, os.O_RDONLY, None)
+    old_checkouts.check_reading(path)
 
 
 def drivers_folder_for(entry: str) -> str | None:

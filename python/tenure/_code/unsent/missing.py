@@ -37,7 +37,8 @@ def drivers_modules() -> Iterator[tuple[str, bool]]:
         yield from questions.ask(places.driver, "modules", folder) or ()
 
 
-def check_version(path: str, flags: int, frame: FrameType) -> None:
+def check_version(path: str, flags: int, frame: FrameType | None) -> None:
+    """`frame` is `None` for a read that the kernel has reported."""
     if not (path := os.path.abspath(path)).startswith(tuple(places.copies)) or path.endswith((".py", ".pyc")):
         return
     if flags & os.O_TRUNC:
@@ -45,7 +46,8 @@ def check_version(path: str, flags: int, frame: FrameType) -> None:
     if flags & os.O_ACCMODE == os.O_WRONLY or path in _rewritten or not (changed := pins.now().changed_data):
         return
     drivers = places.in_the_drivers_package(path)
-    if any(places.is_within(drivers, it) for it in changed if it[-1] != "/") and _is_for_a_task(frame):
+    is_changed = any(places.is_within(drivers, it) for it in changed if it[-1] != "/")
+    if is_changed and (frame is None or _is_for_a_task(frame)):
         raise UnsentDataError(f"This task reads {path}, but {_has_changed(drivers)}")
 
 

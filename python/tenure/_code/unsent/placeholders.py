@@ -5,6 +5,7 @@ import errno
 import fcntl
 import functools
 import os
+import posix
 import stat
 import sys
 import time
@@ -23,8 +24,8 @@ The first is the best, since it cannot even be opened for reading, and its size 
 _LOCK_WAIT_S = 5
 names: set[str] = set()
 """The base names of placeholders."""
-replaced: set[str] = set()
-"""The real paths of those that an earlier worker's task has written. They may lack what the driver's have."""
+_PARTIAL = stat.S_ISVTX
+"""This bit of its mode marks a file that tasks have only appended to, and that lacks the driver's rows."""
 
 
 def is_placeholder(path: Any) -> bool:
@@ -93,24 +94,29 @@ def _drivers_size(path: str) -> Any:
     return None
 
 
-def located(path: str) -> str:
-    """`realpath` would follow a placeholder, and raise if another thread replaced that meanwhile."""
-    folder, name = os.path.split(path)
-    return os.path.join(os.path.realpath(folder), name)
-
-
 def check_opening(path: str, flags: int) -> None:
     """A task may write such a file anew, or add to it, as with a log. That needs none of the driver's."""
     if os.path.basename(path) not in names:
         if path.endswith("/clear_refs") and flags & os.O_ACCMODE == os.O_RDONLY:  # As after `resolve()`.
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)
-        return
-    if not is_placeholder(path) and not (replaced and located(path) in replaced):
-        return
-    if flags & os.O_TRUNC or (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
-        replaced.discard(located(path))
-        return _replace_with_empty_file(path)
-    raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+    elif is_placeholder(path) or _is_partial(path):
+        if not flags & os.O_TRUNC and not (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
+            raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+        _replace_with_empty_file(path)
+        if flags & os.O_TRUNC:
+            os.chmod(path, 0o644)
+
+
+def check_command(words: list[str]) -> None:
+    """It would see the placeholder's size, and a shell may hide that a read has failed."""
+    for path in (it for it in words if os.path.basename(it) in names and is_placeholder(it)):
+        raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+
+
+def _is_partial(path: str) -> bool:
+    with contextlib.suppress(OSError):
+        return stat.S_ISREG(mode := posix.lstat(path).st_mode) and bool(mode & _PARTIAL)
+    return False
 
 
 def _replace_with_empty_file(path: str) -> None:
@@ -120,7 +126,8 @@ def _replace_with_empty_file(path: str) -> None:
         with contextlib.suppress(OSError):  # Some network file systems cannot lock a folder.
             _lock(folder)
         if is_placeholder(path):
-            os.close(os.open(empty := f"{path}.{os.urandom(8).hex()}", os.O_CREAT | os.O_WRONLY, 0o644))
+            empty = f"{path}.{os.urandom(8).hex()}"
+            os.close(os.open(empty, os.O_CREAT | os.O_WRONLY, 0o644 | _PARTIAL))
             os.replace(empty, path)
     finally:
         with contextlib.suppress(OSError):  # A child that was forked meanwhile would keep the lock.

@@ -100,7 +100,9 @@ def follow(place: Place, *, is_needed: bool) -> None:
         return
     try:
         _go_to(place)
-        _is_at_the_callers = _is_at_the_callers if place is None else True
+        if place is not None:
+            _is_at_the_callers = True
+            unsent.watch_directory()
     except OSError:
         if is_needed:
             raise
