@@ -118,9 +118,3 @@ def test_a_change_that_the_jobs_own_import_makes_to_a_library_is_seen_by_a_prelo
 def test_a_job_does_not_get_the_time_at_which_its_node_imported_a_module(site):
     add_node(site, "import time\nSTARTED = time.time_ns()")
     assert in_new_job(site, f"import book; report({IS_PRELOADED})") is False
-
-
-OPEN_CASES = {
-    "test_a_change_that_the_jobs_own_import_makes_to_a_library_is_seen_by_a_preloaded_module[private]": "R60",
-    "test_a_job_that_imports_a_preloaded_module_has_its_file_as_it_is_now[native-private]": "R83",
-}

@@ -154,11 +154,6 @@ def test_a_package_finds_its_data_in_an_odd_folder_in_a_container(site, name):
     assert ("give the node another --dir" in driver.output()) == ("[" in name)
 
 
-OPEN_CASES = {
-    "test_a_package_finds_its_data_in_an_odd_folder_in_a_container[bracket]": "R182",
-}
-
-
 REMEDIES = {
     "test_a_driver_goes_on_after_it_has_cut_the_file_of_a_map_short": edit(
         "file.truncate(200_000)", "file.truncate(200_000); data.TABLE = None", "data.TABLE"

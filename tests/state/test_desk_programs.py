@@ -154,6 +154,7 @@ MAY_RAISE = {
     "driver_reads_back_its_sent_curve": "desk.market.USD",
     "environment_chooses_the_market": "os.environ.DESK_REGION",
     "executor_with_an_initializer": "desk.config.SETTINGS",
+    "extra_holiday_in_pandas": "USFederalHolidayCalendar.rules",
     "holidays_added_by_a_module": "QuantLib's holidays",
     "key_rate_bumps": "desk.market.USD",
     "lazy_import_of_a_configured_module": "desk.config.SETTINGS",
@@ -188,11 +189,8 @@ FIRST_RUN = "test_a_program_is_right_or_raises_state_error"
 
 OPEN_CASES = {
     f"{FIRST_RUN}[common_random_numbers]": "Q3",
-    f"{FIRST_RUN}[extra_holiday_in_pandas]": "Q5",
-    f"{FIRST_RUN}[fit_falls_back_on_a_warning]": "Q6",
     f"{FIRST_RUN}[accessor_of_a_house_module]": "Q7",
     f"{FIRST_RUN}[rebuilt_after_quotes_were_overwritten]": "Q8",
-    f"{FIRST_RUN}[task_bumps_a_module_and_the_driver_resets_it]": "Q9",
 }
 
 EXPECTED_ERRORS = {

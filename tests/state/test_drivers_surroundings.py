@@ -374,9 +374,9 @@ seen.append(call(late) == late())
         import library
         library.kind()
         os.environ["READY"] = "yes"
-        seen.append(call(lambda: library.kind()))
+        seen += [refusal(library.kind), tenure.local("os.environ.READY") or call(lambda: library.kind())]
         """,
-        ["a/b"],
+        [READY, "a/b"],
     ),
     "so does the script's that is an argument": (
         SET_UP + "seen += [kind(), refusal(lambda it: it(), kind)]\n"
@@ -707,7 +707,7 @@ seen += [refusal(load), call(lambda: rated and load())]
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it[0] == "W"))
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it == "W223-cache"))
         for it in PROGRAMS
     ],
 )

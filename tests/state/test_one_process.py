@@ -1859,21 +1859,12 @@ STILL_DIFFERENT = {
 }
 
 
-ALWAYS_DIFFERENT = {
-    "W106-attribute",
-    "W106-global",
-    "W40",
-}
+OPEN = {"W112-workers", "W40"}
 
 
 @pytest.mark.parametrize(
     "bug",
-    [
-        pytest.param(
-            it, marks=pytest.mark.xfail(reason=it, strict=it in ALWAYS_DIFFERENT or it.startswith("W112"))
-        )
-        for it in STILL_DIFFERENT
-    ],
+    [pytest.param(it, marks=[pytest.mark.xfail(reason=it)] * (it in OPEN)) for it in STILL_DIFFERENT],
 )
 def test_a_known_difference_from_one_process_is_gone(site, bug):
     compare(site, STILL_DIFFERENT[bug])
@@ -1966,9 +1957,7 @@ def test_each_module_of_an_installed_package_is_imported_with_the_settings_of_it
 @pytest.mark.parametrize(
     "case",
     [
-        pytest.param(
-            "before tenure", marks=pytest.mark.xfail(reason="W141", raises=AssertionError, strict=True)
-        ),
+        "before tenure",
         "inner module",
     ],
 )
@@ -1985,7 +1974,10 @@ def test_an_installed_module_misses_a_setting_that_came_after_its_import(site, c
         child = tenure.remote(lambda: lib.early.SEEN)
         report(run(lambda: os.environ.update(MODE="up") or tenure.get(child.remote())))
         """)
-    assert driver.read()[case == "inner module"] in (28, None), driver.output()
+    if case == "before tenure":
+        assert driver.read() == "error" and "Import tenure first" in driver.output(), driver.output()
+    else:
+        assert driver.read() == [28, None], driver.output()
 
 
 def test_a_script_may_set_the_default_decimal_context_after_an_import_of_tenure_and_a_call(site):
@@ -2390,6 +2382,13 @@ NEEDED = {
 }
 REMEDIES = {
     **{f"test_a_program_gives_what_it_gives_in_one_process[{name}]": it for name, it in NEEDED.items()},
+    **{
+        f"test_a_known_difference_from_one_process_is_gone[W106-{it}]": edit(
+            "\nset_up()", "\ntenure.setup(set_up)", "mimetypes.types_map"
+        )
+        for it in ("attribute", "global")
+    },
+    "test_a_known_difference_from_one_process_is_gone[W112-flag]": local("os.environ.IS_READY"),
     "test_a_task_sees_what_the_driver_changed_in_a_module": send("market.CURVE"),
     "test_a_key_that_no_task_uses_needs_no_new_worker": local("stats.STATS"),
     "test_an_array_in_a_modules_log_does_not_make_a_worker_import_its_classes": local("stats.STATS"),

@@ -57,7 +57,7 @@ class Guard:
     def add(self, parcel: Parcel) -> Unpacked:
         copy = self._unpack(Unpacked, parcel)
         withheld = [name for name, entry in copy.manifest.items() if entry[0] == parcels.WITHHELD]
-        unsent.refuse_to_open(withheld)
+        unsent.refuse_to_open(copy.folder, withheld)
         return copy
 
     def enter_working_dir(self, parcel: Parcel) -> str:

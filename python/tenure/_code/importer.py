@@ -230,7 +230,7 @@ class Importer:
 
 
 def add_to_python_path(entries: list[str]) -> None:
-    """So that a task's subprocesses find these first. A colon would part an entry, so that gets another path."""
+    """So that a task's subprocesses find these first. An entry with a colon needs another path."""
     entries = [f"/proc/{os.getpid()}/fd/{os.open(it, os.O_PATH)}" if ":" in it else it for it in entries]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [*entries, os.environ.get("PYTHONPATH")]))
 

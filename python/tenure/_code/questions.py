@@ -57,26 +57,10 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
     return b"null"
 
 
-def _import_variables(
-    preloaded: list[str], loaded: dict[str, dict[str, str]]
-) -> list[tuple[str, str | None]] | None:
-    """The variables that this process had changed as it imported any of the `loaded` modules, with checksums.
+def _import_variables(*arguments: Any) -> object:
+    from tenure._state.surroundings import preloading  # That package needs this one.
 
-    `None` if it has not imported all the `preloaded` ones, or may have done so under other conditions. A
-    constant that differs from the node's shows that, whatever the cause. `loaded` has those, by module.
-    """
-    from tenure._state import modules
-    from tenure._state.surroundings import preloading
-    from tenure._worker import preload  # These modules need this one.
-
-    imported = sys.modules.copy().keys() & loaded
-    if not all(it in sys.modules for it in preloaded) or any(map(modules.is_job, imported)):
-        return None
-    for module in imported:
-        own = preload.constants_of(module)
-        if any(own.get(name, it) != it for name, it in loaded[module].items()):
-            return None
-    return preloading.variables_at_imports(imported)
+    return preloading.variables_at_imports(*arguments)
 
 
 def _is_data(path: str) -> bool:

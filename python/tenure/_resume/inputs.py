@@ -155,7 +155,10 @@ class InputReader:
                 for name, it in each.items()
             },
             **{f"QuantLib.{kind}": it for kind, it in (around.tables or {}).items() if it},
-            **{".".join(map(str, (module, *path))): it.shown for (module, path), it in around.values.items()},
+            **{
+                ".".join(map(str, (module, *path))): it.variable.digest
+                for (module, path), it in around.values.items()
+            },
         }
         return {
             name: self._digest(it) for name, it in settings.items() if not name.startswith("os.environ.AWS_")

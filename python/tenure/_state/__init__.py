@@ -9,7 +9,7 @@ the values that are `sent`, as the `declarations` and the `history` of assignmen
 """
 
 from tenure._script_globals import namespaces
-from tenure._state import declarations, modules, references, refusal, subclasses
+from tenure._state import declarations, modules, references, refusal, subclasses, surroundings
 from tenure._state.caller import current, end_task, forget, setup
 from tenure._state.declarations import constant, local, send
 from tenure._state.imports import watch
@@ -34,6 +34,7 @@ def confirm() -> None:
     """Its first step after that. It raises if the task's result must not count."""
     worker.check()
     namespaces.of_held_functions.confirm()
+    surroundings.confirm_task()
 
 
 __all__ = [

@@ -1,10 +1,12 @@
 """What earlier tasks have left in this worker must not reach a task that was promised the caller's value.
 
 That promise covers a sent variable, which is put back before each task. It also covers an object that was
-assigned to a module, and a module's object that the script has as a global. A function's own calls may build
-on their changes to those, as with any of its globals, but another function gets a fresh worker.
+assigned to a module, and a module's object that the script has as a global or changes itself. A function's
+own calls may build on their changes to those, as with any of its globals, but another function gets a fresh
+worker.
 """
 
+import sys
 from collections.abc import Iterator
 
 from tenure._script_globals.watch import Watch
@@ -72,7 +74,7 @@ def _is_promised(place: Place, snapshot: Snapshot) -> bool:
     is_compared = (
         place[0] in snapshot.facts.digests and place[1] in snapshot.facts.digests[place[0]].variables
     )
-    return is_compared and declared.constant.isdisjoint(modules.prefixes(name))
+    return is_compared and place[0] in sys.modules and declared.constant.isdisjoint(modules.prefixes(name))
 
 
 def _may_have_changed(place: Place) -> bool:

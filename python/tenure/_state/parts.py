@@ -5,22 +5,26 @@ comparison proves that the worker's variable equals the caller's, so the same po
 """
 
 import collections
+import dis
 import importlib
 from collections.abc import Callable, Container, Iterator
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any
 
-from tenure._state import caller, references, refusal
+from tenure._state import caller, history, references, refusal
 from tenure._state.digests import definitions
 from tenure._state.digests.contents import Contents, hold_nothing
 from tenure._state.modules import Place
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
+from tenure._state.surroundings import library_variables
+from tenure._state.surroundings.script_assignments import MUTATORS
 
 Step = tuple[Callable[..., object], *tuple[Any, ...]]
 """A function and its arguments."""
 
 _Path = tuple[int, ...]
+_STORES = {it for name, it in dis.opmap.items() if name in ("STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")}
 
 
 def steps(pickled: list[object], snapshot: Snapshot, views: Container[int]) -> Iterator[tuple[object, Step]]:
@@ -32,6 +36,11 @@ def steps(pickled: list[object], snapshot: Snapshot, views: Container[int]) -> I
     loaded = {it for it in pickled if type(it) is str and it in began}
     for name in sorted(_looked_up(pickled, snapshot), key=began.__getitem__):
         yield object(), (importlib.import_module, name)
+    functions = [it for it in pickled if type(it) is FunctionType and it.__module__ == "__main__"]
+    if changed := library_variables.changed_beside_flags(functions):
+        yield object(), (library_variables.expect, changed)
+    if places := sorted({place for it in functions for place in _changed_through_modules(it)}):
+        yield object(), (_note_shared, places)
     homes = references.homes()
     for it in pickled if homes else ():
         if id(it) in homes and (place := references.place_of(it)):
@@ -49,6 +58,22 @@ def _looked_up(pickled: list[object], snapshot: Snapshot) -> set[str]:
     """The modules that this code may look for in `sys.modules`, and so must find there."""
     code = (it for it in pickled if type(it) is CodeType)
     return {name for it in code for name in definitions.looked_up_by(it) if name in snapshot.facts.began}
+
+
+def _changed_through_modules(function: FunctionType) -> Iterator[Place]:
+    """The objects that it may change, as with `market.USD.rates += 0.01`. A wrong guess costs a worker."""
+    names, operations = set(function.__code__.co_names), function.__code__.co_code[::2]
+    if _STORES.isdisjoint(operations) and MUTATORS.isdisjoint(names):
+        return
+    named = {it.__name__ for it in map(function.__globals__.get, names) if type(it) is history.Watched}
+    for module, path in references.homes().values():
+        is_named = module in named or module in names or module.rpartition(".")[2] in names
+        if is_named and names.issuperset(path.split(".")):
+            yield module, path
+
+
+def _note_shared(places: list[Place]) -> None:
+    references.shared.update(places)
 
 
 def _children_of(value: object, contents: Contents) -> dict[int, object]:

@@ -101,6 +101,8 @@ class Task:
         """All that it has loaded before its start, whether or not their classes were given them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
+        self.other_functions: set[str] = set()
+        """The qualified names of those that do not share its function's globals."""
         self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
         """Gives their globals to the script's functions in the results that it reads."""
         self.has_started = False
@@ -445,8 +447,10 @@ def find(tracking_id: str) -> type:
 
 
 def function_of_a_result(code: CodeType, namespace: dict[str, Any], *rest: Any) -> Any:
-    if running is not None and running.globals_for is not None and namespace.get("__name__") == "__main__":
-        namespace = running.globals_for(namespace, code)
+    if running is not None and namespace.get("__name__") == "__main__":
+        running.other_functions.add(code.co_qualname)
+        if running.globals_for is not None:
+            namespace = running.globals_for(namespace, code)
     return cloudpickle._make_function(code, namespace, *rest)
 
 

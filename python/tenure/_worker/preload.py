@@ -28,6 +28,7 @@ from tenure._code import cache, folders, local, packages, questions
 from tenure._code.job_setup import Setup
 from tenure._code.sources import Source
 from tenure._native import add_audit_hook, checksum, die_with_node, make_private_folder
+from tenure._state.surroundings import preloading
 from tenure._state.surroundings.preloading import settings_of_each_job
 
 VARIABLE = "TENURE_PRELOAD"
@@ -37,7 +38,6 @@ VARIABLE = "TENURE_PRELOAD"
 _HARMLESS_THREADS = {"jemalloc_bg_thd"}
 # A worker keeps the runtime of its node, and the interpreter's own library.
 _NEVER_RELOADED = sys.stdlib_module_names | {"__main__", "tenure"}
-_LONGEST = 10_000
 _STATELESS_FILES = {"/dev/null", "/dev/random", "/dev/urandom"}
 _KERNELS_FILES = ("/proc/", "/sys/", *_STATELESS_FILES)
 # SciPy draws the examples in its docstrings. The others are renewed in a forked process, or meant for it.
@@ -70,7 +70,7 @@ class Preloaded:
                 print(f"tenure: warning: {name} is not preloaded, because {problem}", file=sys.stderr)
                 self._start_again([other for other in modules if other != name])
         _flush()
-        self._loaded = {name: constants_of(name) for name in sys.modules.keys() - before}
+        self._loaded = {name: preloading.constants_of(name) for name in sys.modules.keys() - before}
         self._files = LoadedFiles()
         specs = {name: local.spec_of(name) for name in _top_level(sys.modules) - _top_level(before)}
         self._origins = {name: spec and spec.origin for name, spec in specs.items()}
@@ -231,29 +231,6 @@ def _observing_argv(observe: Callable[[], None]) -> Iterator[None]:
         yield
     finally:
         sys.__class__ = kind
-
-
-def constants_of(module: str) -> dict[str, str]:
-    """Checksums of its public variables that are plain data. Private ones hold a process's caches."""
-    loaded = sys.modules.get(module)
-    # Every fork server has these packages, whatever it preloads.
-    is_always_loaded = module.partition(".")[0] in _NEVER_RELOADED or module.startswith("numpy.")
-    if is_always_loaded or "._" in f".{module}" or not issubclass(type(loaded), ModuleType):
-        return {}
-    # To ask a lazily loaded module for its variables would load it.
-    variables = object.__getattribute__(loaded, "__dict__").copy()
-    public = ((name, it) for name, it in variables.items() if not name.startswith("_"))
-    return {name: checksum(ascii(it).encode()) for name, it in public if _is_plain(it)}
-
-
-def _is_plain(value: Any, depth: int = 3) -> bool:
-    """Large values are left out, since the driver reads these again for each worker."""
-    if type(value) in (list, tuple, dict):
-        parts = [*value, *value.values()] if type(value) is dict else value
-        return depth > 0 and len(parts) <= _LONGEST and all(_is_plain(it, depth - 1) for it in parts)
-    if type(value) in (str, bytes, int):
-        return (value.bit_length() if type(value) is int else len(value)) <= _LONGEST
-    return type(value) in (bool, float, type(None))
 
 
 def _installed() -> dict[str, tuple[int, int] | None]:

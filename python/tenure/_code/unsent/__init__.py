@@ -86,9 +86,13 @@ def note_module(folder: str, location: str) -> None:
     _hook()
 
 
-def refuse_to_open(names: list[str]) -> None:
+def refuse_to_open(folder: str, names: list[str]) -> None:
     """Gives a better error than the kernel's. And a reader might trust a size of 0, and never try to read."""
     placeholders.names.update(map(os.path.basename, names))
+    paths = (os.path.join(folder, name) for name in names)
+    placeholders.replaced.update(
+        placeholders.located(it) for it in paths if not placeholders.is_placeholder(it)
+    )
     if placeholders.names:
         _hook()
         if not isinstance(os.scandir, _Scan):

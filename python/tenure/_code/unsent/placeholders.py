@@ -24,6 +24,8 @@ The first is the best, since it cannot even be opened for reading, and its size 
 _LOCK_WAIT_S = 5
 names: set[str] = set()
 """The base names of placeholders."""
+replaced: set[str] = set()
+"""The real paths of those that an earlier worker's task has written. They may lack what the driver's have."""
 _PARTIAL = stat.S_ISVTX
 """This bit of its mode marks a file that tasks have only appended to, and that lacks the driver's rows."""
 
@@ -94,16 +96,23 @@ def _drivers_size(path: str) -> Any:
     return None
 
 
+def located(path: str) -> str:
+    """`realpath` would follow a placeholder, and raise if another thread replaced that meanwhile."""
+    folder, name = os.path.split(path)
+    return os.path.join(os.path.realpath(folder), name)
+
+
 def check_opening(path: str, flags: int) -> None:
     """A task may write such a file anew, or add to it, as with a log. That needs none of the driver's."""
     if os.path.basename(path) not in names:
         if path.endswith("/clear_refs") and flags & os.O_ACCMODE == os.O_RDONLY:  # As after `resolve()`.
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)
-    elif is_placeholder(path) or _is_partial(path):
+    elif is_placeholder(path) or _is_partial(path) or (replaced and located(path) in replaced):
         if not flags & os.O_TRUNC and not (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
             raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
         _replace_with_empty_file(path)
         if flags & os.O_TRUNC:
+            replaced.discard(located(path))
             os.chmod(path, 0o644)
 
 

@@ -10,6 +10,7 @@ import importlib
 import pickle
 import sys
 import threading
+import warnings
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import TracebackType
@@ -25,6 +26,7 @@ from tenure._state.surroundings import (
     imports,
     inherited,
     library_values,
+    library_variables,
     moment,
     native_writes,
     options,
@@ -53,6 +55,8 @@ class Surroundings(NamedTuple):
     inherited: inherited.Settings
     seed: object
     pins: pins.Pins
+    of_a_parent: tuple[str, ...] = ()
+    """The libraries whose options the caller, a task, has itself changed."""
     group: int = 0
     """Stands for all that a worker cannot take back. It is 0 for the defaults."""
 
@@ -110,7 +114,7 @@ def current(kind: Kind = "task") -> Surroundings:
     if kind != "task":
         return _read(kind)
     versions = imports.version, quantlib.version, registrations.version, declarations.version
-    state = [moment.state(), versions, pins.now(), library_values.read(), _entered]
+    state = [moment.state(), versions, pins.now(), library_values.read(), warnings.filters, _entered]
     if state != _latest.state:
         seen, found = moment.snapshot(state), _read(kind)
         if _recent.get(found.group) != found:
@@ -130,7 +134,7 @@ def _read(kind: Kind) -> Surroundings:
     names = {name for it in (now, *(start for start, _ in history.batches)) for name in it.variables}
     origins = variables.origins(sorted(names), to_a_pool=to_a_pool)
     registered = registrations.of_this_process()
-    settings = inherited.read() if kind.startswith("fork") else {}
+    settings = {} if kind == "spawn" else inherited.read(["warnings"] if kind == "task" else ())
     seed = inherited.numpys_seed() if kind == "fork of one" else None
     pinned = pins.now()._replace(late_names=(), changed_data=()) if to_a_pool else pins.now()
     parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, pinned.late_names]
@@ -138,8 +142,9 @@ def _read(kind: Kind) -> Surroundings:
     # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
     _has_differed |= _entered is not None and group != _entered.group
     group = group or int(_has_differed)
+    own = options.changed_among(options.OF_EACH_THREAD, _entered.now.options) if _entered else ()
     return Surroundings(
-        kind, now, origins, history, values, tables, registered, settings, seed, pinned, group
+        kind, now, origins, history, values, tables, registered, settings, seed, pinned, own, group
     )
 
 
@@ -193,6 +198,8 @@ class importing:
             _verify(is_after_a_new_import=self._is_job and not self._is_repeat)
 
     def _finish(self) -> None:
+        if not self._is_job:
+            library_variables.note_import(self._name)
         if self._name in options.LIBRARIES:
             options.note_import(self._name)
         if _is_worker:
@@ -224,7 +231,7 @@ _depth = _Depth()
 
 _is_worker = False
 _entered: Surroundings | None = None
-_has_started = False
+_has_started = _has_run_a_task = False
 _refused: set[str] = set()
 """A refusal stands, so no later import, such as one that reports it, needs to raise it again."""
 _quantlib = quantlib.Worker()
@@ -244,7 +251,8 @@ def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir
 def _verify(*, is_after_a_new_import: bool = False) -> None:
     assert _entered is not None
     of_quantlib = _quantlib.findings(_entered.tables, may_have_more=is_after_a_new_import)
-    _refuse_if_any([*variables.findings(), *library_values.findings(), *of_quantlib, *_old_code(_entered)])
+    of_libraries = *library_values.findings(), *imports.findings(), *of_quantlib
+    _refuse_if_any([*variables.findings(), *of_libraries, *_old_code(_entered)])
 
 
 def _old_code(sent: Surroundings) -> Iterator[tuple[str, str]]:
@@ -271,7 +279,7 @@ def begin_task() -> None:
 
 def start_task(sent: Surroundings, function: Hashable, script_functions: Callable[[], Iterable[str]]) -> None:
     """`function` names the task's, and the last gives the qualified names of those of the script it has."""
-    global _entered
+    global _entered, _has_run_a_task
     _entered = sent
     pins.enter(sent.pins)
     if sent.pins.reloaded:
@@ -279,11 +287,19 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
     if sent.origins.setters:
         of_arguments = classes.running.functions.values() if classes.running else ()
         names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}
+        names.update(classes.running.other_functions if classes.running else ())
         _refuse_if_any(list(variables.findings(names)))
+    if sent.of_a_parent and options.changed_among(sent.of_a_parent, sent.now.options) and _has_run_a_task:
+        refusal.refuse("An earlier task has changed options that this task's parent has set.")
+    _has_run_a_task = True
     if directory.is_moved:
         refusal.refuse("An earlier task has moved this worker to another directory.")
     if _quantlib.is_unfit_for(function):
         refusal.refuse("A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"])
+
+
+def confirm_task() -> None:
+    _refuse_if_any(list(library_variables.skipped_set_ups()))
 
 
 def end_task() -> None:

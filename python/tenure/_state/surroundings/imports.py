@@ -16,13 +16,14 @@ from typing import Any, NamedTuple
 
 from tenure._code.unsent import places
 from tenure._native import add_audit_hook
-from tenure._state import modules, refusal
+from tenure._state import declarations, modules, refusal
 from tenure._state.surroundings import (
     directory,
     file_guard,
     generators,
     inherited,
     library_values,
+    library_variables,
     moment,
     native_writes,
     options,
@@ -52,6 +53,8 @@ class History(NamedTuple):
     values: dict[str, library_values.Values] = {}  # noqa: RUF012
     """The declared values of libraries, as the import of each of the job's modules began."""
     written: dict[str, native_writes.Unguarded] = {}  # noqa: RUF012
+    unwitnessed: dict[str, str] = {}  # noqa: RUF012
+    """The installed modules whose settings are only a guess, each with `library_variables.numbers_of` it."""
 
 
 class _UnderWay(threading.local):
@@ -73,6 +76,7 @@ _starts: dict[str, Moment] = {}
 _effects: dict[str, Effects] = {}
 _values: dict[str, library_values.Values] = {}
 _written: dict[str, native_writes.Unguarded] = {}
+_unwitnessed: dict[str, str] = {}
 
 
 def is_watched(name: str) -> bool:
@@ -84,11 +88,16 @@ def note_earlier_imports() -> None:
     _starts.update(dict.fromkeys(filter(is_watched, sys.modules.copy()), moment.now()))
     for name in modules.job_modules():
         script_assignments.note_module(name)
+    for name in sys.modules.copy():
+        library_variables.note_import(name)
+    for name in _starts if "decimal" in moment.now().options else ():
+        if not modules.is_job(name) and (numbers := library_variables.numbers_of(name)):
+            _unwitnessed[name] = numbers
 
 
 def forget() -> None:
     """A worker's own start is nothing to its children."""
-    for table in (_starts, _effects, _values, _written):
+    for table in (_starts, _effects, _values, _written, _unwitnessed):
         table.clear()
 
 
@@ -136,6 +145,7 @@ def history(*, to_a_pool: bool, sent: Iterable[library_values.Place]) -> History
         _received.effects | effects,
         _received.values | values,
         _received.written | _written,
+        _received.unwitnessed | _unwitnessed,
     )
 
 
@@ -159,6 +169,7 @@ _received = History()
 _callers: dict[str, Moment] = {}
 _callers_now = Moment()
 _repeated: set[str] = set()
+_compared: set[str] = set()
 _learned: dict[bytes, Moment] = {}
 keeps_inherited_settings = False
 """True in the worker of a pool that stands for a fork."""
@@ -184,6 +195,20 @@ def adopt(sent: History, now: Moment) -> None:
 def is_repeat(name: str) -> bool:
     """A task that removes a module from `sys.modules` means it to be imported anew."""
     return name in _callers and name not in _repeated
+
+
+def findings() -> Iterator[tuple[str, str]]:
+    """Checks the guess that imports which came before tenure's had the decimal context of that moment."""
+    for name in _received.unwitnessed.keys() & _repeated - _compared if _received.unwitnessed else ():
+        _compared.add(name)
+        if library_variables.numbers_of(name) != _received.unwitnessed[name] and not declarations.is_local(
+            name
+        ):
+            explanation = (
+                f"A worker's import of {name} gives other numbers than the caller's, which may have had "
+                f'another decimal context. Import tenure first, or add tenure.local("{name}").'
+            )
+            yield name, explanation
 
 
 def is_within_a_repeat() -> bool:

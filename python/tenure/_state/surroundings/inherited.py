@@ -1,4 +1,7 @@
-"""The further settings that a forked process would inherit. An Executor's or a graph's workers get them."""
+"""The further settings that a forked process would inherit. An Executor's or a graph's workers get them.
+
+A task gets only the warning filters that raise.
+"""
 
 import contextlib
 import importlib
@@ -7,8 +10,6 @@ import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
-
-import cloudpickle
 
 from tenure._state.surroundings.variables import stack
 
@@ -95,24 +96,33 @@ class _WhileImporting:
         return any(it.f_code.co_filename.startswith("<frozen importlib.") for it in stack())
 
 
+class _Named(type):
+    """Stands for a filter's category, so that a worker need not import that, and may lack its library."""
+
+    def __subclasscheck__(cls, category: type) -> bool:
+        return any(_name_of(it) == _name_of(cls) for it in category.__mro__)
+
+
+def _name_of(category: Any) -> tuple[str, str]:
+    return category.__module__, category.__name__
+
+
 _inherited_filters: list[Any] = []
 
 
 def _read_filters(_: Any) -> tuple[object, bool]:
-    """Only those up to the last that raises. Each is pickled by itself, as a node may lack its library."""
+    """Only those up to the last that raises."""
     filters = [it for it in warnings.filters if not isinstance(it[3], _WhileImporting)]
     while filters and filters[-1][0] != "error":
         filters.pop()
-    return [cloudpickle.dumps(it) for it in filters], not filters
+    return [(*it[:2], _name_of(it[2]), *it[3:]) for it in filters], not filters
 
 
-def _write_filters(_: Any, pickles: list[bytes]) -> None:
+def _write_filters(_: Any, filters: list[Any]) -> None:
     own = [it for it in warnings.filters if it not in _inherited_filters]
-    _inherited_filters[:] = [("ignore", None, Warning, _WhileImporting(), 0)] if pickles else []
-    for pickled in pickles:
-        with contextlib.suppress(ImportError):
-            _inherited_filters.append(pickle.loads(pickled))
-    own += [it for it in warnings.filters if it not in own and it not in _inherited_filters]
+    _inherited_filters[:] = [("ignore", None, Warning, _WhileImporting(), 0)] if filters else []
+    for action, message, (module, name), *place in filters:
+        _inherited_filters.append((action, message, _Named(name, (Warning,), {"__module__": module}), *place))
     _set_filters([*_inherited_filters, *own])
 
 

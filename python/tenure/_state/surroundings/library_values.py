@@ -1,27 +1,27 @@
-"""The values that the job assigns in installed packages, as in `mpmath.mp.dps = 50`.
+"""The values that the job assigns or changes in installed packages, as in `mpmath.mp.dps = 50`.
 
 Nothing tells a library's setting from its note that a set-up has run. So such a value travels only if `send`
 names it. Otherwise a worker that imports the library refuses the task if its own value differs.
 """
 
 import contextlib
+import copy
 import functools
 import itertools
 import pickle
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, MutableMapping
 from typing import Any, NamedTuple
 
 import cloudpickle
 
-from tenure._native import checksum
-from tenure._state import declarations, modules
-from tenure._state.surroundings import script_assignments
+from tenure._state import declarations, digests, filling, modules
+from tenure._state.digests.contents import Contents
+from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.objects import Objects
+from tenure._state.surroundings import library_variables, script_assignments
 from tenure._state.surroundings.script_assignments import Key, Path
 
-_OF_OTHER_RULES = {("__main__",), ("decimal",), ("os",), ("pandas", "options"), ("sys",), ("tenure",)}
-_LARGEST_PARTS = 1000
-_LONGEST_TEXT = 80
 _ABSENT = "absent"
 
 Place = tuple[str, Path]
@@ -29,7 +29,7 @@ Place = tuple[str, Path]
 
 
 class Value(NamedTuple):
-    shown: str
+    variable: digests.Variable
     pickled: bytes | None
     """Only a declared one has this."""
     author: str | None = None
@@ -43,7 +43,8 @@ _defaults: dict[Place, object] = {}
 _written: Values = {}
 _wanted: Values = {}
 """What `write` was last given. Some of it may wait for its library's import."""
-_verified: set[tuple[Place, str]] = set()
+_verified: set[tuple[Place, int]] = set()
+_read: dict[Place, tuple[object, Objects, digests.Variable]] = {}
 
 
 def read(*, for_an_import: bool = False) -> Values:
@@ -54,21 +55,51 @@ def read(*, for_an_import: bool = False) -> Values:
     if not paths and not sent:
         return _received
     values = _received.copy()
-    named = [tuple(it.split(".")) for it in sorted(sent)]
-    known = [*paths, *((*module.split("."), *rest) for module, rest in _received)]
-    whole = [it for it in named if not any(path[: len(it)] == it for path in known)]
-    for path in (it for it in (*paths, *whole) if _OF_OTHER_RULES.isdisjoint((it[:1], it[:2]))):
+    # A copy of the whole object would not be the one that the library uses. The error names the attribute.
+    owners = {it[:end] for it in paths for end in range(len(it)) if type(it[end]) is str}
+    named: list[Path] = [each for it in sorted(sent) if (each := tuple(it.split("."))) not in owners]
+    if for_an_import:
+        paths = list(map(_without_keys, paths))
+    for path in (*named, *(it for it in paths if _without_keys(it) not in named)):
         module, rest = place = _split(path)
-        if rest and place not in values and not modules.is_job(module):
+        is_of_other_rules = path[0] in library_variables.OF_OTHER_RULES or path[:2] == ("pandas", "options")
+        if rest and place not in values and not is_of_other_rules and not modules.is_job(module):
             with contextlib.suppress(AttributeError, LookupError, TypeError):  # It has yet to be assigned.
-                value, is_sent = _value_at(place), any(path[: len(it)] == it for it in named)
                 # A property that is never the same would keep a call from being sent.
-                if (shown := _shown(value)) == _shown(_value_at(place)):
-                    is_sent |= for_an_import and _text_of(value) is not None
-                    values[place] = Value(shown, _pickle_of(value) if is_sent else None, authors.get(path))
+                if (variable := _variable_at(place)) == _variable_at(place):
+                    value = _value_at(place)
+                    is_sent = path in named or (for_an_import and library_variables.is_plain(value))
+                    values[place] = Value(variable, _pickle_of(value) if is_sent else None, authors.get(path))
     return {
         place: it for place, it in values.items() if it.pickled or not declarations.is_local(_name(place))
     }
+
+
+def group_of(values: Values) -> list[object]:
+    """An object that the caller only uses, such as a client, may have another digest at every call."""
+    return sorted(((place, it.variable.outline[0], it.pickled) for place, it in values.items()), key=repr)
+
+
+def _variable_at(place: Place) -> digests.Variable:
+    value, known = _value_at(place), _read.get(place)
+    is_same = known is not None and (known[0] is value or _are_equal_numbers(known[0], value))
+    if known is None or not is_same or known[1].has_changed():
+        scope = declarations.scope(declarations.in_force, modules.roots(modules.job_modules()))
+        objects, roots = Objects(Contents(scope._replace(names_the_script=True)), watches=True), list[int]()
+        [read] = objects.digests_of([value], roots)
+        objects.keep(roots, [])
+        outline = outline_of(_name(place), value, objects.contents)
+        known = _read[place] = value, objects, digests.Variable(read.digest, outline)
+    return known[2]
+
+
+def _are_equal_numbers(one: object, other: object) -> bool:
+    """A property makes a new one each time."""
+    return type(one) is type(other) and type(one) in (int, float) and repr(one) == repr(other)
+
+
+def _without_keys(path: Path) -> Path:
+    return tuple(itertools.takewhile(lambda it: type(it) is str, path))
 
 
 def _pickle_of(value: object) -> bytes | None:
@@ -86,7 +117,7 @@ def _split(path: Path) -> Place:
 
 def _name(place: Place) -> str:
     """As a declaration spells it. That covers all the keys of a table."""
-    return ".".join([place[0], *map(str, itertools.takewhile(lambda it: type(it) is str, place[1]))])
+    return ".".join([place[0], *map(str, _without_keys(place[1]))])
 
 
 def _value_at(place: Place) -> Any:
@@ -99,27 +130,6 @@ def _part(holder: Any, step: str | Key) -> Any:
     if isinstance(holder, dict) and step.key not in holder:  # A `defaultdict` would gain the key.
         raise KeyError(step.key)
     return holder[step.key]
-
-
-def _shown(value: object) -> str:
-    """Equal in two processes for equal plain values. Of anything else it shows only the kind and name."""
-    if (text := _text_of(value)) is None:
-        name = getattr(value, "__qualname__", None)
-        return f"a {type(value).__qualname__}" + (f" named {name}" if type(name) is str else "")
-    return (
-        text if len(text) <= _LONGEST_TEXT else f"{text[:_LONGEST_TEXT]}... ({checksum(text.encode())[:8]})"
-    )
-
-
-def _text_of(value: Any, depth: int = 3) -> str | None:
-    if type(value) in (bool, bytes, complex, float, int, str, type(None)):
-        return ascii(value)
-    if type(value) not in (dict, frozenset, list, set, tuple) or not depth or len(value) > _LARGEST_PARTS:
-        return None
-    parts = [_text_of(it, depth - 1) for it in (sum(value.items(), ()) if type(value) is dict else value)]
-    if None in parts:
-        return None
-    return f"{{{', '.join(sorted(map(str, parts)))}}}" if isinstance(value, set | frozenset) else ascii(value)
 
 
 # The worker's side
@@ -150,7 +160,7 @@ def write(values: Values, just_imported: str | None = None) -> None:
         with contextlib.suppress(Exception):  # The comparison then names it.
             if value is not None and value.pickled is not None:
                 if _written.get(place) != value:
-                    _defaults.setdefault(place, _own(place))
+                    _defaults.setdefault(place, _copy_of(_own(place)))
                     _written[place] = value
                     _assign(place, pickle.loads(value.pickled))
             elif _written.pop(place, None) and _defaults[place] is not _ABSENT:
@@ -169,26 +179,33 @@ def _own(place: Place) -> object:
         return _ABSENT
 
 
-def _assign(place: Place, value: object) -> None:
-    holder, last = _value_at((place[0], place[1][:-1])), place[1][-1]
-    if isinstance(last, Key):
-        holder[last.key] = value
-    else:
-        setattr(holder, last, value)
+def _copy_of(value: object) -> object:
+    return copy.copy(value) if isinstance(value, MutableMapping | list | set) else value
+
+
+def _assign(place: Place, value: Any) -> None:
+    """A table is filled, since the library may have it under other names too."""
+    is_of_same_type = type(own := _own(place)) is type(value)
+    if not is_of_same_type or not isinstance(own, MutableMapping | list | set):
+        setattr(_value_at((place[0], place[1][:-1])), str(place[1][-1]), value)
+    elif filling.can_fill(own, value):
+        filling.fill(own, value)
+    elif isinstance(own, MutableMapping):
+        own.update(value)
 
 
 def findings() -> Iterator[tuple[str, str]]:
     """The names that differ, with explanations. Each is compared once, before any task can assign it."""
     for place, value in _received.items():
-        if (place, value.shown) in _verified or not _is_imported(place[0]):
+        if (place, value.variable.digest) in _verified or not _is_imported(place[0]):
             continue
-        _verified.add((place, value.shown))
-        own = _ABSENT if (it := _own(place)) is _ABSENT else _shown(it)
-        if own != value.shown and value.author not in sys.modules:
+        _verified.add((place, value.variable.digest))
+        own = digests.Variable(0, (("", _ABSENT),)) if _own(place) is _ABSENT else _variable_at(place)
+        if own.digest != value.variable.digest and value.author not in sys.modules:
             name, keys = _name(place), "".join(f"[{it.key!r}]" for it in place[1] if isinstance(it, Key))
             explanation = (
-                f"{name}{keys} is {value.shown} in the caller, whose script assigns it, and {own} in the "
-                f'worker. If it is a setting, add tenure.send("{name}"), or assign it in a function that you '
+                f"{name}{keys} {digests.describe(value.variable, own)}, and the script changes it. "
+                f'If it is a setting, add tenure.send("{name}"), or change it in a function that you '
                 f'call with tenure.setup. If each process has its own, add tenure.local("{name}").'
             )
             if value.author is not None:

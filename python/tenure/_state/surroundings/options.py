@@ -172,6 +172,7 @@ LIBRARIES = {
     "sklearn": _Library(_state_of_sklearn, _read_sklearn, _write_sklearn),
     "QuantLib": _Library(quantlib.read_settings, quantlib.read_settings, quantlib.write_settings),
 }
+OF_EACH_THREAD = ("decimal", "numpy", "sklearn")
 _OF_ALL_THREADS = ("pandas", "QuantLib")
 _IMPORTED_AT_ONCE = ("decimal", "numpy")
 """Otherwise their options would go to whichever thread imports them first."""
@@ -201,6 +202,11 @@ def state() -> list[object]:
 def read() -> dict[str, Options]:
     found = _waiting | {name: library.read(module) for name, (module, library) in _ready.copy().items()}
     return {name: it for name, it in sorted(found.items()) if it}
+
+
+def changed_among(libraries: tuple[str, ...], given: dict[str, Options]) -> tuple[str, ...]:
+    ready = ((name, *_ready[name]) for name in libraries if name in _ready)
+    return tuple(name for name, module, library in ready if library.read(module) != given.get(name, {}))
 
 
 def write(options: dict[str, Options]) -> None:

@@ -1,4 +1,4 @@
-"""The places in imported modules to which the job's source assigns, as in `mpmath.mp.dps = 50`.
+"""The places in imported modules that the job's source changes, as in `mpmath.mp.dps = 50`.
 
 This is a guess, so it only chooses what `library_values` compares.
 """
@@ -24,6 +24,8 @@ Path = tuple[str | Key, ...]
 """Attributes and keys, from a top-level module on."""
 
 _MAY_ASSIGN = re.compile(rb"^ {0,8}(?!self\b)\w+[.\[][^=(\n]*=[^=]", re.MULTILINE)
+
+MUTATORS = {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
 
 of_modules: dict[Path, str] = {}
 """The places outside the standard library that the job's modules assign as they are imported, with which."""
@@ -69,9 +71,20 @@ def _assigned_by(nodes: list[ast.AST]) -> list[Path]:
     latest = first.copy()  # A name may be bound again. The first meaning counts too, as in a branch.
     for node in nodes:
         latest.update([*_imported_by(node), *_aliased_by(node, latest)])
-        if isinstance(node, ast.Attribute | ast.Subscript) and type(node.ctx) is ast.Store:
-            found |= dict.fromkeys(filter(None, (_path_of(node, first), _path_of(node, latest))))
+        if (target := _changed_by(node)) is not None:
+            found |= dict.fromkeys(filter(None, (_path_of(target, first), _path_of(target, latest))))
     return list(found)
+
+
+def _changed_by(node: ast.AST) -> ast.expr | None:
+    match node:
+        case ast.Attribute(ctx=ast.Store()) | ast.Subscript(_, ast.Constant(), ast.Store()):
+            return node
+        case ast.Subscript(table, _, ast.Store() | ast.Del()):
+            return table
+        case ast.Attribute(table, method) if method in MUTATORS:
+            return table
+    return None
 
 
 @functools.lru_cache(maxsize=4096)

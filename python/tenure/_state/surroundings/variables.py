@@ -149,11 +149,17 @@ def _note(name: bytes, was_absent: bool) -> None:
     if (last := _last_set.get(name)) is not None and last[0] == value and was_absent:
         _record(name, *last[1:])  # `mock.patch.dict` ends by deleting each variable and setting it again.
     elif (module := importing_module(frames)) is None:
-        _record(name, False, _setter_among(frames))
+        _record(name, False, _setter_among(frames) or _library_that_has_set(name))
     elif modules.is_job(module):
         _record(name, False, Setter.of(module, _IMPORT))
     else:
         _record(name, name not in _changed or name in _of_libraries, None)
+
+
+def _library_that_has_set(name: bytes) -> Setter | None:
+    """A library's flag stays one if the script gives it another value that is not empty."""
+    setter = _setters.get(name) if _data.get(name) else None
+    return setter if setter and setter.module != "__main__" and not modules.is_job(setter.module) else None
 
 
 def _setter_among(frames: list[FrameType]) -> Setter | None:
