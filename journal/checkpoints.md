@@ -40,6 +40,16 @@ that the function's code leads to are compared too. The runtime's own digests co
 - A value that cannot be saved does not stop later names from being saved. If it is random and they stem from it, a resume mixes two versions, as with any value that
   has no name. The first launch warns. Stopping all saving for one such value seemed the greater harm.
 
+## A batch that was saved in part
+
+The function has to be called, and must not run the saved items again.
+
+| Option | Verdict |
+|---|---|
+| Tell `map` which items to leave out | The function may make several maps, and to pick the wrong one would decide a value by a guess. |
+| Cancel the saved parts afterwards | Some would have started, and in `loss.map(price.map(trades))` the costly first map would still run whole. |
+| **Hold back all the function's maps, and submit a part when its handle is first needed** | Chosen. A map that does not lead to the result is submitted as the function returns. |
+
 ## A million names
 
 | Loading | 200,000 names | A million |

@@ -12,7 +12,9 @@ T_co = TypeVar("T_co", covariant=True)
 class Composite(Generic[T_co]):
     """Several results that together make one value, as a batch's parts do."""
 
-    _parts: list[ObjectRef[Any]]
+    @property
+    def _parts(self) -> list[ObjectRef[Any]]:
+        raise NotImplementedError
 
     def _sizes(self) -> list[int]:
         """How many items each part counts for in a progress bar."""

@@ -11,7 +11,7 @@ from tenure._api.remote import RemoteFunction, remote
 from tenure._api.results import get
 from tenure._batches import reduction
 from tenure._batches.harness import Harness
-from tenure._batches.parts import Failure, Part, checked, pick
+from tenure._batches.parts import Failure, Part, checked, cut, pick
 from tenure._batches.sizes import Pace
 from tenure._native import ObjectRef, note_doubt
 from tenure.exceptions import TaskError
@@ -33,11 +33,13 @@ class Batch(Composite[list[T]]):
         self,
         name: str,
         starts: list[int],
-        parts: list[ObjectRef[Part]],
+        parts: list[ObjectRef[Part]] | Callable[[int], ObjectRef[Part]],
         length: int,
         is_verified: bool = True,
     ) -> None:
-        self._name, self._starts, self._parts, self._length = name, starts, parts, length
+        """`parts` may be a function that gives the part of a number. See `completing`."""
+        self._name, self._starts, self._length = name, starts, length
+        self._handles = parts
         self._is_verified = is_verified
         self._pace = Pace()
         self._stored_items: object = None
@@ -52,7 +54,7 @@ class Batch(Composite[list[T]]):
         at %= self._length
         part = bisect.bisect_right(self._starts, at) - 1
         task = _item.options(name=f"{self._name}[]", verify=self._is_verified)
-        handle: ObjectRef[T] = task.remote(Harness(pick, at - self._starts[part]), self._parts[part])
+        handle: ObjectRef[T] = task.remote(Harness(pick, at - self._starts[part]), self._part(part))
         return handle
 
     def __iter__(self) -> Iterator[ObjectRef[T]]:
@@ -90,8 +92,35 @@ class Batch(Composite[list[T]]):
     def __repr__(self) -> str:
         return f"<batch of {self._length:,} items from {self._name}>"
 
+    @property
+    def _parts(self) -> list[ObjectRef[Part]]:
+        return self._submit_all()
+
+    def _submit_all(self) -> list[ObjectRef[Part]]:
+        if not isinstance(handles := self._handles, list):
+            self._handles = handles = [*map(handles, range(len(self._starts)))]
+        return handles
+
+    def _part(self, number: int) -> ObjectRef[Part]:
+        return handles[number] if isinstance(handles := self._handles, list) else handles(number)
+
+    def _part_with(self, items: range) -> ObjectRef[Part]:
+        """A part that has just these items, which must all be in one of its own."""
+        number = bisect.bisect_right(self._starts, items.start) - 1
+        start, stop, *_ = *self._starts[number : number + 2], self._length
+        if items == range(start, stop):
+            return self._part(number)
+        task = _item.options(name=f"{self._name}[:]", verify=self._is_verified)
+        part: ObjectRef[Part] = task.remote(
+            Harness(cut, slice(items.start - start, items.stop - start)), self._part(number)
+        )
+        return part
+
+    def _spans(self) -> list[range]:
+        return [*itertools.starmap(range, itertools.pairwise([*self._starts, self._length]))]
+
     def _sizes(self) -> list[int]:
-        return [stop - start for start, stop in itertools.pairwise([*self._starts, self._length])]
+        return [*map(len, self._spans())]
 
     def _assemble(self, parts: list[Part]) -> list[T]:
         values: list[T] = []

@@ -1,6 +1,7 @@
 """The iterables that are given to `map`, and how each is cut into the arguments of parts."""
 
 import bisect
+import functools
 import itertools
 import sys
 import weakref
@@ -102,13 +103,13 @@ class Packer:
         """The script's classes that it has met, by `id`."""
 
     def arguments(self, table: list[Column], spans: list[range]) -> list[list[tuple[Source, object]]]:
-        """For each part, one for each column."""
+        """For each part, one for each column. For a batch it has a function that gives the part."""
         return [[self.argument(column, span) for column in table] for span in spans]
 
     def argument(self, column: Column, span: range) -> tuple[Source, object]:
         if isinstance(column, Batch):
             part = bisect.bisect_right(column._starts, span.start) - 1
-            return span.start - column._starts[part], column._parts[part]
+            return span.start - column._starts[part], functools.partial(column._part, part)
         items = column[span.start : span.stop]
         if type(items) is range:
             return "items", items

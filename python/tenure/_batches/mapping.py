@@ -8,12 +8,14 @@ from weakref import WeakKeyDictionary
 from tenure._api import session
 from tenure._api.options import Options, whole_number
 from tenure._api.remote import RemoteFunction
-from tenure._batches import columns, sizes
+from tenure._batches import columns, completing, sizes
 from tenure._batches.batch import Batch
 from tenure._batches.harness import Harness
-from tenure._batches.plan import Fixed, Submitter
+from tenure._batches.parts import Part
+from tenure._batches.plan import Fixed, Source, Submitter
 from tenure._batches.running import run_part
 from tenure._functions import loaded
+from tenure._native import ObjectRef
 
 _paces = WeakKeyDictionary[object, sizes.Pace]()
 
@@ -45,9 +47,16 @@ def submit_map(
         fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options)
         harness = frozen.sending.submit(client.put, Harness(run_part, fixed))
     submitter = Submitter(client, frozen.template, harness, fixed.inputs())
-    parts = [submitter.submit(span, it, None) for span, it in zip(spans, packed, strict=True)]
+
+    def submit_part(number: int) -> ObjectRef[Part]:
+        own: list[tuple[Source, Any]] = packed[number]
+        own = [(source, it() if type(source) is int else it) for source, it in own]
+        return submitter.submit(spans[number], own, None)
+
+    parts = completing.Parts(submit_part, starts, [it for it in table if isinstance(it, Batch)])
     batch = Batch[Any](name, starts, parts, length, frozen.options.verify)
     batch._pace, batch._stored_items = pace, packer.stored
+    completing.submit_or_hold(batch, parts.inputs)
     return batch
 
 

@@ -66,3 +66,9 @@ def checked(part: Part) -> list[Any]:
 def pick(_function: Callable[..., object], offset: int, part: Part) -> object:
     """Runs in the task behind an item's handle."""
     return checked(([part[0][offset]], True, None))[0]
+
+
+def cut(_function: Callable[..., object], items: slice, part: Part) -> Part:
+    """Runs in the task behind a piece of a part."""
+    values = part[0][items]
+    return values, part[1] and Failure in map(type, values), None

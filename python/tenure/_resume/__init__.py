@@ -38,6 +38,7 @@ def checkpoint(name: str, function: Callable[_P, _T], /, *args: _P.args, **kwarg
 
     If an earlier launch of the run has saved the name, nothing is called, and the handle is that of a task
     which loads the value. Without `init(resume=...)`, and inside a task, it only calls the function.
+    The function may return a batch instead, which is saved part by part.
 
     Raises:
         ValueError: This launch has used the name already.

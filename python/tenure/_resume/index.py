@@ -16,6 +16,9 @@ from tenure._storage import Storage
 
 _READERS = 8
 
+Items = tuple[int, int, int]
+"""Of a part of a batch: where it starts and stops, and the batch's length."""
+
 
 class Entry(NamedTuple):
     name: str
@@ -26,6 +29,7 @@ class Entry(NamedTuple):
     """The key of the digests that it shares with other names."""
     own_inputs: Digests
     draws: dict[str, list[str]] | None
+    items: Items | None = None
 
     @property
     def place(self) -> values.Place:
@@ -60,8 +64,9 @@ class Index:
     """All that a launch inherits from the one before it."""
 
     def __init__(self, storage: Storage, last: Claim | None) -> None:
-        self.entries: dict[str, tuple[File, int]] = {}
-        """By name, a file and a position among its entries."""
+        self.entries: dict[str, list[tuple[File, int]]] = {}
+        """By name, a file and a position among its entries. Only a batch has several."""
+        self.count = 0
         self.common_inputs: dict[str, Digests] = {}
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
@@ -85,14 +90,18 @@ class Index:
         readers = ThreadPoolExecutor(_READERS)
         try:
             for (folder, number), segment in zip(wanted, readers.map(self._segment, wanted), strict=True):
-                self.entries.update(
-                    (it.name, (file, at)) for file in segment.files for at, it in enumerate(file.entries)
-                )
+                for file in segment.files:
+                    self._enter(file)
                 self.common_inputs |= segment.common_inputs
                 self.manifest |= segment.manifest
                 self.segments[folder] = number + 1
         finally:
             readers.shutdown(cancel_futures=True)
+
+    def _enter(self, file: File) -> None:
+        self.count += len(file.entries)
+        for position, entry in enumerate(file.entries):
+            self.entries.setdefault(entry.name, []).append((file, position))
 
     def _segment(self, place: tuple[str, int]) -> Segment:
         try:
@@ -102,7 +111,7 @@ class Index:
         return Segment(**fields | {"files": [self._file(*it) for it in fields["files"]]})
 
     def _file(self, path: str, classes: list[str], rows: list[Any]) -> File:
-        file = File(path, classes, list(map(Entry._make, rows)))
+        file = File(path, classes, [Entry(*it) for it in rows])
         if path not in self._present:
             raise DamagedError(f"{self._storage.address}/{path} is missing")
         # Once a load has met damage, every value is checked, so that this launch does not fail as well.

@@ -1,16 +1,19 @@
 """This driver's launch of a run."""
 
+import functools
 import os
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any
 
 from tenure._api import runs
 from tenure._api.remote import remote
+from tenure._batches import completing
+from tenure._batches.batch import Batch
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._native import Client, ObjectRef
 from tenure._resume import draws, manifest, values
-from tenure._resume.index import File, Index
+from tenure._resume.index import Entry, Index
 from tenure._resume.inputs import InputReader, Inputs
 from tenure._resume.lease import LeaseKeeper
 from tenure._resume.loader import Loader
@@ -43,7 +46,7 @@ class Launch:
         self._loader = Loader(folder)
         self._reader = InputReader(os.path.dirname(manifest.script_path()))
         self._lease = LeaseKeeper(
-            self._run, self._claim, len(self._index.entries), lambda: self._stop(self._why_superseded())
+            self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
         )
         self._saver = Saver(client, folder, self._manifest, self._lease.append, self._review)
 
@@ -65,7 +68,7 @@ class Launch:
         )
         if not run.make(claim):
             raise ResumeError(f"Another driver has just launched the run at {run.storage.address}.")
-        run.renew(claim, len(index.entries))
+        run.renew(claim, index.count)
         if not self.is_resumed:
             run.delete_values(before=claim.number)  # The driver that closed the last run may have died first.
         if index.damage is not None:
@@ -92,34 +95,71 @@ class Launch:
             self._names.add(name)
         try:
             inputs, generators = self._reader.read(function, args, kwargs)
-            if (saved := self._index.entries.get(name)) is not None:
-                return self._skip(*saved, inputs, generators)
-            before = draws.states_of(generators)
-            if not isinstance(handle := function(*args, **kwargs), ObjectRef):
-                kind = type(handle).__name__
-                raise TypeError(
-                    f"The function of the checkpoint {name!r} must return a handle, not a {kind}."
-                )
-            self._saver.add(Named(name, handle, inputs, draws.since(before, generators) if before else None))
-            return handle
+            call = functools.partial(function, *args, **kwargs)
+            if (saved := self._index.entries.get(name)) is None:
+                return self._call(name, call, inputs, generators, {})
+            file, position = saved[0]
+            self._compare(entry := file.entries[position], inputs)
+            if entry.items is None:
+                result: object = self._loader.handle(file, position)
+            else:
+                parts, length = self._loader.parts(saved), entry.items[2]
+                if sum(map(len, parts)) < length:
+                    return self._call(
+                        name, lambda: self._complete(name, call, parts, length), inputs, generators, parts
+                    )
+                result = Batch(name, [it.start for it in parts], [*parts.values()], length)
+            if entry.draws:
+                draws.repeat(entry.draws, generators)
+            return result
         except BaseException:
             self._names.discard(name)
             raise
 
-    def _skip(self, file: File, position: int, inputs: Inputs, generators: Mapping[str, Any]) -> Any:
-        name, _, _, _, key, own, drawn = file.entries[position]
+    def _call(
+        self,
+        name: str,
+        call: Callable[[], object],
+        inputs: Inputs,
+        generators: Mapping[str, Any],
+        saved: Container[range],
+    ) -> object:
+        before = draws.states_of(generators)
+        result = call()
+        drawn = draws.since(before, generators) if before else None
+        if isinstance(result, ObjectRef):
+            self._saver.add(Named(name, result, inputs, drawn))
+        elif isinstance(result, Batch):
+            for span, part in zip(result._spans(), result._parts, strict=True):
+                if span not in saved:
+                    self._saver.add(Named(name, part, inputs, drawn, (span.start, span.stop, len(result))))
+        else:
+            kind = type(result).__name__
+            raise TypeError(
+                f"The function of the checkpoint {name!r} must return a handle or a batch, not {kind}."
+            )
+        return result
+
+    def _complete(
+        self, name: str, call: Callable[[], object], parts: Mapping[range, Any], length: int
+    ) -> object:
+        if not isinstance(batch := completing.call_holding_back(call), Batch) or len(batch) != length:
+            raise ValueError(
+                f"The checkpoint {name!r} was a batch of {length:,} items, and is now {batch!r}. "
+                + self._run.how_to_start_afresh()
+            )
+        return completing.completed(batch, parts)
+
+    def _compare(self, saved: Entry, inputs: Inputs) -> None:
         if not self._has_checked_a_worker:
             self._check_a_worker()
         self._manifest.check_modules()
-        differences = inputs.differences(key, self._index.common_inputs[key], own)
+        differences = inputs.differences(
+            key := saved.common_inputs, self._index.common_inputs[key], saved.own_inputs
+        )
         if differences and (unlike := [it for it in differences if it not in self._despite]):
-            problem = (
-                f"The checkpoint {name!r} was saved with other inputs than it has now: {'; '.join(unlike)}."
-            )
+            problem = f"The checkpoint {saved.name!r} was saved with other inputs: {'; '.join(unlike)}."
             raise manifest.refusal(self._run, problem, unlike)
-        if drawn:
-            draws.repeat(drawn, generators)
-        return self._loader.handle(file, position)
 
     def finish(self) -> None:
         self._check_not_stopped()

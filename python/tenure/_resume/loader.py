@@ -22,15 +22,24 @@ class Loader:
         self._folder, self._lock = folder, threading.Lock()
         # Unlike tenure's own function, a partial one carries the caller's state, which an import may need.
         self._load = remote(name="load_checkpoints")(functools.partial(values.load))
-        self._unclaimed: dict[str, ObjectRef[Any]] = {}
+        self._unclaimed: dict[tuple[str, int], ObjectRef[Any]] = {}
 
     def handle(self, file: File, position: int) -> ObjectRef[Any]:
         with self._lock:
-            if (name := file.entries[position].name) not in self._unclaimed:
-                self._submit(name, file, position)
-            return self._unclaimed.pop(name)
+            if (file.path, position) not in self._unclaimed:
+                self._submit(file, position)
+            return self._unclaimed.pop((file.path, position))
 
-    def _submit(self, name: str, file: File, position: int) -> None:
+    def parts(self, saved: list[tuple[File, int]]) -> dict[range, ObjectRef[Any]]:
+        """Those of a batch, in order, by their items."""
+        found = {
+            range(*items[:2]): self.handle(file, at)
+            for file, at in saved
+            if (items := file.entries[at].items)
+        }
+        return dict(sorted(found.items(), key=lambda it: it[0].start))
+
+    def _submit(self, file: File, position: int) -> None:
         """Groups are made by halving, so they never overlap, in whatever order their names come up."""
         length = _GROUP_NAMES
         while True:
@@ -41,7 +50,7 @@ class Loader:
             length //= 2
         classes = {it: found for it in file.classes if (found := script_class(it)) is not None}
         load = self._load.options(num_returns=len(group))
-        handles = load.remote(self._folder, name, file.path, [it.place for it in group], classes)
-        self._unclaimed.update(
-            zip((it.name for it in group), handles if group[1:] else [handles], strict=True)
-        )
+        name, parts = file.entries[position].name, {at for at, it in enumerate(group) if it.items}
+        handles = load.remote(self._folder, name, file.path, [it.place for it in group], parts, classes)
+        for at, handle in enumerate(handles if group[1:] else [handles], first):
+            self._unclaimed[file.path, at] = handle

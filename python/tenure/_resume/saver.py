@@ -17,7 +17,7 @@ from tenure._api.remote import RemoteFunction, remote
 from tenure._interpreter.main_module import script_globals
 from tenure._native import Client, ObjectRef
 from tenure._resume import values
-from tenure._resume.index import Entry, File, Segment
+from tenure._resume.index import Entry, File, Items, Segment
 from tenure._resume.inputs import Inputs
 from tenure._resume.manifest import Manifest
 from tenure._resume.notices import warn
@@ -37,6 +37,7 @@ class Named(NamedTuple):
     handle: ObjectRef[Any]
     inputs: Inputs
     draws: dict[str, list[str]] | None
+    items: Items | None = None
 
 
 class _StopSavingError(Exception):
@@ -160,7 +161,11 @@ class Saver:
                     raise _StopSavingError
                 if queues[node]:
                     group = queues[node].pop()
-                    running[save := task.remote(self._folder, *(it.handle for it in group))] = node, group
+                    parts = {position for position, it in enumerate(group) if it.items}
+                    running[save := task.remote(self._folder, parts, *(it.handle for it in group))] = (
+                        node,
+                        group,
+                    )
                     completions.add(save)
 
         for node in [*queues] * _SAVES_PER_NODE:
@@ -210,9 +215,12 @@ class Saver:
                 place = f"it contains a class {name} that the script does not have under that name"
             if isinstance(place, str):
                 self._warn_of_unsavable(named.name, place)
+            if not isinstance(place, tuple):
                 continue
             classes.update(needed)
-            entries.append(Entry(named.name, *place, named.inputs.key, named.inputs.own, named.draws))
+            entries.append(
+                Entry(named.name, *place, named.inputs.key, named.inputs.own, named.draws, named.items)
+            )
             if named.inputs.key not in self._common_inputs:
                 self._common_inputs.add(named.inputs.key)
                 segment.common_inputs[named.inputs.key] = named.inputs.common

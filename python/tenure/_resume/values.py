@@ -9,9 +9,10 @@ import os
 import pickle
 import time
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from tenure import _native
+from tenure._batches.parts import Part
 from tenure._resume import manifest
 from tenure._resume.run import claim_path
 from tenure._storage import Storage, open_address
@@ -41,8 +42,8 @@ class Folder(NamedTuple):
 
 class Saved(NamedTuple):
     path: str
-    places: list[Place | str]
-    """For each value, its place, or else why it cannot be saved."""
+    places: list[Place | str | None]
+    """For each value, its place, or else why it cannot be saved. An error has `None`."""
     classes: dict[int, dict[str, type]]
     """By the position of a value, the script's classes that it needs."""
     packages: dict[str, str]
@@ -52,11 +53,19 @@ def _checksum(data: bytes) -> str:
     return _native.checksum(data)[:16]
 
 
-def save(folder: Folder, *values: object) -> Saved | str:
-    """Writes the values to one new file. If the storage fails, it returns why."""
+def save(folder: Folder, parts: set[int], *values: object) -> Saved | str:
+    """Writes the values to one new file. If the storage fails, it returns why.
+
+    `parts` has the positions of those that are parts of batches. Each is saved as the list of its items.
+    """
     saved = Saved(f"{folder.path}/values/{os.urandom(16).hex()}", [], {}, manifest.packages_here())
     pickles, start = [], 0
     for position, value in enumerate(values):
+        if position in parts:
+            value, has_failures, _ = cast(Part, value)
+            if has_failures:
+                saved.places.append(None)
+                continue
         try:
             data, classes = _dump(value)
         except MemoryError:
@@ -75,7 +84,9 @@ def save(folder: Folder, *values: object) -> Saved | str:
     return saved
 
 
-def load(folder: Folder, name: str, path: str, places: list[Place], classes: dict[str, type]) -> object:
+def load(
+    folder: Folder, name: str, path: str, places: list[Place], parts: set[int], classes: dict[str, type]
+) -> object:
     """Loads a value, or several that are next to each other. `name` is that of the one that was asked for."""
     deadline = time.monotonic() + PATIENCE_S
     while True:
@@ -95,6 +106,7 @@ def load(folder: Folder, name: str, path: str, places: list[Place], classes: dic
             "script again. It will compute that value again, and all that were saved after it."
         )
     loaded = [_Unpickler(it, classes).load() for it in pickles]
+    loaded = [(it, False, None) if position in parts else it for position, it in enumerate(loaded)]
     return loaded if len(loaded) > 1 else loaded[0]
 
 
