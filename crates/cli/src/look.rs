@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 use tenure_core::{JobId, TaskQuery};
-use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey};
+use tenure_insight::{ALL_TASK_LISTS, Cluster, Dashboard, Survey, previewer_in};
 use tenure_link::Credentials;
 
 use crate::arguments::{Asking, Look, OfJob, Target};
@@ -25,7 +25,7 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
             let (mut survey, job) = survey_of(target, job, credentials)?;
             let query = TaskQuery { job, task: task.as_deref().map(Into::into), count, with_arguments: true };
             let tasks = survey.tasks(if lists.is_empty() { &ALL_TASK_LISTS } else { &lists }, &query);
-            show(&tasks.with_arguments(interpreter), json)
+            show(&tasks.with_arguments(previewer_in(interpreter)), json)
         }
         Look::Stack { asking: Asking { target, json }, job, task } => {
             let (mut survey, job) = survey_of(target, job, credentials)?;
@@ -35,9 +35,10 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
             let (mut survey, job) = survey_of(target, job, credentials)?;
             show(&survey.memory(job), json)
         }
-        Look::Explain { asking: Asking { target, json }, handle } => {
-            show(&target.cluster(credentials)?.survey()?.explain(handle), json)
-        }
+        Look::Explain { asking: Asking { target, json }, handle } => show(
+            &target.cluster(credentials)?.survey()?.explain(handle).with_arguments(previewer_in(interpreter)),
+            json,
+        ),
         Look::Logs { asking: Asking { target, .. }, follow: Some(job), .. } => {
             overnight::follow(&target.cluster(credentials)?, interpreter, &job)
         }

@@ -38,6 +38,6 @@ pub use logs::Log;
 pub use memory::Memory;
 pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
-pub use tasks::{ALL_TASK_LISTS, Stack, Tasks};
+pub use tasks::{ALL_TASK_LISTS, Previewer, Stack, Tasks, describe_arguments, previewer_in};
 pub use timeline::Timeline;
 pub use words::Amount;

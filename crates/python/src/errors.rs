@@ -9,6 +9,7 @@ use tenure_codec::Malformed;
 use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
 use crate::disruption::{self, Disruption};
+use crate::error_context;
 
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
@@ -51,7 +52,18 @@ fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr 
 }
 
 fn describe(py: Python<'_>, failure: &Failure) -> PyErr {
-    let Failure { result, task, node, cause, .. } = failure;
+    let error = describe_cause(py, failure);
+    if failure.call.is_none() || matches!(failure.cause, Cause::Raised { .. }) {
+        return error;
+    }
+    PyErr::from_type(
+        error.get_type(py),
+        format!("{}{}", error.value(py), error_context::of_call(py, failure)),
+    )
+}
+
+fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
+    let (Failure { result, task, cause, .. }, node) = (failure, error_context::place(failure));
     let subject = match task {
         Some(task) => format!("Task {task} (result {result})"),
         None => format!("Result {result}"),
@@ -129,9 +141,10 @@ fn describe(py: Python<'_>, failure: &Failure) -> PyErr {
              logs, and for what the task or the tasks that it submits do to memory, devices or other processes.",
             nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
         )),
-        Cause::NoWorker(exit) => {
-            WorkerStartError::new_err(format!("{subject} could not begin: {}", no_workers(*node, *exit)))
-        }
+        Cause::NoWorker(exit) => WorkerStartError::new_err(format!(
+            "{subject} could not begin: {}",
+            no_workers(failure.node, *exit)
+        )),
         Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), full),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
@@ -228,7 +241,13 @@ pub fn unpicklable(py: Python<'_>, what: &str, error: PyErr) -> PyErr {
 /// `report` is the failure's summary, or the value of its exception.
 pub fn raised(failure: &Failure, report: &Bound<'_, PyAny>) -> PyErr {
     let task = failure.task.as_deref().unwrap_or("<unknown>");
-    let origin = (report, task, failure.result.to_string(), failure.node.to_string());
+    let origin = (
+        report,
+        task,
+        failure.result.to_string(),
+        error_context::place(failure),
+        error_context::of_call(report.py(), failure),
+    );
     let module = report.py().import("tenure._values.task_errors");
     let error = module.and_then(|module| module.call_method1("unpack", origin));
     note_if_disruptive(report.py(), failure, error.map_or_else(|error| error, PyErr::from_value))

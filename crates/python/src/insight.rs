@@ -4,14 +4,13 @@ use pyo3::prelude::*;
 use tenure_core::{JobId, ResultId};
 use tenure_insight::{Cluster, Survey};
 
-use crate::driver;
+use crate::{driver, error_context};
 
 /// With the text for people.
 pub fn explain(py: Python<'_>, cluster: &Cluster, result: ResultId) -> PyResult<(String, String)> {
-    survey(py, cluster, |survey| {
-        let explanation = survey.explain(result);
-        (serde_json::to_string(&explanation).expect("every key is text"), explanation.to_string())
-    })
+    let explanation = survey(py, cluster, |survey| survey.explain(result))?;
+    let explanation = explanation.with_arguments(|pickles| error_context::preview(py, pickles));
+    Ok((serde_json::to_string(&explanation).expect("every key is text"), explanation.to_string()))
 }
 
 pub fn timeline(py: Python<'_>, cluster: &Cluster, job: JobId) -> PyResult<String> {

@@ -13,6 +13,7 @@ mod completions;
 mod disruption;
 mod doubt;
 mod driver;
+mod error_context;
 mod errors;
 mod exit_status;
 mod files;

@@ -12,6 +12,7 @@ import errno
 import io
 import os
 import pickle
+import re
 import sys
 import traceback
 import types
@@ -97,22 +98,24 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
         )
     pickles = [it for it in (whole_error, parts, _pickle(bare, handles)) if it is not None]
     report = _Report(os.getpid(), text, frames, pickles, list(handles), is_disrupted())
-    headline = " ".join(f"{kind.__name__}: {message}".split()).encode(errors="replace") + b"\n"
+    headline = (
+        " ".join(f"{kind.__name__}: {without_arguments(message)}".split()).encode(errors="replace") + b"\n"
+    )
     if not report.handles and len(whole := pickle.dumps(report)) <= _SUMMARY_BYTES:
         return headline + whole, None
     return headline + pickle.dumps(_abridge(report, bare)), report
 
 
-def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskError:
-    """The reader's side, from a summary or a whole report."""
+def unpack(packed: bytes | _Report, task: str, result: str, node: str, call: str = "") -> TaskError:
+    """The reader's side, from a summary or a whole report. `node` is an id, perhaps followed by a host."""
     report: _Report = pickle.loads(packed.partition(b"\n")[2]) if isinstance(packed, bytes) else packed
     if report.is_after_a_fault:
         note_disrupted_task()
     cause = _load_cause(report)
     error = TaskError() if cause is None else _imitate(cause)
     message = (
-        f"Task {task} (result {result}) raised an exception on node {node}, in process {report.pid}.\n\n"
-        + report.text.rstrip()
+        f"Task {task} (result {result}) raised an exception on node {node}, in process {report.pid}."
+        f"{call}\n\n{report.text.rstrip()}"
     )
     if cause is None:
         message += "\n\nThe exception could not be unpickled here. Make its class importable to catch it."
@@ -120,10 +123,15 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str) -> TaskEr
     vars(error).update(
         _tenure_given=vars(error).copy(), function_name=task, traceback_str=report.text, cause=cause
     )
-    vars(error).update(_tenure_origin=(packed, task, result, node), _tenure_message=message)
+    vars(error).update(_tenure_origin=(packed, task, result, node, call), _tenure_message=message)
     if issubclass(type(error), SyntaxError):  # Python prints one from its fields, and not with `__str__`.
         vars(BaseException)["__cause__"].__set__(error, RemoteTraceback(message))
     return error
+
+
+def without_arguments(message: str) -> str:
+    """For text that the dashboard shows, since its key is no licence to read a task's arguments."""
+    return re.sub(r"(\n[ |]*|\\n)Its arguments: .*", "", message)
 
 
 def reduce(error: TaskError) -> tuple[Any, ...]:
@@ -158,7 +166,7 @@ def as_raised(error: BaseException) -> BaseException:
 def node_of(error: BaseException) -> int | None:
     """Where a task has raised it."""
     origin = vars(error).get("_tenure_origin")
-    return None if origin is None else int(origin[-1], 16)
+    return None if origin is None else int(origin[3].split()[0], 16)
 
 
 def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | None:

@@ -141,6 +141,8 @@ pub enum Request {
     Whereabouts(RequestId, Vec<ResultId>),
     /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
     Hint(RequestId, Hint),
+    /// For the message of a read that has timed out. Answered at once by `Obstacle`.
+    Obstacle(RequestId, Vec<ResultId>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -292,6 +294,7 @@ pub enum Reply {
     Finish,
     /// One for each result asked about.
     Whereabouts(RequestId, Vec<Whereabouts>),
+    Obstacle(RequestId, Option<Box<crate::Obstacle>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

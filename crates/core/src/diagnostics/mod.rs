@@ -7,6 +7,7 @@ mod failures;
 mod history;
 mod sites;
 mod slowest;
+mod small_results;
 mod spans;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ pub(crate) use failures::Failures;
 pub(crate) use history::History;
 pub(crate) use sites::{Retired, Sites};
 pub(crate) use slowest::Slowest;
+pub(crate) use small_results::SmallResults;
 pub(crate) use spans::{Spans, Stint};
 
 use crate::{Attempt, Moment, Template, Time};
@@ -27,6 +29,9 @@ pub(crate) struct Diagnostics {
     pub retired: Retired,
     pub slowest: Slowest,
     pub failures: Failures,
+    pub small_results: SmallResults,
+    /// This node's own, since its roster has only the others.
+    pub hostname: String,
 }
 
 impl Diagnostics {

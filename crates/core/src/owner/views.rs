@@ -8,10 +8,13 @@ use super::Owners;
 use super::results::entry::{Entry, Value};
 use super::state::OwnerState;
 use super::tasks::{Phase, Task};
-use crate::diagnostics::{Calendar, History};
+use crate::context::Context;
+use crate::diagnostics::{Calendar, Diagnostics, SmallResults};
+use crate::wire::brief_arguments;
 use crate::{
-    Condition, Cursor, Dossier, Happening, Holding, JobId, Label, Page, Progress, Recipe, ResultId, Seq, Set,
-    Site, Sketch, Step, Stock, TaskQuery, TaskRow, TaskSeq, TaskState, Use, UseKind, Volume,
+    CallSketch, Condition, Cursor, Dossier, FailedCall, Failure, Happening, Holding, JobId, Label, Obstacle,
+    Page, Progress, Recipe, ResultId, Seq, Set, Site, Sketch, Step, Stock, TaskQuery, TaskRow, TaskSeq,
+    TaskState, Use, UseKind, Volume,
 };
 
 /// How many entries and handles one page looks at.
@@ -22,7 +25,8 @@ const ANCESTORS: usize = 48;
 const INPUTS: usize = 8;
 
 impl Owners {
-    pub fn dossier(&self, result: ResultId, history: &History, calendar: Calendar) -> Dossier {
+    pub fn dossier(&self, result: ResultId, diagnostics: &Diagnostics, calendar: Calendar) -> Dossier {
+        let Diagnostics { history, small_results, .. } = diagnostics;
         let owner = self.get(result.owner).map(|owner| owner.parts());
         let state = owner.map(|(state, _)| state);
         let history = history.of(result, state.and_then(|state| state.results.task_of(result.seq)), calendar);
@@ -43,7 +47,30 @@ impl Owners {
             holding: holding.unwrap_or_default(),
             site,
             history,
+            calls: state.map(|state| calls(state, result, small_results)).unwrap_or_default(),
+            source_of_nan: small_results.source_of_nan(result).cloned(),
         }
+    }
+
+    /// What holds up the first of these results that is being made by an owner on this node.
+    pub fn obstacle(&self, results: &[ResultId], cx: &Context) -> Option<Box<Obstacle>> {
+        results.iter().find_map(|&asked| {
+            let (state, _) = self.get(asked.owner)?.parts();
+            state.tasks.get(state.results.task_of(asked.seq)?)?.phase()?;
+            let Sketch { result, site, recipe, .. } =
+                blocker(state, asked).or_else(|| sketch(state, asked))?;
+            let Recipe { name, needs, step, .. } = recipe?;
+            let host = if let Step::SentTo(node) = step? { cx.hostname_of(node) } else { None };
+            Some(Box::new(Obstacle {
+                result,
+                is_asked_for: result == asked,
+                name,
+                site,
+                step: step?,
+                needs,
+                host,
+            }))
+        })
     }
 
     /// The tasks and values that have this result inside them.
@@ -153,6 +180,51 @@ impl Owners {
     }
 }
 
+/// Adds the call to a failure that began in this task, for the error's message.
+pub(super) fn with_call(
+    state: &OwnerState,
+    seq: TaskSeq,
+    mut failure: Arc<Failure>,
+    cx: &Context,
+) -> Arc<Failure> {
+    if let Some(task) = state.tasks.get(seq).filter(|_| failure.began_in(state.results.owner.task(seq))) {
+        let (site, args, host) =
+            (state.sites.get(task.site), brief_arguments(&task.args), cx.hostname_of(failure.node));
+        Arc::make_mut(&mut failure).call = Some(Box::new(FailedCall { site, args, host }));
+    }
+    failure
+}
+
+/// Remembers for a while the call that made a result which needs no recipe.
+pub(super) fn note_dropped_recipe(state: &OwnerState, seq: TaskSeq, result: Seq, cx: &mut Context) {
+    if let Some((task, entry)) = state.tasks.get(seq).zip(state.results.get(result)) {
+        let value: &[u8] = if let Value::Inline(bytes) = &entry.value { bytes } else { &[] };
+        let call = call_sketch(state, state.results.owner.result(result), task);
+        cx.diagnostics.small_results.note(call, task.handles(), value);
+    }
+}
+
+fn call_sketch(state: &OwnerState, result: ResultId, task: &Task) -> CallSketch {
+    let inputs = task.handles().iter().take(if task.is_packed() { 0 } else { INPUTS }).copied().collect();
+    CallSketch {
+        result,
+        site: state.sites.get(task.site),
+        args: brief_arguments(&task.args),
+        inputs,
+        has_nan: false,
+    }
+}
+
+/// The nearest first.
+fn calls(state: &OwnerState, result: ResultId, small_results: &SmallResults) -> Vec<CallSketch> {
+    let call_of = |result: ResultId| {
+        let task =
+            state.results.own(result).and_then(|_| state.tasks.get(state.results.task_of(result.seq)?));
+        task.map(|task| call_sketch(state, result, task)).or_else(|| small_results.call_of(result).cloned())
+    };
+    ancestors(result, call_of, |call| &call.inputs)
+}
+
 fn volume(entry: &Entry) -> Volume {
     let is_held = entry.holds > 0;
     let (copies, size) = entry.stored().map_or((0, 0), |stored| (stored.copies.len() as u64, stored.size));
@@ -166,13 +238,24 @@ fn volume(entry: &Entry) -> Volume {
     }
 }
 
-/// The result and its ancestors, the nearest first.
 fn lineage(state: &OwnerState, result: ResultId) -> Vec<Sketch> {
+    ancestors(
+        result,
+        |result| sketch(state, result),
+        |it| it.recipe.as_ref().map_or(&[], |recipe| &recipe.inputs),
+    )
+}
+
+/// The result and its ancestors, the nearest first.
+fn ancestors<T>(
+    result: ResultId,
+    describe: impl Fn(ResultId) -> Option<T>,
+    inputs_of: impl Fn(&T) -> &[ResultId],
+) -> Vec<T> {
     let (mut sketches, mut seen, mut frontier) = (Vec::new(), Set::default(), VecDeque::from([result]));
     while let Some(result) = frontier.pop_front().filter(|_| sketches.len() < ANCESTORS) {
-        let Some(sketch) = sketch(state, result) else { continue };
-        let inputs = sketch.recipe.iter().flat_map(|recipe| &recipe.inputs);
-        frontier.extend(inputs.filter(|&&input| seen.insert(input)));
+        let Some(sketch) = describe(result) else { continue };
+        frontier.extend(inputs_of(&sketch).iter().filter(|&&input| seen.insert(input)));
         sketches.push(sketch);
     }
     sketches

@@ -21,6 +21,17 @@ pub struct Failure {
     pub is_provisional: bool,
     /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
     pub is_shelved: bool,
+    /// For the error's message. The task's owner adds it as the task fails for good.
+    pub call: Option<Box<FailedCall>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FailedCall {
+    pub site: Option<Arc<Site>>,
+    /// The start of its encoded arguments.
+    pub args: Blob,
+    /// That of the failure's node.
+    pub host: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,6 +69,15 @@ pub enum Cause {
     NoWorker(Exit),
     StoreFull(StoreFull),
     Cancelled,
+}
+
+/// A line of the user's code, and the task that it submits.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Site {
+    pub file: String,
+    pub line: u32,
+    /// `None` for a `put`.
+    pub task: Option<String>,
 }
 
 /// How a worker ended.
@@ -242,7 +262,15 @@ impl Warning {
 impl Failure {
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
-        Self { result, task: None, node: result.owner.node, cause, is_provisional: false, is_shelved: false }
+        Self {
+            result,
+            task: None,
+            node: result.owner.node,
+            cause,
+            is_provisional: false,
+            is_shelved: false,
+            call: None,
+        }
     }
 
     pub fn provisional(self) -> Self {

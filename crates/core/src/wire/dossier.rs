@@ -4,20 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, Exit, Failure, JobId, NodeId, Resources, ResultId, TaskId};
+use crate::{Blob, Checksum, Exit, Failure, JobId, NodeId, Resources, ResultId, Site, TaskId};
 
 /// Microseconds since 1970, by the clock of the node that says so. It is only ever shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Moment(pub u64);
-
-/// A line of the user's code, and the task that it submits.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Site {
-    pub file: String,
-    pub line: u32,
-    /// `None` for a `put`.
-    pub task: Option<String>,
-}
 
 /// A process numbers its sites from 1, in the order that it names them. The default is no known site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +27,33 @@ pub struct Dossier {
     pub site: Option<Arc<Site>>,
     /// Oldest first.
     pub history: Vec<(Moment, Happening)>,
+    /// The calls that made the result and its nearest ancestors, also those whose recipes have been dropped lately.
+    pub calls: Vec<CallSketch>,
+    pub source_of_nan: Option<CallSketch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallSketch {
+    pub result: ResultId,
+    pub site: Option<Arc<Site>>,
+    /// The start of its encoded arguments.
+    pub args: Blob,
+    /// The first few of the handles that it was given.
+    pub inputs: Vec<ResultId>,
+    pub has_nan: bool,
+}
+
+/// The task that a pending result is waiting for: its own, or the one at the root of its chain.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Obstacle {
+    pub result: ResultId,
+    pub is_asked_for: bool,
+    pub name: String,
+    pub site: Option<Arc<Site>>,
+    pub step: Step,
+    pub needs: Resources,
+    /// That of the node that it has been sent to.
+    pub host: Option<String>,
 }
 
 /// One entry of an owner's table.
@@ -79,7 +97,7 @@ pub struct Recipe {
 }
 
 /// How far a task's run has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Step {
     AwaitsInput(ResultId),
     AwaitsRoom,

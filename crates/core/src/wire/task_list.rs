@@ -6,8 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptStage, Blob, Cause, Failure, JobId, Label, Moment, Resources, ResultId, Step, TaskId};
 
-/// Of longer arguments only the start is kept, which has the plain ones.
-const ARGUMENT_BYTES: usize = 16 << 10;
+const WHOLE_ARGUMENT_BYTES: usize = 16 << 10;
+const CUT_ARGUMENT_BYTES: usize = 1 << 10;
+
+/// What is kept of a call's arguments in order to show them. The start has the plain ones, and half a pickle is of no use.
+pub(crate) fn brief_arguments(args: &Blob) -> Blob {
+    if args.len() <= WHOLE_ARGUMENT_BYTES { args.clone() } else { args[..CUT_ARGUMENT_BYTES].into() }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -73,7 +78,7 @@ impl TaskQuery {
 
 impl TaskRow {
     pub(crate) fn new(task: TaskId, label: Arc<Label>, args: &Blob, state: TaskState) -> Self {
-        Self { task, label, args: args.get(..ARGUMENT_BYTES).map_or_else(|| args.clone(), Blob::from), state }
+        Self { task, label, args: brief_arguments(args), state }
     }
 
     /// Whether it failed in its own right, and was neither cancelled nor given a failed input.

@@ -9,7 +9,9 @@
 //! | `standing` | what state it is in, and what it waits for |
 //! | `holders` | who keeps it, and where its copies are |
 //! | `history` | what has happened to it |
+//! | `calls` | which calls made it, and with what arguments |
 
+mod calls;
 mod evidence;
 mod history;
 mod holders;
@@ -20,15 +22,16 @@ use std::fmt;
 use serde::Serialize;
 use tenure_core::{Condition, ResultId, Sketch};
 
+use self::calls::Call;
 use self::evidence::Evidence;
 use self::history::Event;
 pub(crate) use self::history::exit;
 use self::holders::{Copy, Holder};
 use self::standing::State;
 pub(crate) use self::standing::{amounts, failed, room};
-use crate::Survey;
 use crate::survey::Unanswered;
 use crate::words::{self, Origin, count};
+use crate::{Previewer, Survey, describe_arguments};
 
 /// Text shows this many holders, and as many copies.
 const LINES_SHOWN: usize = 12;
@@ -53,6 +56,9 @@ pub struct Explanation {
     is_history_partial: bool,
     /// The result, then its nearest ancestors.
     lineage: Vec<Ancestor>,
+    calls: Vec<Call>,
+    /// For a small result that seems to contain a NaN, the earliest of its small ancestors that does too.
+    source_of_nan: Option<Call>,
     unanswered: Unanswered,
 }
 
@@ -100,6 +106,8 @@ impl Survey {
             history: history::events(&evidence),
             is_history_partial: history::is_partial(&evidence),
             lineage: dossier.iter().flat_map(|dossier| &dossier.lineage).map(Ancestor::new).collect(),
+            calls: dossier.iter().flat_map(|dossier| &dossier.calls).map(Call::from).collect(),
+            source_of_nan: dossier.and_then(|dossier| dossier.source_of_nan.as_ref()).map(Call::from),
             unanswered: evidence.survey.unanswered(),
         }
     }
@@ -165,6 +173,15 @@ impl Ancestor {
 }
 
 impl Explanation {
+    /// Only for somebody who has the cluster's secret.
+    pub fn with_arguments(mut self, previewer: impl Previewer) -> Self {
+        let calls = Vec::from_iter(self.calls.iter_mut().chain(&mut self.source_of_nan));
+        let described =
+            describe_arguments(&Vec::from_iter(calls.iter().map(|it| &*it.encoded_arguments)), previewer);
+        calls.into_iter().zip(described).for_each(|(call, text)| call.arguments = Some(text));
+        self
+    }
+
     fn recipe_lines(&self) -> Vec<String> {
         let inputs =
             self.lineage.first().into_iter().flat_map(|result| &result.inputs).map(|input| {
@@ -191,13 +208,15 @@ impl fmt::Display for Explanation {
         let history =
             self.history.iter().map(|event| format!("{:>7} ago  {}", words::since(event.at), event.text));
         let forgotten = self.is_history_partial.then(|| "(earlier events have been forgotten)".to_owned());
-        let sections: [(_, Vec<_>); 7] = [
+        let sections: [(_, Vec<_>); 9] = [
             ("Made by", made.collect()),
             ("Owner", vec![self.owner.text.clone()]),
             ("Waits for", self.waits_for.clone()),
             ("Held by", abridged(self.holders.iter().map(|holder| &holder.text))),
             ("Copies", abridged(self.copies.iter().map(|copy| &copy.text))),
             ("Recipe", self.recipe_lines()),
+            ("Calls", calls::tree(&self.calls)),
+            ("NaN from", self.source_of_nan.iter().map(Call::text).collect()),
             ("History", forgotten.into_iter().chain(history).collect()),
         ];
         writeln!(f, "Result {} {}", self.handle, self.summary)?;

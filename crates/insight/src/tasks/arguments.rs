@@ -8,12 +8,23 @@ use tenure_codec::{Arguments, Parts, Plain, Rest, Slot};
 
 const STRING_CHARS: usize = 60;
 
+/// Takes pickled lists, and returns a text for each item of each. `tenure._values.previews` does the work.
+pub trait Previewer: FnOnce(&[&[u8]]) -> Vec<Vec<String>> {}
+
+impl<T: FnOnce(&[&[u8]]) -> Vec<Vec<String>>> Previewer for T {}
+
+/// For a command, which cannot call into Python. `interpreter` is one that has this package.
+pub fn previewer_in(interpreter: &Path) -> impl Previewer {
+    move |pickles: &[&[u8]]| preview(pickles, interpreter).unwrap_or_default()
+}
+
 /// Returns one text for each call.
-pub(super) fn describe(calls: &[&[u8]], interpreter: &Path) -> Vec<String> {
+pub fn describe_arguments(calls: &[&[u8]], previewer: impl Previewer) -> Vec<String> {
     let calls: Vec<_> = calls.iter().map(|start| Arguments::read_start(start)).collect();
     let pickles: Vec<_> =
         calls.iter().map(|call| call.as_ref().and_then(pickle_of).unwrap_or_default()).collect();
-    let mut previews = preview(&pickles, interpreter).unwrap_or_default().into_iter();
+    let mut previews =
+        if pickles.iter().all(|it| it.is_empty()) { Vec::new() } else { previewer(&pickles) }.into_iter();
     let describe = |call: &Option<Arguments>| {
         let pickled = previews.next().unwrap_or_default();
         call.as_ref().map_or("<too long to show>".into(), |call| describe_call(call, pickled))
@@ -50,11 +61,7 @@ fn pickle_of<'a>(call: &'a Arguments) -> Option<&'a [u8]> {
     if let Ok(Parts::Pickle { pickle, .. }) = Parts::read(value) { Some(&value[pickle]) } else { None }
 }
 
-/// Each pickle is of a list. Returns a text for each item of each.
 fn preview(pickles: &[&[u8]], interpreter: &Path) -> io::Result<Vec<Vec<String>>> {
-    if pickles.iter().all(|pickle| pickle.is_empty()) {
-        return Ok(Vec::new());
-    }
     let mut command = Command::new(interpreter);
     command.args(["-P", "-m", "tenure._values.previews"]).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut python = command.spawn()?;

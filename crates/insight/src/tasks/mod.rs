@@ -5,13 +5,13 @@ mod arguments;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::Path;
 
 use serde::Serialize;
 use tenure_core::{
     AttemptStage, Blob, Cursor, Inquiry, JobId, NodeId, Page, Step, TaskList, TaskQuery, TaskRow, TaskState,
 };
 
+pub use self::arguments::{Previewer, describe_arguments, previewer_in};
 use crate::survey::Unanswered;
 use crate::words::{self, count, table};
 use crate::{Error, Survey, explain};
@@ -143,10 +143,10 @@ impl Survey {
 }
 
 impl Tasks {
-    /// Describes the arguments that the query asked for. `interpreter` is a Python that has this package.
-    pub fn with_arguments(mut self, interpreter: &Path) -> Self {
+    /// Describes the arguments that the query asked for.
+    pub fn with_arguments(mut self, previewer: impl Previewer) -> Self {
         let encoded: Vec<_> = self.lists.values().flatten().map(|task| &*task.encoded_arguments).collect();
-        let described = arguments::describe(&encoded, interpreter);
+        let described = describe_arguments(&encoded, previewer);
         self.lists.values_mut().flatten().zip(described).for_each(|(task, text)| task.arguments = Some(text));
         self
     }

@@ -270,9 +270,10 @@ impl Process {
             Reply::Print { .. } | Reply::Warn(Warning::OutputDropped { .. } | Warning::Unreachable(_)) => {
                 Ok(())
             }
-            reply @ (Reply::Wanted(..) | Reply::Supplied { .. } | Reply::Whereabouts(..)) => {
-                Err(violation!(ShellContract, None, "nobody asked for {reply:?}"))
-            }
+            reply @ (Reply::Wanted(..)
+            | Reply::Supplied { .. }
+            | Reply::Whereabouts(..)
+            | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }
 

@@ -291,6 +291,7 @@ pub(in crate::owner) fn cancel(
 }
 
 fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+    let failure = crate::owner::views::with_call(state, seq, failure, &services.cx);
     securing::undo(state, seq, services);
     unread::on_failed(state, seq, &failure, services);
     for result in state.tasks.task(seq).outputs(seq) {
@@ -391,5 +392,6 @@ pub(in crate::owner) fn failure(
         cause,
         is_provisional,
         is_shelved: false,
+        call: None,
     })
 }

@@ -321,6 +321,7 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
             if entry.inner.is_none() {
                 entry.kept_bytes = 0;
             }
+            crate::owner::views::note_dropped_recipe(state, seq, result, &mut services.cx);
             state.tasks.lose_dependent(seq, &mut state.results);
         } else {
             (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
