@@ -6,6 +6,7 @@ rate       Small items a second, from `map` to the last value. The goal is 2 mil
 memory     A million trades in 100 scenarios, all held, summed and read. The goal is 2 GB in the driver.
 uneven     The share of the CPUs' time that is used, when a few items are far slower than the rest.
 routing    16 objects that take a second to build, against a run with no repeated builds. The goal is 1.2.
+quantlib   The same for the book of examples/quantlib_book.py, against one task for each scenario.
 executor   `Executor.map` against `ProcessPoolExecutor.map`.
 
 `uneven` and `routing` sleep instead of computing, so they may be given more CPUs than the machine has.
@@ -16,6 +17,7 @@ import operator
 import random
 import statistics
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor, ProcessPoolExecutor
@@ -137,6 +139,33 @@ def routing(cpus: int, scale: float) -> bool:
     return max(ratios) <= 1.2
 
 
+def quantlib(cpus: int, scale: float) -> bool:
+    sys.path.append(str(Path(__file__).parents[1] / "examples"))
+    import quantlib_book as example
+
+    def build_and_price(shift: float) -> list[float]:
+        model = example.calibrate(shift)
+        return [example.price(it, model) for it in book]
+
+    def routed() -> None:
+        models = [tenure.per_worker(example.calibrate, it) for it in shifts]
+        assert tenure.get([price.map(book, model=it) for it in models]) == expected
+
+    with tempfile.TemporaryDirectory() as folder:
+        book = example.read_book(Path(folder, "book.parquet"), int(300 * scale))
+    tenure.setup(example.set_valuation_date, example.VALUATION_DATE)
+    shifts, price, whole = (
+        [it / 1e3 for it in range(-8, 8)],
+        *map(tenure.remote, (example.price, build_and_price)),
+    )
+    expected, ratios = tenure.get(whole.map(shifts)), []
+    for _ in range(3):
+        [least_s], [routed_s] = seconds_for(partial(run_map, whole, shifts)), seconds_for(routed)
+        ratios.append(routed_s / least_s)
+        print(f"quantlib: {routed_s:.2f} s, {ratios[-1]:.2f} times a run with no repeated builds")
+    return statistics.median(ratios) <= 1.2
+
+
 def executor(cpus: int, scale: float) -> bool:
     def run(pool: Executor, items: list[float], chunksize: int) -> None:
         assert list(pool.map(pause, items, chunksize=chunksize)) == items
@@ -159,7 +188,7 @@ def executor(cpus: int, scale: float) -> bool:
     return is_met
 
 
-CASES = {it.__name__: it for it in (memory, rate, uneven, routing, executor)}
+CASES = {it.__name__: it for it in (memory, rate, uneven, routing, executor, quantlib)}
 
 
 def main() -> int:

@@ -73,7 +73,7 @@ It cannot be `f.map`, since its calls need the pool's workers, initializer and l
 | 4,000 calls of 1 ms | 1.29 s | 1.22 s |
 | 100,000 empty calls, `chunksize=1000` | 0.099 s | 0.051 s |
 
-A generator's items are not grouped, since it may wait for earlier calls or change what it has yielded.
+A generator's items are not grouped, since it may wait for earlier calls or change what it has yielded. joblib still chooses the sizes of its own batches.
 
 ## Tests that changed
 

@@ -42,3 +42,14 @@ The third row was a wrong guess. A trace of who built what then showed 12 builds
 What remains is 1 to 2 ms between a worker's tasks, since the next is sent only when one ends. A backlog for each worker would hide that, but the runner would have to be told how many workers an object may have.
 
 A build's time is taken as the first task's, less that of later ones. An unusually long first task therefore delays help.
+
+## With the real QuantLib
+
+The goal of 1.2 has **not been shown** for the example's book (`batches.py quantlib`: 300 swaptions in 16 scenarios, against one task for each scenario). It was run only on four cores that other work was also using, at a load of 64 on the machine.
+With 8 CPUs the ratios were 1.37, 1.09 and 1.25, and with 4 they were 1.67, 1.50 and 1.20. The prices were equal bit for bit. Two more runs with 8 CPUs took 1.8 times as long, with 19 and 18 builds, and 1.25 to 1.3 times the workers' CPU time.
+So few builds are repeated. The likely cost is the round trip after each of up to 2,400 short parts. Larger parts for a batch that has a per-worker object are the next thing to try, on a quiet machine.
+
+## In the simulator
+
+The simulator's tasks have no affinities. In one trial, three quarters of its templates were given one, for 600 seeds. Seven seeds failed, all because a ready task waited 5 to 21 s while a node had room. Some of that is the intended wait for a build.
+One possible cause was mended afterwards: tasks with different needs shared an object's queue. Those seeds were neither traced nor run again.
