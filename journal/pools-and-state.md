@@ -7,7 +7,8 @@ about 900 lines, and each guess that missed gave a wrong number with no error.
 
 ## Modules
 
-A pool takes one snapshot at its first call, and its workers check it with the code that tasks use.
+A pool first took one snapshot at its first call, and its workers check it with the code that tasks use.
+It now [follows later changes](checked-copies.md#an-open-pool), so the choice in this section has been reversed.
 
 | When to take the snapshot | Result |
 |---|---|
@@ -97,5 +98,5 @@ tested new workers with an old driver.
 | W256: a mock's new return value | Right. |
 | W311: a function that a module holds assigns the script's global | It raises. |
 | W5g: state inside an installed library | A limit. A test shows that loky misses it too, and that `setup` carries it. |
-| W153: a module is changed while a pool is open | Still open, by design. See the section on modules. |
+| W153: a module is changed while a pool is open | Closed later: see [checked-copies](checked-copies.md#an-open-pool). |
 | R94, R102 and W173 | Still open. They are errors and a cost, and none gives a wrong answer. |

@@ -134,6 +134,32 @@ PROGRAMS = {
         class Bond(Product): pass
         assert call(lambda: Bond and NAMES) == NAMES
         """,
+    "a hook lists its classes, and names a method that uses a library": """
+        import csv
+        class Step:
+            ALL = []
+            def __init_subclass__(cls): Step.ALL.append(cls.run)
+        class Export(Step):
+            def run(self): return csv.QUOTE_ALL
+        assert call(lambda it: (it.run(), len(it.ALL)), Export()) == (csv.QUOTE_ALL, 1)
+        """,
+    "a singleton derives from another": """
+        class Market:
+            only = None
+            def __new__(cls):
+                cls.only = cls.only or super().__new__(cls)
+                return cls.only
+        class Stressed(Market): only = None
+        assert call(lambda *two: [type(it).__name__ for it in two], Stressed(), Market()) == ["Stressed", "Market"]
+        """,
+    "a __new__ gives all instances one dict": """
+        class Settings:
+            shared = {}
+            def __new__(cls):
+                (made := super().__new__(cls)).__dict__ = cls.shared
+                return made
+        assert call(lambda it: setattr(it, "rate", 2) or Settings().rate, Settings()) == 2
+        """,
     "a __new__ lists its instances": """
         ALL = []
         class Trade:
@@ -190,6 +216,20 @@ def test_arguments_do_not_bring_a_global_that_the_function_has(script):
         (TABLE := Table()).rate = 1
         task = remote(lambda read: read() is TABLE and __import__("sys").loads)
         assert [get(task.remote(lambda: TABLE)) for _ in range(3)] == [1, 1, 1]
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+def test_a_pool_does_not_go_on_with_a_class_whose_hook_could_not_be_repeated(script):
+    program = """
+        import csv
+        NAMES = []
+        class Product:
+            def __init_subclass__(cls): NAMES.append(csv.register_dialect(cls.__name__))
+        class Bond(Product): pass
+        with tenure.Executor(2) as pool:
+            errors = [pool.submit(lambda: Bond and len(NAMES)).exception() for _ in range(2)]
+        assert [it.variables for it in errors] == [["__main__.Product.__init_subclass__"]] * 2
         """
     script(PRELUDE + textwrap.dedent(program)).succeed()
 

@@ -33,7 +33,6 @@ from tenure import _native
 from tenure._interpreter import lazy_annotations
 from tenure._values import early_keys, hooks
 from tenure._values.reach import is_job_module
-from tenure.exceptions import StateError
 
 Attributes = dict[str, Any]
 
@@ -478,13 +477,7 @@ def repeat_hooks(with_kept: bool = False) -> None:
             if not any(it in _empty for it in (*cls.__mro__, *inspect.getmro(type(cls)))):
                 attributes = dict(vars(cls))  # A hook may wrap the methods a second time.
                 del _without_hooks[cls]
-                try:
-                    hooks.repeat(cls, _copies)
-                except StateError:
-                    del _BY_ID[
-                        _IDS[cls]
-                    ]  # The next load must not find the class, and go on without the hook.
-                    raise
+                hooks.repeat(cls, _copies)
                 restore(cls, attributes)
 
 
@@ -591,6 +584,10 @@ def keep(cls: type) -> type:
     _kept.add(cls)
     _announce()
     return cls
+
+
+def is_empty(cls: type) -> bool:
+    return cls in _empty
 
 
 def is_kept(cls: type) -> bool:

@@ -4,7 +4,7 @@ They ran when the original was defined, and what they did to the script travels 
 globals. A second run would list the class twice in a registry, so the copy is made without them.
 
 What they did to a library does not travel. So a hook that can reach a library is repeated once the class is
-whole. **If that raises, or changes anything of the script's, the load raises `StateError`.**
+whole. **If that raises, or changes anything of the script's, the task raises `StateError`.**
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import sys
 import threading
 from collections.abc import Container, Iterator
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NoReturn
 
 from tenure._interpreter.bytecode import imports_in
 from tenure._values import reach
@@ -88,16 +88,18 @@ def repeat(cls: type, copies: Container[type]) -> None:
     for holder, name in own:
         hook, dotted = vars(holder)[name], f"{holder.__module__}.{holder.__qualname__}.{name}"
         # What it has done to one of the job's modules shows when those are compared.
-        library = module_among(reach.mentioned_by(hook, cls), with_jobs=False)
+        library = module_among(
+            reach.mentioned_by(hook, cls, type(cls), needs_instances=True), with_jobs=False
+        )
         if library is None or is_local(dotted):
             continue
         others = {it.__module__ for it, its_name in hooks if its_name == name and it not in copies}
         parameters = inspect.signature(getattr(hook, "__func__", hook)).parameters.values()
         named_count = sum(it.kind not in (it.VAR_KEYWORD, it.VAR_POSITIONAL) for it in parameters)
         if name == "__new__" or others - {"abc", "builtins", "typing"}:
-            raise _cannot_repeat(dotted, library, "it is part of making the class")
+            _refuse(dotted, library, "it is part of making the class")
         if named_count > (4 if name == "__init__" else 1):
-            raise _cannot_repeat(dotted, library, "the keywords of the class statement are not known")
+            _refuse(dotted, library, "the keywords of the class statement are not known")
         watch = Watch(follows_code=True)
         watch.begin(hook, holder, *reach.kept_by(cls), apart_from=[cls])
         try:
@@ -107,14 +109,19 @@ def repeat(cls: type, copies: Container[type]) -> None:
                 else:
                     hook.__get__(None, cls)()
         except Exception as error:
-            raise _cannot_repeat(dotted, library, f"it raises {error!r}") from error
+            _refuse(dotted, library, f"it raises {error!r}")
         if watch.has_changed():
-            raise _cannot_repeat(dotted, library, "it also changes the script's variables")
+            _refuse(dotted, library, "it also changes the script's variables")
 
 
-def _cannot_repeat(hook: str, library: str, why: str) -> StateError:
-    return StateError._about(
-        f"{hook} uses {library}, and a worker cannot repeat that for its copy, since {why}. Define "
-        f'the classes in a module. If it changes nothing in {library}, add tenure.local("{hook}").',
-        hook,
+def _refuse(hook: str, library: str, why: str) -> NoReturn:
+    """A worker takes no more tasks, since the next would find the class and go on without the hook."""
+    from tenure._state import proof, refusal  # That package needs this module.
+
+    text = (
+        f"{hook} uses {library}, and cannot be repeated for a copy of a class, since {why}. Define the "
+        f'classes in a module. If it changes nothing in {library}, add tenure.local("{hook}").'
     )
+    if proof.worker.snapshot is None:
+        raise StateError._about(text, hook)
+    refusal.refuse(text, [hook])

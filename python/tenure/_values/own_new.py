@@ -10,7 +10,7 @@ import weakref
 from types import FunctionType
 from typing import Any
 
-from tenure._values import hooks, reach
+from tenure._values import classes, hooks, reach
 from tenure.exceptions import StateError
 
 
@@ -36,15 +36,16 @@ class Reducer:
 
     def reduce(self, obj: object) -> Any:
         if self._reached.keys().isdisjoint(map(id, [obj, *weakref.getweakrefs(obj)])):
-            return None if self._uses_a_module else reduce_without_new(obj)
+            shares_its_dict = id(getattr(obj, "__dict__", None)) in self._reached
+            return None if self._uses_a_module or shares_its_dict else reduce_without_new(obj)
         if self._kept_count > 1:
             raise _is_no_singleton(type(obj))
         return _singleton, *obj.__reduce_ex__(5)[1:]
 
 
 def _singleton(kind: Any) -> object:
-    if type(kind.__new__) is not FunctionType:  # The class is being loaded, and this is one of its variables.
-        return kind.__new__(kind)
+    if any(map(classes.is_empty, kind.__mro__)):  # The class is being loaded, and is to keep this instance.
+        return object.__new__(kind)
     try:
         if (only := kind.__new__(kind)) is kind.__new__(kind):
             return only

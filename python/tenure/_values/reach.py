@@ -180,24 +180,37 @@ def kept_by(definition: Any) -> list[object]:
     return kept
 
 
-def mentioned_by(*values: object, with_globals: bool = True) -> Objects:
+def mentioned_by(*values: object, with_globals: bool = True, needs_instances: bool = False) -> Objects:
     """All that these functions can name: their variables, the attributes of the classes that they lead to,
-    and so on through each function that is pickled by value."""
+    and so on through each function that is pickled by value.
+
+    With `needs_instances`, it enters a method only once it has met an instance on which that could be called.
+    """
     found, names, classes = Objects(), set[str](), list[type]()
-    waiting = list(values)
+    waiting, methods = list(values), list[FunctionType]()
     while new := [it for key, it in objects_in(waiting, found).items() if key not in found]:
         found.update(zip(map(id, new), new, strict=True))
         waiting = [it.__wrapped__ for it in new if type(it) is functools._lru_cache_wrapper]
-        for it in filter(is_pickled_by_value, new):
-            if type(it) is not FunctionType:
-                classes += filter(is_pickled_by_value, it.__mro__)
-                continue
-            waiting += kept_by(it)
+        definitions = list(filter(is_pickled_by_value, new))
+        classes += (
+            it for each in definitions for it in getattr(each, "__mro__", ()) if is_pickled_by_value(it)
+        )
+        functions = methods + [it for it in definitions if type(it) is FunctionType]
+        methods = [it for it in functions if needs_instances and _lacks_an_instance(it, found)]
+        for function in (it for it in functions if it not in methods):
+            waiting += kept_by(function)
             if with_globals:
-                names |= names_in(it.__code__)
-                waiting += map(it.__globals__.get, cloudpickle._extract_code_globals(it.__code__))
+                names |= names_in(function.__code__)
+                waiting += map(function.__globals__.get, cloudpickle._extract_code_globals(function.__code__))
         waiting += (vars(cls)[name] for cls in classes for name in names & vars(cls).keys())
     return found
+
+
+def _lacks_an_instance(function: FunctionType, objects: Objects) -> bool:
+    if function.__code__.co_varnames[:1] != ("self",):
+        return False
+    owners = {it.__qualname__ for kind in set(map(type, objects.values())) for it in kind.__mro__}
+    return function.__qualname__.rpartition(".")[0] not in owners
 
 
 def is_pickled_by_value(value: Any) -> bool:
