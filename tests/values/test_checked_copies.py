@@ -69,6 +69,13 @@ PROGRAMS = {
         class Bond: curve = MARKET["curve"]
         assert call(lambda it: MARKET["curve"].append(2) or it.curve, Bond()) == [1, 2]
         """,
+    "a class keeps a part of a module's object": """
+        import pathlib
+        pathlib.Path(__file__).with_name("market.py").write_text("CURVES = {'usd': [1]}")
+        from market import CURVES
+        class Bond: curves, curve = CURVES, CURVES["usd"]
+        assert call(lambda it: it.curves is CURVES and it.curve is CURVES["usd"], Bond())
+        """,
     "an argument is a copy, although a class keeps it too": """
         LIMITS = [1]
         class Desk: limits = LIMITS
@@ -240,6 +247,29 @@ def test_a_table_finds_a_key_that_comes_back_in_a_result(script):
         class Desk: pass
         LIMITS = {Desk(): 5}
         assert LIMITS.get(call(lambda: min(LIMITS))) == 5
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+@pytest.mark.xfail(reason="R41", strict=True)
+def test_a_function_that_a_module_holds_is_the_tasks_own(script, tmp_path):
+    (tmp_path / "hooks.py").write_text("PRICE = None")
+    program = """
+        import hooks
+        def price(): pass
+        hooks.PRICE = price
+        assert call(lambda: hooks.PRICE is price)
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+@pytest.mark.xfail(reason="A pickle copies the entries of an instance's dict.", strict=True)
+def test_instances_with_one_dict_still_share_it(script):
+    program = """
+        class Settings:
+            shared = {"rate": 1}
+            def __init__(self): self.__dict__ = self.shared
+        assert call(lambda it: setattr(it, "rate", 2) or Settings().rate, Settings()) == 2
         """
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
