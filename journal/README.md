@@ -19,6 +19,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
+| [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |
+| [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
@@ -99,6 +101,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [bounded-answers](bounded-answers.md) | Merge the nodes' answers as they arrive, and ask each only for what could still be kept. |
 | [unread-output](unread-output.md) | Nothing waits for a log, and the owner reports a failure that nobody read. |
 | [checkpoints](checkpoints.md) | Save named results as plain pickles, in the order in which they became ready, and fence launches with files. |
+| [submitting](submitting.md) | Nodes stand by for a submitted script and take turns through its run, so the head keeps nothing. |
 | [process-pools](process-pools.md) | What an initializer sets lasts in its worker, and the rest follows the caller. |
 
 | The evidence | |

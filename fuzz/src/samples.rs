@@ -182,6 +182,7 @@ fn messages() -> Vec<Message> {
         Message::Located { result: RESULT, need: Need::Value, answer: Answer::Failed(failure()) },
         Message::Define(template()),
         Message::Run(Attempt {
+            terms: tenure_core::Terms::default(),
             is_backup: false,
             is_sole_reader: true,
             supervision: Some(tenure_core::Supervision::Confirmed),
@@ -236,7 +237,14 @@ fn replies() -> Vec<Reply> {
     let inputs = vec![Argument::View(View::Mapped(EXTENT)), Argument::Previous(0)];
     vec![
         Reply::Define(template()),
-        Reply::Run(Assignment { turn: 1, task: TASK, template: template().id, args: blob(), inputs }),
+        Reply::Run(Assignment {
+            turn: 1,
+            task: TASK,
+            template: template().id,
+            args: blob(),
+            inputs,
+            is_confined: false,
+        }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },
     ]

@@ -224,7 +224,6 @@ LIBRARY = """
 
 
 LIMITS = {
-    "part_of_an_imported_object": 1,  # A global of the script's is a copy, unless it is a module's variable.
     "loop_of_graphs_that_draw": 1,  # Every worker starts a module's seeded generator alike.
     "generator_of_a_fitted_model": 1,
     "global_that_a_module_looks_up_in_main": 1,  # A worker does not run the script.
@@ -439,7 +438,6 @@ REMEDIES = cases(
 )
 
 OPEN_CASES = {
-    "test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_too": "W84",
     "test_a_backup_that_loses_its_race_leaves_the_file_whole": "W9",
     "test_two_attempts_within_reach_do_not_append_to_one_file": "W70?",
 }

@@ -374,9 +374,9 @@ seen.append(call(late) == late())
         import library
         library.kind()
         os.environ["READY"] = "yes"
-        seen.append(call(lambda: library.kind()))
+        seen += [refusal(library.kind), tenure.local("os.environ.READY") or call(lambda: library.kind())]
         """,
-        ["a/b"],
+        [READY, "a/b"],
     ),
     "so does the script's that is an argument": (
         SET_UP + "seen += [kind(), refusal(lambda it: it(), kind)]\n"
@@ -607,7 +607,8 @@ seen += [refusal(load), call(lambda: rated and load())]
         with tempfile.TemporaryDirectory() as shared, contextlib.chdir(shared):
             handle = tenure.remote(wait).remote(shared)
             while not os.path.exists("started"): time.sleep(0.01)
-        seen.append(tenure.get(handle, timeout=60))
+        try: tenure.get(handle, timeout=60)
+        except RuntimeError as error: seen.append("Wait for the task before you remove it" in str(error))
         """,
         [True],
     ),
@@ -706,7 +707,7 @@ seen += [refusal(load), call(lambda: rated and load())]
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it[0] == "W"))
+        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it == "W223-cache"))
         for it in PROGRAMS
     ],
 )

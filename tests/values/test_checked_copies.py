@@ -69,6 +69,13 @@ PROGRAMS = {
         class Bond: curve = MARKET["curve"]
         assert call(lambda it: MARKET["curve"].append(2) or it.curve, Bond()) == [1, 2]
         """,
+    "a class keeps a part of a module's object": """
+        import pathlib
+        pathlib.Path(__file__).with_name("market.py").write_text("CURVES = {'usd': [1]}")
+        from market import CURVES
+        class Bond: curves, curve = CURVES, CURVES["usd"]
+        assert call(lambda it: it.curves is CURVES and it.curve is CURVES["usd"], Bond())
+        """,
     "an argument is a copy, although a class keeps it too": """
         LIMITS = [1]
         class Desk: limits = LIMITS
@@ -134,6 +141,32 @@ PROGRAMS = {
         class Bond(Product): pass
         assert call(lambda: Bond and NAMES) == NAMES
         """,
+    "a hook lists its classes, and names a method that uses a library": """
+        import csv
+        class Step:
+            ALL = []
+            def __init_subclass__(cls): Step.ALL.append(cls.run)
+        class Export(Step):
+            def run(self): return csv.QUOTE_ALL
+        assert call(lambda it: (it.run(), len(it.ALL)), Export()) == (csv.QUOTE_ALL, 1)
+        """,
+    "a singleton derives from another": """
+        class Market:
+            only = None
+            def __new__(cls):
+                cls.only = cls.only or super().__new__(cls)
+                return cls.only
+        class Stressed(Market): only = None
+        assert call(lambda *two: [type(it).__name__ for it in two], Stressed(), Market()) == ["Stressed", "Market"]
+        """,
+    "a __new__ gives all instances one dict": """
+        class Settings:
+            shared = {}
+            def __new__(cls):
+                (made := super().__new__(cls)).__dict__ = cls.shared
+                return made
+        assert call(lambda it: setattr(it, "rate", 2) or Settings().rate, Settings()) == 2
+        """,
     "a __new__ lists its instances": """
         ALL = []
         class Trade:
@@ -194,12 +227,49 @@ def test_arguments_do_not_bring_a_global_that_the_function_has(script):
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
+def test_a_pool_does_not_go_on_with_a_class_whose_hook_could_not_be_repeated(script):
+    program = """
+        import csv
+        NAMES = []
+        class Product:
+            def __init_subclass__(cls): NAMES.append(csv.register_dialect(cls.__name__))
+        class Bond(Product): pass
+        with tenure.Executor(2) as pool:
+            errors = [pool.submit(lambda: Bond and len(NAMES)).exception() for _ in range(2)]
+        assert [it.variables for it in errors] == [["__main__.Product.__init_subclass__"]] * 2
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
 @pytest.mark.xfail(reason="A result is a copy, and nothing sees the lookup.", strict=True)
 def test_a_table_finds_a_key_that_comes_back_in_a_result(script):
     program = """
         class Desk: pass
         LIMITS = {Desk(): 5}
         assert LIMITS.get(call(lambda: min(LIMITS))) == 5
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+@pytest.mark.xfail(reason="R41", strict=True)
+def test_a_function_that_a_module_holds_is_the_tasks_own(script, tmp_path):
+    (tmp_path / "hooks.py").write_text("PRICE = None")
+    program = """
+        import hooks
+        def price(): pass
+        hooks.PRICE = price
+        assert call(lambda: hooks.PRICE is price)
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+@pytest.mark.xfail(reason="A pickle copies the entries of an instance's dict.", strict=True)
+def test_instances_with_one_dict_still_share_it(script):
+    program = """
+        class Settings:
+            shared = {"rate": 1}
+            def __init__(self): self.__dict__ = self.shared
+        assert call(lambda it: setattr(it, "rate", 2) or Settings().rate, Settings()) == 2
         """
     script(PRELUDE + textwrap.dedent(program)).succeed()
 

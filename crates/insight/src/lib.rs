@@ -10,9 +10,11 @@
 //! | `newest` | nothing: it merges the nodes' logs, or their timelines, within a bound |
 //! | `status`, `jobs`, `tasks`, `memory`, `explain`, `logs`, `timeline` | the commands of those names |
 //! | `history` | `jobs --past`, from the record that the head keeps |
+//! | `agents` | nothing: it carries the requests of `tenure submit` |
 //! | `kill` | `tenure kill` |
 //! | `dashboard`, `metrics` | browsers and Prometheus, over HTTP |
 
+mod agents;
 mod dashboard;
 mod explain;
 mod history;
@@ -36,6 +38,6 @@ pub use logs::Log;
 pub use memory::Memory;
 pub use status::{NodeStatus, Status, why_excluded};
 pub use survey::{Cluster, Error, Survey};
-pub use tasks::{ALL_TASK_LISTS, Stack, Tasks};
+pub use tasks::{ALL_TASK_LISTS, Previewer, Stack, Tasks, describe_arguments, previewer_in};
 pub use timeline::Timeline;
 pub use words::Amount;

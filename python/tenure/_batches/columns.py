@@ -1,6 +1,7 @@
 """The iterables that are given to `map`, and how each is cut into the arguments of parts."""
 
 import bisect
+import functools
 import itertools
 import sys
 import weakref
@@ -96,21 +97,24 @@ class Packer:
     def __init__(self) -> None:
         self.stored: list[object] = []
         """While these live, other calls use the same stored values for equal items."""
+        self.handles: set[ObjectRef[Any]] = set()
+        """Those that it has met, at any depth."""
         self.definitions: dict[int, object] = {}
         """The script's classes that it has met, by `id`."""
 
     def arguments(self, table: list[Column], spans: list[range]) -> list[list[tuple[Source, object]]]:
-        """For each part, one for each column."""
+        """For each part, one for each column. For a batch it has a function that gives the part."""
         return [[self.argument(column, span) for column in table] for span in spans]
 
     def argument(self, column: Column, span: range) -> tuple[Source, object]:
         if isinstance(column, Batch):
             part = bisect.bisect_right(column._starts, span.start) - 1
-            return span.start - column._starts[part], column._parts[part]
+            return span.start - column._starts[part], functools.partial(column._part, part)
         items = column[span.start : span.stop]
         if type(items) is range:
             return "items", items
         if type(items[0]) is ObjectRef:
+            self.handles.add(items[0])
             return "one value", items[0]
         try:
             pickled, is_plain = self._pickle(items)
@@ -121,7 +125,7 @@ class Packer:
         # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of
         # functions and classes, which must come before the task starts.
         copy = items if buffers else data if is_plain else Loads(unpickle, data, None, handles)
-        is_small = not buffers and len(data) <= _INLINE_BYTES
+        is_small = copy is data and len(data) <= _INLINE_BYTES
         return "pickled items" if copy is data else "items", copy if is_small else self._put(copy, pickled)
 
     def store(self, value: object) -> ObjectRef[Any]:
@@ -132,6 +136,7 @@ class Packer:
         met: list[object] = []
         pickled = arguments.dump(value, undated=met)
         self.definitions.update((id(it), it) for it in met if isinstance(it, type))
+        self.handles.update(pickled[2])
         return pickled, not met and not pickled[2]
 
     def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:

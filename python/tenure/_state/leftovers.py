@@ -1,14 +1,16 @@
 """What earlier tasks have left in this worker must not reach a task that was promised the caller's value.
 
 That promise covers a sent variable, which is put back before each task. It also covers an object that was
-assigned to a module, and a module's object that the script has as a global. A function's own calls may build
-on their changes to those, as with any of its globals, but another function gets a fresh worker.
+assigned to a module, and a module's object that the script has as a global or changes itself. A function's
+own calls may build on their changes to those, as with any of its globals, but another function gets a fresh
+worker.
 """
 
+import sys
 from collections.abc import Iterator
 
 from tenure._script_globals.watch import Watch
-from tenure._state import declarations, digests, modules, references, refusal
+from tenure._state import declarations, digests, modules, parts, references, refusal
 from tenure._state.history import LAST
 from tenure._state.modules import Place
 from tenure._state.proof import worker
@@ -22,6 +24,7 @@ def clear_for(function: object, snapshot: Snapshot) -> None:
     """Comes before a task's arguments are loaded. `function` stands for one pickle of a function."""
     global _last_function
     last, _last_function = _last_function, function
+    parts.finish_loading()
     if snapshot.values:
         _put_back_sent(snapshot, is_first=last is None)
     if function is not last:
@@ -44,7 +47,8 @@ def _put_back_sent(snapshot: Snapshot, is_first: bool) -> None:
         if (sent := versions[-1]).time != LAST or not worker.receiver.has_shown(place):
             continue
         if _may_have_changed(place) and not is_first:
-            if sent.copy is not None and sent.copy.common is not None:  # It shares parts with others.
+            # Others would keep the parts that they share with it.
+            if place in references.shared_in_part or (sent.copy is not None and sent.copy.common is not None):
                 _insist(place, sent.digest)
             changed = worker.receiver.put_back(place)
             if changed is not modules.read(place) and _has_other_holders(place, snapshot):
@@ -70,7 +74,7 @@ def _is_promised(place: Place, snapshot: Snapshot) -> bool:
     is_compared = (
         place[0] in snapshot.facts.digests and place[1] in snapshot.facts.digests[place[0]].variables
     )
-    return is_compared and declared.constant.isdisjoint(modules.prefixes(name))
+    return is_compared and place[0] in sys.modules and declared.constant.isdisjoint(modules.prefixes(name))
 
 
 def _may_have_changed(place: Place) -> bool:

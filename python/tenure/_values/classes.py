@@ -33,7 +33,6 @@ from tenure import _native
 from tenure._interpreter import lazy_annotations
 from tenure._values import early_keys, hooks
 from tenure._values.reach import is_job_module
-from tenure.exceptions import StateError
 
 Attributes = dict[str, Any]
 
@@ -101,6 +100,8 @@ class Task:
         """All that it has loaded before its start, whether or not their classes were given them."""
         self.functions = weakref.WeakValueDictionary[str, FunctionType]()
         """Those of the script's that came with its arguments and inputs."""
+        self.other_functions: set[str] = set()
+        """The qualified names of those that do not share its function's globals."""
         self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
         """Gives their globals to the script's functions in the results that it reads."""
         self.has_started = False
@@ -445,8 +446,10 @@ def find(tracking_id: str) -> type:
 
 
 def function_of_a_result(code: CodeType, namespace: dict[str, Any], *rest: Any) -> Any:
-    if running is not None and running.globals_for is not None and namespace.get("__name__") == "__main__":
-        namespace = running.globals_for(namespace, code)
+    if running is not None and namespace.get("__name__") == "__main__":
+        running.other_functions.add(code.co_qualname)
+        if running.globals_for is not None:
+            namespace = running.globals_for(namespace, code)
     return cloudpickle._make_function(code, namespace, *rest)
 
 
@@ -474,13 +477,7 @@ def repeat_hooks(with_kept: bool = False) -> None:
             if not any(it in _empty for it in (*cls.__mro__, *inspect.getmro(type(cls)))):
                 attributes = dict(vars(cls))  # A hook may wrap the methods a second time.
                 del _without_hooks[cls]
-                try:
-                    hooks.repeat(cls, _copies)
-                except StateError:
-                    del _BY_ID[
-                        _IDS[cls]
-                    ]  # The next load must not find the class, and go on without the hook.
-                    raise
+                hooks.repeat(cls, _copies)
                 restore(cls, attributes)
 
 
@@ -587,6 +584,10 @@ def keep(cls: type) -> type:
     _kept.add(cls)
     _announce()
     return cls
+
+
+def is_empty(cls: type) -> bool:
+    return cls in _empty
 
 
 def is_kept(cls: type) -> bool:

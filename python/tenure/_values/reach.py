@@ -3,6 +3,7 @@
 import enum
 import functools
 import gc
+import itertools
 import sys
 import types
 from collections import Counter
@@ -46,6 +47,8 @@ _CONSTANTS = {
 }
 """By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
 
+_TABLES: tuple[Any, ...] = dict, frozenset, set
+_CONTAINERS: dict[type, bool] = dict.fromkeys((dict, list, set, tuple), True)
 _CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
 """Loggers and remote functions lead to much of the process, and unrelated frames share inner parts."""
 _CLOSED = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
@@ -91,21 +94,42 @@ def is_hashed_by_value(kind: type) -> bool:
     return kind.__hash__ is not None and kind.__hash__ is not vars(object)["__hash__"]
 
 
-def objects_in(values: Iterable[object], leaves: Container[int] = ()) -> Objects:
-    """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
-    found, is_open = Objects(), _IsOpen({dict: True, list: True, set: True, tuple: True})
-    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
-        found |= level
-        values = gc.get_referents(
-            *[it for key, it in level.items() if is_open[type(it)] and key not in leaves]
-        )
-    return found
+class OpenClasses(dict[type, bool]):
+    """Which classes' instances a walk enters. Many small walks are quicker if they share one."""
 
-
-class _IsOpen(dict[type, bool]):
     def __missing__(self, kind: type) -> bool:
         is_closed = is_code(kind) or issubclass(kind, _CLOSED) or package_of(kind) in _CLOSED_PACKAGES
         return self.setdefault(kind, not is_closed)
+
+
+def objects_in(
+    values: Iterable[object], leaves: Container[int] = (), is_open: OpenClasses | None = None
+) -> Objects:
+    """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
+    found: Objects = {}
+    is_open = OpenClasses(_CONTAINERS) if is_open is None else is_open
+    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
+        found |= level
+        values = parts_of(*[it for key, it in level.items() if is_open[type(it)] and key not in leaves])
+    return found
+
+
+def parts_of(*objects: Any) -> list[Any]:
+    parts = gc.get_referents(*objects)
+    if sys.version_info[:2] == (
+        3,
+        13,
+    ):  # Its collector skips the values that an instance stores for its dict.
+        parts += (value for it in objects if type(it) is dict for value in it.copy().values())
+    return parts
+
+
+def keys_of_tables_in(objects: Objects) -> list[object]:
+    """The keys of the dicts and the members of the sets, but for numbers and strings."""
+    kinds = set(map(type, objects.values()))
+    readers = {kind: base.__iter__ for kind in kinds for base in _TABLES if issubclass(kind, base)}
+    tables = (readers[type(it)](it) for it in objects.values() if type(it) in readers)
+    return [it for it in list(itertools.chain.from_iterable(tables)) if type(it) not in ATOMS]
 
 
 def mutable_among(objects: Objects) -> Objects:
@@ -130,7 +154,7 @@ def held_elsewhere(values: list[object]) -> list[object]:
     Each value may have one owner, such as its variable, besides this list.
     """
     parts = list(objects_in(values).values())
-    is_open = _IsOpen()
+    is_open = OpenClasses()
     known = Counter(map(id, gc.get_referents(*(it for it in parts if is_open[type(it)]))))
     known.update(map(id, values * 2))
     parts = [it for it in parts if _is_mutable(type(it)) or (type(it) is tuple and _has_mutable(it))]
@@ -156,24 +180,37 @@ def kept_by(definition: Any) -> list[object]:
     return kept
 
 
-def mentioned_by(*values: object, with_globals: bool = True) -> Objects:
+def mentioned_by(*values: object, with_globals: bool = True, needs_instances: bool = False) -> Objects:
     """All that these functions can name: their variables, the attributes of the classes that they lead to,
-    and so on through each function that is pickled by value."""
+    and so on through each function that is pickled by value.
+
+    With `needs_instances`, it enters a method only once it has met an instance on which that could be called.
+    """
     found, names, classes = Objects(), set[str](), list[type]()
-    waiting = list(values)
+    waiting, methods = list(values), list[FunctionType]()
     while new := [it for key, it in objects_in(waiting, found).items() if key not in found]:
         found.update(zip(map(id, new), new, strict=True))
         waiting = [it.__wrapped__ for it in new if type(it) is functools._lru_cache_wrapper]
-        for it in filter(is_pickled_by_value, new):
-            if type(it) is not FunctionType:
-                classes += filter(is_pickled_by_value, it.__mro__)
-                continue
-            waiting += kept_by(it)
+        definitions = list(filter(is_pickled_by_value, new))
+        classes += (
+            it for each in definitions for it in getattr(each, "__mro__", ()) if is_pickled_by_value(it)
+        )
+        functions = methods + [it for it in definitions if type(it) is FunctionType]
+        methods = [it for it in functions if needs_instances and _lacks_an_instance(it, found)]
+        for function in (it for it in functions if it not in methods):
+            waiting += kept_by(function)
             if with_globals:
-                names |= names_in(it.__code__)
-                waiting += map(it.__globals__.get, cloudpickle._extract_code_globals(it.__code__))
+                names |= names_in(function.__code__)
+                waiting += map(function.__globals__.get, cloudpickle._extract_code_globals(function.__code__))
         waiting += (vars(cls)[name] for cls in classes for name in names & vars(cls).keys())
     return found
+
+
+def _lacks_an_instance(function: FunctionType, objects: Objects) -> bool:
+    if function.__code__.co_varnames[:1] != ("self",):
+        return False
+    owners = {it.__qualname__ for kind in set(map(type, objects.values())) for it in kind.__mro__}
+    return function.__qualname__.rpartition(".")[0] not in owners
 
 
 def is_pickled_by_value(value: Any) -> bool:
