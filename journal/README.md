@@ -86,6 +86,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [draining-and-slow-nodes](draining-and-slow-nodes.md) | Owners find new homes for a leaving node's copies, run a slow node's work again, and rebuild what is slow to fetch. |
 | [node-health](node-health.md) | One health state for each node, and how to tell a sick node from a job that fails. |
 | [allocation](allocation.md) | The head allocates nodes to jobs. Each job deciding for itself was built too, and lost. |
+| [accounts](accounts.md) | Priorities, shares and caps, pre-emption that loses no work, and chains that starved within a job. |
 | [many-drivers](many-drivers.md) | Short tasks keep to the workers that they have, and a backlog queues on a few nodes. |
 | [slow-imports](slow-imports.md) | Time a worker's imports, and preload on request. Forking each job's workers after its imports would gain little. |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |

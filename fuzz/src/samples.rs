@@ -47,6 +47,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         outage: timing::CATCH_UP,
     };
     let hello = ToHead::Hello(Hello {
+        policy: 0,
         me: member(),
         version: Some(RosterVersion(1)),
         known: vec![member()],
@@ -61,7 +62,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     );
     let heartbeat = ToHead::Heartbeat {
         span: tenure_core::timing::HEARTBEAT,
-        usage: Usage::default(),
+        usage: Box::<Usage>::default(),
         strangers: vec![(NODE, Some(peer()))],
         unreachable: vec![NODE],
         is_repeat: false,
@@ -182,6 +183,7 @@ fn messages() -> Vec<Message> {
         Message::Located { result: RESULT, need: Need::Value, answer: Answer::Failed(failure()) },
         Message::Define(template()),
         Message::Run(Attempt {
+            may_be_evicted: true,
             is_backup: false,
             is_sole_reader: true,
             supervision: Some(tenure_core::Supervision::Confirmed),

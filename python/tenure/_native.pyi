@@ -128,6 +128,8 @@ class Client:
         resources: Sequence[tuple[str, float]],
         store_bytes: int | None,
         name: str | None,
+        account: str | None,
+        priority: int | None,
         weight: float,
         setup: bytes,
     ) -> Client: ...

@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from support.firms import Firm
 from support.privileges import with_mount
+from support.trace import eventually
 
 pytestmark = pytest.mark.privileged
 
@@ -83,3 +85,29 @@ def test_the_task_whose_subprocess_takes_the_memory_is_killed_and_no_other(site,
         assert site.watch(lambda: not hog_lives.exists(), 10), "the subprocess outlived its task"
         bystander.go_on()
         assert bystander.read() == 100_000_000, bystander.output()
+
+
+def test_a_lower_priority_is_killed_before_a_larger_task_and_uses_no_retry(cluster, script, trace):
+    """Memory is short from when production has its own, until the first worker of research has died."""
+
+    def is_short():
+        return trace.count("production") and os.path.exists(f"/proc/{trace.notes('research')[0].pid}/exe")
+
+    source = """
+        def work(name, size):
+            data = b"x" * size
+            return hold(name) and len(data)
+
+        print(tenure.get(tenure.remote(max_retries=0)(work).remote({!r}, {})))
+        """
+    firm, meminfo, jobs = Firm(cluster, script, trace), trace.folder / "meminfo", {}
+    with serving_meminfo(meminfo, is_short):
+        firm.start(prefix=with_mount("--bind", meminfo, "/proc/meminfo"))
+        for name, size in [("research", 100_000_000), ("production", 200_000_000)]:
+            jobs[name, size] = firm.job(source.format(name, size), account=name)
+            trace.wait_for(name)
+        eventually(lambda: not is_short(), "a kill")
+        for (name, size), job in reversed(jobs.items()):
+            trace.open(name)
+            assert int(job.succeed()) == size
+    assert (trace.count("production"), trace.count("research")) == (1, 2)

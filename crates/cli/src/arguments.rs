@@ -35,6 +35,8 @@ pub(crate) enum Command {
     Down,
     /// Run the head, which says which nodes are alive and allocates them to jobs
     Head(Head),
+    /// Check a policy file as the head would, and show its accounts
+    Policy { file: PathBuf },
     /// Run one node, which runs tasks and stores their results
     Node(Node),
     /// Have nodes finish their tasks, hand over their results and leave, and wait until they have
@@ -182,6 +184,9 @@ pub(crate) struct Head {
     /// How long to keep a job in the history after it has ended
     #[arg(long, value_name = "DAYS", default_value_t = 30, requires = "history", value_parser = value_parser!(u32).range(1..))]
     pub(crate) history_days: u32,
+    /// A TOML file of accounts with their priorities, shares and caps, which is read again when it changes
+    #[arg(long, value_name = "FILE")]
+    pub(crate) policy: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) etcd: Etcd,
 }

@@ -8,6 +8,7 @@ mod kill;
 mod local;
 mod look;
 mod overnight;
+mod policy;
 mod serve;
 
 use std::backtrace::Backtrace;
@@ -69,6 +70,7 @@ fn dispatch(
     let credentials = || Secret::load().map(|secret| Credentials::new(&secret, versions));
     match arguments.command {
         Command::Head(options) => serve::head(options, credentials()?, interpreter),
+        Command::Policy { file } => policy::check(&file),
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
         Command::Look(look) => look::run(look, credentials()?, &interpreter),
         Command::Overnight(command) => overnight::run(command, || Ok(credentials()?), &interpreter),

@@ -374,8 +374,13 @@ impl Membership {
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
         let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));
         let unreachable = cx.suspicion.unreachable(cx.now).collect();
-        let heartbeat =
-            ToHead::Heartbeat { span, usage, strangers: strangers.collect(), unreachable, is_repeat: false };
+        let heartbeat = ToHead::Heartbeat {
+            span,
+            usage: Box::new(usage),
+            strangers: strangers.collect(),
+            unreachable,
+            is_repeat: false,
+        };
         cx.effects.push(Effect::ToHead(heartbeat));
         self.leavers.retain(|&driver| cx.roster.is_alive(driver));
         cx.effects.extend(self.leavers.iter().map(|&driver| Effect::ToHead(ToHead::Left(driver))));
@@ -401,7 +406,14 @@ impl Membership {
             by_node: cx.suspicion.suspects().filter_map(silence).collect(),
             outage,
         };
-        let hello = Hello { me, version, known, horizon: cx.roster.horizon().clone(), unheard };
+        let hello = Hello {
+            me,
+            version,
+            known,
+            horizon: cx.roster.horizon().clone(),
+            unheard,
+            policy: cx.accounts.digest(),
+        };
         cx.effects.push(Effect::ToHead(ToHead::Hello(hello)));
     }
 }

@@ -9,6 +9,7 @@ mod etcd;
 mod folder;
 mod lobby;
 mod office;
+mod policy;
 mod records;
 mod scribe;
 mod shell;
@@ -21,6 +22,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 pub use etcd::{Endpoints, EndpointsError, EtcdError, EtcdOptions, decode_answer};
+pub use policy::{PolicyError, read_policy};
 pub use records::decode_records;
 use tenure_insight::{Cluster, Dashboard, History, Ledger};
 use tenure_link::{BindError, Credentials, Listener, serve_as_head};
@@ -41,6 +43,8 @@ pub struct HeadOptions {
     pub port: u16,
     pub keeping: Keeping,
     pub history: Option<History>,
+    /// The file of accounts.
+    pub policy: Option<PathBuf>,
     pub credentials: Credentials,
 }
 
@@ -61,6 +65,8 @@ pub enum StartError {
     #[error(transparent)]
     Etcd(#[from] EtcdError),
     #[error(transparent)]
+    Policy(#[from] PolicyError),
+    #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start the head: {0}; check the limits on files and threads (`ulimit -n`, `ulimit -u`)")]
     System(#[from] io::Error),
@@ -76,7 +82,8 @@ pub struct HeadServer {
 
 impl HeadServer {
     pub fn start(options: HeadOptions) -> Result<Self, StartError> {
-        let HeadOptions { host, port, keeping, history, credentials } = options;
+        let HeadOptions { host, port, keeping, history, policy, credentials } = options;
+        let policies = policy::follow(policy)?;
         let (runtime, callers) = (start_runtime("tenure-head-io")?, start_runtime("tenure-callers")?);
         let listener = {
             let _within = callers.enter();
@@ -121,7 +128,7 @@ impl HeadServer {
                 tokio::select! {
                     biased;
                     _ = stopped => {}
-                    () = office.hold(&lobby, host, credentials) => {}
+                    () = office.hold(&lobby, host, credentials, policies) => {}
                 }
             });
         })?;

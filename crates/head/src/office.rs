@@ -12,6 +12,7 @@ use tracing::warn;
 use crate::etcd::{Contender, Support};
 use crate::folder::RosterFile;
 use crate::lobby::Lobby;
+use crate::policy::Policies;
 use crate::scribe::Scribe;
 use crate::shell::Shell;
 use crate::term::{Term, Unsaved};
@@ -46,17 +47,24 @@ impl Office {
     }
 
     /// For ever.
-    pub(crate) async fn hold(self, lobby: &Lobby, host: IpAddr, credentials: Credentials) {
+    pub(crate) async fn hold(
+        self,
+        lobby: &Lobby,
+        host: IpAddr,
+        credentials: Credentials,
+        policies: Policies,
+    ) {
         match self {
             Self::Sole(origin, term) => {
-                let Err(_) = Shell::new(origin, host, term, credentials).run(lobby).await;
+                let Err(_) = Shell::new(origin, host, term, credentials).run(lobby, &policies).await;
                 unreachable!("a head with no standbys is never deposed");
             }
             Self::Shared(mut contender) => loop {
                 lobby.stranded().await;
                 if let Some((term, origin)) = contender.step().await {
-                    let Err(why) =
-                        Shell::new(origin, host, Box::new(term), credentials.clone()).run(lobby).await;
+                    let Err(why) = Shell::new(origin, host, Box::new(term), credentials.clone())
+                        .run(lobby, &policies)
+                        .await;
                     match why {
                         Deposed::Replaced => warn!("this head stands by: another head has taken over"),
                         Deposed::InDoubt => {

@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 use tracing::{error, info, warn};
 
 use crate::lobby::Lobby;
+use crate::policy::Policies;
 use crate::term::Term;
 
 const INBOX_EVENTS: usize = 4096;
@@ -31,7 +32,6 @@ const PROBES_AT_ONCE: usize = 128;
 
 const RIVAL_WARNINGS_EVERY: Duration = Duration::from_secs(60);
 
-#[expect(clippy::large_enum_variant, reason = "nearly all are events, so a box would save nothing")]
 pub(crate) enum Inbound {
     /// The caller is kept waiting until `taken` is used.
     Opened {
@@ -82,13 +82,19 @@ impl Shell {
     }
 
     /// Leads for as long as the term lasts, and then hangs up on every node.
-    pub(crate) async fn run(mut self, lobby: &Lobby) -> Result<Infallible, Deposed> {
+    pub(crate) async fn run(mut self, lobby: &Lobby, policies: &Policies) -> Result<Infallible, Deposed> {
         lobby.open(self.post.clone());
         lobby.set_members(self.core.addresses());
         let (mut arrived, mut effects) = (Vec::new(), Vec::new());
         // A member that is waiting for its handshake is not silent either.
         let mut gauges = [Handle::current(), lobby.callers.clone()].map(InboundLagGauge::new);
+        let mut in_force = Arc::default();
         loop {
+            let latest = policies.borrow().clone();
+            if !Arc::ptr_eq(&in_force, &latest) {
+                self.core.set_accounts(latest.clone());
+                in_force = latest;
+            }
             for inbound in arrived.drain(..) {
                 self.take(inbound);
                 // A fleet's `Hello`s make a long turn, which must not look like a stuck one.

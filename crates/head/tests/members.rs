@@ -23,8 +23,15 @@ fn credentials() -> Credentials {
 
 fn start_head(folder: &Path) -> HeadServer {
     let (host, keeping) = (Ipv4Addr::LOCALHOST.into(), Keeping::Folder(folder.join("head")));
-    HeadServer::start(HeadOptions { host, port: 0, keeping, history: None, credentials: credentials() })
-        .unwrap()
+    HeadServer::start(HeadOptions {
+        host,
+        port: 0,
+        keeping,
+        history: None,
+        policy: None,
+        credentials: credentials(),
+    })
+    .unwrap()
 }
 
 async fn connect(head: &HeadServer, folder: &Path) -> Network {
@@ -52,7 +59,7 @@ fn member(peer: Peer) -> Member {
 
 async fn say_hello(network: &mut Network, me: Peer) -> Event {
     let (version, known, horizon, unheard) = Default::default();
-    network.to_head(ToHead::Hello(Hello { me: member(me), version, known, horizon, unheard }));
+    network.to_head(ToHead::Hello(Hello { me: member(me), version, known, horizon, unheard, policy: 0 }));
     next_event(network).await
 }
 

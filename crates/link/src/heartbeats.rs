@@ -90,7 +90,7 @@ mod tests {
     fn heartbeat(span: Duration) -> ToHead {
         ToHead::Heartbeat {
             span,
-            usage: Usage::default(),
+            usage: Box::<Usage>::default(),
             strangers: Vec::new(),
             unreachable: Vec::new(),
             is_repeat: false,

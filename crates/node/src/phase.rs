@@ -1,8 +1,10 @@
 //! How far along its life a node is, for other threads to wait on. It only moves forward.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use tenure_core::Accounts;
 
 use crate::Stopped;
 
@@ -10,7 +12,8 @@ use crate::Stopped;
 pub enum Phase {
     #[default]
     Joining,
-    Joined,
+    /// With the policy that it was given then.
+    Joined(Arc<Accounts>),
     /// Its workers are dead and its files are gone.
     Stopped(Stopped),
 }

@@ -14,7 +14,7 @@ use std::{io, mem, process};
 
 use parking_lot::Mutex;
 use rustix::rand::{GetRandomFlags, getrandom};
-use tenure_core::NodeId;
+use tenure_core::{Accounts, NodeId};
 use tenure_store::Arena;
 use tokio::sync::mpsc as orders;
 use tokio::task::unconstrained;
@@ -102,16 +102,22 @@ impl RunningNode {
     pub fn wait_until_joined(&self, timeout: Duration) -> Result<bool, Stopped> {
         match self.phase.wait(timeout, |phase| !matches!(phase, Phase::Joining)) {
             Phase::Joining => Ok(false),
-            Phase::Joined => Ok(true),
+            Phase::Joined(_) => Ok(true),
             Phase::Stopped(why) => Err(why),
         }
+    }
+
+    /// The policy that the node was given as it joined. `None` before that, and once it has stopped.
+    pub fn accounts(&self) -> Option<Arc<Accounts>> {
+        let Phase::Joined(accounts) = self.phase.wait(Duration::ZERO, |_| true) else { return None };
+        Some(accounts)
     }
 
     /// Why the node stopped, or `None` if it is still running when the time is up.
     pub fn wait_until_stopped(&self, timeout: Duration) -> Option<Stopped> {
         match self.phase.wait(timeout, |phase| matches!(phase, Phase::Stopped(_))) {
             Phase::Stopped(why) => Some(why),
-            Phase::Joining | Phase::Joined => None,
+            Phase::Joining | Phase::Joined(_) => None,
         }
     }
 

@@ -97,7 +97,7 @@ impl Client {
 #[pymethods]
 impl Client {
     #[staticmethod]
-    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, weight, setup))]
+    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, account, priority, weight, setup))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn start_driver(
         py: Python<'_>,
@@ -107,10 +107,23 @@ impl Client {
         resources: Vec<(String, f64)>,
         store_bytes: Option<u64>,
         name: Option<&str>,
+        account: Option<&str>,
+        priority: Option<tenure_core::Priority>,
         weight: f64,
         setup: &[u8],
     ) -> PyResult<Self> {
-        let options = driver::Options { address, port, cpus, resources, store_bytes, name, weight, setup };
+        let options = driver::Options {
+            address,
+            port,
+            cpus,
+            resources,
+            store_bytes,
+            name,
+            account,
+            priority,
+            weight,
+            setup,
+        };
         let (session, embedded) = driver::start(py, options)?;
         Ok(Self {
             session,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, ProcessId, Reply, to_units};
+use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, Priority, ProcessId, Reply, Request, to_units};
 use tenure_head::{HeadOptions, HeadServer, Keeping};
 use tenure_insight::Cluster;
 use tenure_link::{Credentials, Heads, Secret};
@@ -38,6 +38,8 @@ pub struct Options<'a> {
     pub resources: Vec<(String, f64)>,
     pub store_bytes: Option<u64>,
     pub name: Option<&'a str>,
+    pub account: Option<&'a str>,
+    pub priority: Option<Priority>,
     pub weight: f64,
     pub setup: &'a [u8],
 }
@@ -64,6 +66,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
                 port: 0,
                 keeping: Keeping::Nowhere,
                 history: None,
+                policy: None,
                 credentials: credentials.clone(),
             })
             .map_err(could_not_start)?;
@@ -92,27 +95,33 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         _ => could_not_start(error),
     })?;
 
-    let user: Arc<str> = short_name(&variable("TENURE_USER").unwrap_or_else(|| user(py))).into();
-    let job = Job {
-        id: JobId::of_driver(node.id()),
-        name: name.into(),
-        account: user.clone(),
-        user,
-        priority: None,
-        weight: to_units(options.weight),
-        setup: options.setup.into(),
-    };
-    let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
-    let channel = Channel::embedded(node.requests().clone(), Arc::clone(&mailbox));
-    offers.open(node.requests().clone());
-    let session = Session::new(channel, owner, Arc::new(job), node.arena().clone());
-    node.own_job().job.get_or_init(|| Arc::clone(&session.job));
     let (head, generation) = (Mutex::new(head), Generation::current());
     let embedded =
         Embedded { cluster: Cluster { heads, credentials }, offers, node, head, mailbox, generation };
     while !py.detach(|| embedded.node.wait_until_joined(SIGNAL_CHECK)).map_err(could_not_connect)? {
         py.check_signals()?;
     }
+
+    let Embedded { node, mailbox, offers, .. } = &embedded;
+    let user: Arc<str> = short_name(&variable("TENURE_USER").unwrap_or_else(|| user(py))).into();
+    let named =
+        options.account.map(str::to_owned).or_else(|| variable("TENURE_ACCOUNT")).map(|it| short_name(&it));
+    let account = node.accounts().unwrap_or_default().admit(&user, named.as_deref(), options.priority);
+    let job = Arc::new(Job {
+        id: JobId::of_driver(node.id()),
+        name: name.into(),
+        account: account.map_err(|why| PyValueError::new_err(why.to_string()))?,
+        user,
+        priority: options.priority,
+        weight: to_units(options.weight),
+        setup: options.setup.into(),
+    });
+    let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
+    let channel = Channel::embedded(node.requests().clone(), Arc::clone(mailbox));
+    offers.open(node.requests().clone());
+    channel.post(Request::Enrol(job.clone()));
+    let session = Session::new(channel, owner, job, node.arena().clone());
+    node.own_job().job.get_or_init(|| Arc::clone(&session.job));
     Ok((session, embedded))
 }
 

@@ -138,6 +138,11 @@ impl Notices {
                  store. A node that has left may only be restarting, so the task waits for that, for up to {} s.",
                 EXPECTED_BACK_FOR.as_secs()
             ),
+            Warning::OverCap { task, cap } => format!(
+                "task {task} needs more CPUs than the {} that its account may use in all, so it waits until max_cpus \
+                 is raised in the cluster's policy.",
+                cap as f64 / tenure_core::UNIT as f64
+            ),
             Warning::LastTryWaits { task } => format!(
                 "task {task} has failed on every live node that fits it, and has one try left. A node that has left \
                  may only be restarting, so the task waits for that, for up to {} s. `tenure logs` may say why it \

@@ -25,6 +25,9 @@ enum Command {
         /// Make some of the plan's values doubted.
         #[arg(long)]
         doubts: bool,
+        /// Give the drivers priorities and caps.
+        #[arg(long, conflicts_with = "doubts")]
+        accounts: bool,
     },
     /// Run one seed, and tell the story of the result at fault.
     Replay {
@@ -35,19 +38,28 @@ enum Command {
         /// Make some of the plan's values doubted.
         #[arg(long)]
         doubts: bool,
+        /// Give the drivers priorities and caps.
+        #[arg(long, conflicts_with = "doubts")]
+        accounts: bool,
     },
 }
 
 fn main() -> io::Result<ExitCode> {
     let out = &mut io::BufWriter::new(io::stdout().lock());
-    let planner = |doubts| if doubts { Plan::with_doubts } else { Plan::from_seed };
+    let planner = |doubts, accounts| match (doubts, accounts) {
+        (true, _) => Plan::with_doubts,
+        (_, true) => Plan::with_accounts,
+        _ => Plan::from_seed,
+    };
     let has_passed = match Command::parse() {
-        Command::Run { from, seeds, threads, failures, doubts } => {
+        Command::Run { from, seeds, threads, failures, doubts, accounts } => {
             let threads =
                 threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-            run_seeds(from..from + seeds, planner(doubts), threads, failures, out)?
+            run_seeds(from..from + seeds, planner(doubts, accounts), threads, failures, out)?
         }
-        Command::Replay { seed, all, doubts } => replay_seed(seed, planner(doubts)(seed), all, out)?,
+        Command::Replay { seed, all, doubts, accounts } => {
+            replay_seed(seed, planner(doubts, accounts)(seed), all, out)?
+        }
     };
     out.flush()?;
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -75,7 +87,10 @@ fn run_seeds(
     let (run, failed) = (sweep.seeds_run, sweep.failures.len());
     writeln!(out, "{run} seeds, {failed} failed, in {:.1?} on {threads} threads", began.elapsed())?;
     if let Some((seed, _)) = sweep.failures.first() {
-        writeln!(out, "See why with `tenure-sim replay {seed}`, and `--doubts` if this run had it.")?;
+        writeln!(
+            out,
+            "See why with `tenure-sim replay {seed}`, and `--doubts` or `--accounts` if this run had it."
+        )?;
     }
     Ok(failed == 0)
 }

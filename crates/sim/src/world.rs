@@ -160,7 +160,7 @@ impl<'plan> World<'plan> {
             }
             Action::BringDown(node, task, harm) => faults::bring_down(node, task, harm, self)?,
             Action::StartNode(slot) => self.start_node(slot),
-            Action::StartHead(folder) => head.start(folder, self.plan.remembrance(), env),
+            Action::StartHead(folder) => head.start(folder, self.plan, env),
         }
         Ok(())
     }
@@ -234,7 +234,12 @@ impl<'plan> World<'plan> {
         self.oracle.history.slots.insert(machine.id, slot);
         if plan.driver.is_some() {
             self.oracle.history.only_drivers.extend((plan.resources.cpu == 0).then_some(machine.id));
-            let job = Job::new(JobId::of_driver(machine.id));
+            let account = self.plan.accounts.0.keys().find(|name| ***name == slot.to_string()).cloned();
+            let job = Job { account: account.unwrap_or_default(), ..Job::new(JobId::of_driver(machine.id)) };
+            self.oracle
+                .history
+                .rules
+                .extend(self.plan.accounts.0.get(&job.account).map(|it| (job.id, it.clone())));
             self.oracle.history.born(driver_of(machine.id), job.id, self.env.now());
             machine.processes.insert(ProcessId::DRIVER, Process::new(driver_of(machine.id), Arc::new(job)));
         }
@@ -328,7 +333,8 @@ impl<'plan> World<'plan> {
                 machine.kill(process, kills, env);
                 oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;
             }
-            Effect::Continue(_) => {} // A simulated freeze ends by itself.
+            Effect::SetYielding(..) => {} // A simulated task takes its time whatever else runs.
+            Effect::Continue(_) => {}     // A simulated freeze ends by itself.
             Effect::Revoke { process, turn } => machine.revoke(process, turn, env),
 
             Effect::Write(extent, blob) => machine.store.fill(extent, Bytes::Value(oracle.written(blob)?))?,

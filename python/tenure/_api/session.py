@@ -47,6 +47,8 @@ def init(
     logging_level: int | str | None = None,
     logging_format: str | None = None,
     name: str | None = None,
+    account: str | None = None,
+    priority: int | None = None,
     weight: float = 1.0,
     check: Sequence[str] = (),
     keep: bool | None = None,
@@ -71,7 +73,10 @@ def init(
             default is the level that this process's has now.
         logging_format: The format of what they log, as for `logging.basicConfig`.
         name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
-        weight: This job's share of a busy cluster, relative to other jobs.
+        account: Whose share of the cluster this job uses. The default is `TENURE_ACCOUNT`, or else the
+            policy's account `default`, or else the user's own.
+        priority: A higher one pre-empts a lower. The default is the account's, which is also the limit.
+        weight: This job's part of its account's share, relative to the account's other jobs.
         check: Installed packages to compare between callers and workers, as the job's own modules are.
         keep: The default of this job's tasks for the option of that name. See `remote`.
         resume: A shared folder or `s3://bucket/prefix`, at which `checkpoint` saves results for a later
@@ -82,6 +87,7 @@ def init(
     Raises:
         ClusterConnectionError: The cluster is unreachable, or has another secret or version.
         ResumeError: The run has other code or packages, or a live driver, or its storage fails.
+        ValueError: The cluster's policy does not allow this account or priority.
     """
     global current, _notices
     if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
@@ -120,6 +126,8 @@ def init(
             resources=() if resources is None else check_resources("resources", resources),
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
             name=_label("name", name),
+            account=_label("account", account),
+            priority=_priority(priority),
             weight=_positive("weight", weight),
             setup=setup.encode(),
         )
@@ -231,6 +239,16 @@ def _label(option: str, value: str | None) -> str | None:
     if value is not None and not (value.strip() and value.isprintable()):
         raise ValueError(f"{option} must be one line of printable text, not {value!r}.")
     return value
+
+
+def _priority(value: int | None) -> int | None:
+    if value is None:
+        return None
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise TypeError(f"priority must be a whole number, not {value!r}.")
+    if abs(value) >= 1 << 31:
+        raise ValueError(f"priority must be between {1 - (1 << 31)} and {(1 << 31) - 1}.")
+    return int(value)
 
 
 def _store_bytes(value: object) -> int:

@@ -124,6 +124,8 @@ pub enum Request {
     SideRead(RequestId),
     /// What the running task is doing while there are side reads.
     Meanwhile(Meanwhile),
+    /// A driver's first request, once it knows its account.
+    Enrol(Arc<Job>),
     /// Comes just before `Done`, if the worker has a child process or has reaped one since its last task.
     HadSubprocess,
     /// Comes just before `Done`, if a read showed the task an error that might pass, and it returned all the same. This is

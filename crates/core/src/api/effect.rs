@@ -159,6 +159,8 @@ pub enum Effect {
     KillAfterWrites(ProcessId),
     /// Let a worker that a signal has stopped run again.
     Continue(ProcessId),
+    /// Have the kernel give a worker and its subprocesses only the CPU that other workers leave, or end that.
+    SetYielding(ProcessId, bool),
     /// Keep what a worker of this job has printed.
     Log(JobId, Box<Printed>),
     /// Swap the worker's turnstile to `turn`, and answer with `Revoked` unless it has exited.

@@ -73,6 +73,7 @@ impl Happening {
             Outcome::NoWorker(_) => Setback::NoWorker,
             Outcome::NoRoom(_) => Setback::NoRoom,
             Outcome::HandedBack => Setback::HandedBack,
+            Outcome::Evicted => Setback::Evicted,
             Outcome::InputMissing => Setback::InputMissing,
             Outcome::TooLate(_) => Setback::TooLate,
             Outcome::FilesChanged(_) => Setback::FilesChanged,

@@ -16,6 +16,7 @@ mod quorum_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::membership::Roster;
@@ -23,8 +24,8 @@ use crate::membership::changelog::Position;
 use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
-    ConnectionId, FromHead, Hello, Horizon, Incarnation, Map, Member, NodeId, Peer, Remains, RosterRecord,
-    RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
+    Accounts, CapUse, ConnectionId, FromHead, Hello, Horizon, Incarnation, JobId, Map, Member, NodeId, Peer,
+    Remains, RosterRecord, RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
 };
 use bulletin::Bulletin;
 use feeds::{Feeds, Holding, Turn};
@@ -62,7 +63,6 @@ pub enum Origin {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum HeadEvent {
     Received(ConnectionId, ToHead),
     /// With a goodbye, or by a reset or an error.
@@ -105,6 +105,7 @@ pub struct Head {
     asking: BTreeMap<ConnectionId, Time>,
     bulletin: Bulletin,
     allocator: Allocator,
+    policy_digest: u64,
     /// The connection on which each member last spoke.
     routes: Map<NodeId, ConnectionId>,
     /// The members that this head has told to drain, and that have not said goodbye.
@@ -147,6 +148,7 @@ impl Head {
         Self {
             term,
             allocator,
+            policy_digest: 0,
             routes: Map::default(),
             drains: Set::default(),
             losses: Losses::default(),
@@ -217,6 +219,14 @@ impl Head {
         next_round.map_or(next_tick, |due| due.min(next_tick))
     }
 
+    /// Puts a policy in force, here and on every member.
+    pub fn set_accounts(&mut self, accounts: Arc<Accounts>) {
+        let told = self.listeners.keys().map(|&it| HeadEffect::Send(it, FromHead::Policy(accounts.clone())));
+        self.effects.extend(told);
+        self.policy_digest = accounts.digest();
+        self.allocator.set_accounts(accounts);
+    }
+
     /// Messages may have been waiting this long to be read, so nodes may not be as silent as they seem.
     pub fn note_inbound_lag(&mut self, now: Time, waited: Duration) {
         self.liveness.note_inbound_lag(waited, now);
@@ -240,10 +250,12 @@ impl Head {
                 self.roster.horizon().check_horizon(horizon)?;
                 known.iter().chain([me]).try_for_each(|line| line.check_limits().and(check_number(line.peer)))
             }
-            ToHead::Heartbeat { strangers, .. } => {
+            ToHead::Heartbeat { strangers, usage, .. } => {
+                usage.check_limits()?;
                 (strangers.iter().filter_map(|(_, peer)| *peer)).try_for_each(check_number)
             }
             ToHead::Demand(demand) => demand.check_limits(),
+            ToHead::Caps(uses) => uses.iter().try_for_each(CapUse::check_limits),
             _ => Ok(()),
         }
     }
@@ -280,13 +292,16 @@ impl Head {
                 self.condemn(sender, Verdict::Gone);
                 self.losses.excuse(sender.node);
             }
-            (ToHead::Heartbeat { .. } | ToHead::Demand(_), Some(sender))
+            (ToHead::Heartbeat { .. } | ToHead::Demand(_) | ToHead::Caps(_), Some(sender))
                 if self.is_given_up(connection, sender) => {}
             (ToHead::Heartbeat { span, usage, strangers, unreachable, is_repeat }, Some(sender)) => {
                 if self.note_route(sender, connection) {
                     self.allocator.on_heartbeat(sender.node, &usage);
+                    if !is_repeat {
+                        self.allocator.on_caps(sender.node, &usage.caps);
+                    }
                 }
-                self.liveness.hear_beat(sender, connection, span, usage, is_repeat);
+                self.liveness.hear_beat(sender, connection, span, *usage, is_repeat);
                 let wanted =
                     if self.stage > Stage::Listening { self.introduce(strangers) } else { Vec::new() };
                 self.feeds.on_heartbeat(connection, wanted, now);
@@ -326,6 +341,11 @@ impl Head {
             (ToHead::Demand(demand), Some(sender)) => {
                 if self.note_route(sender, connection) && !self.roster.is_dead(demand.claim.job.driver()) {
                     self.allocator.on_demand(sender.node, demand);
+                }
+            }
+            (ToHead::Caps(uses), Some(sender)) => {
+                if self.note_route(sender, connection) {
+                    self.allocator.on_caps(sender.node, &uses);
                 }
             }
             (ToHead::Ledger(_), _) | (_, None) => {}
@@ -368,7 +388,10 @@ impl Head {
     }
 
     fn on_hello(&mut self, connection: ConnectionId, hello: Hello, now: Time) {
-        let Hello { me, version, known, horizon, unheard } = hello;
+        let Hello { me, version, known, horizon, unheard, policy } = hello;
+        if policy != self.policy_digest {
+            self.send(connection, FromHead::Policy(self.allocator.accounts().clone()));
+        }
         let sender = me.peer.incarnation;
         let holding = match version {
             None => self.merge_roster(&me, known, horizon),
@@ -510,10 +533,13 @@ impl Head {
         if self.stage == Stage::Gathering && can_wait && !has_gathered() {
             return;
         }
+        let standings = self.allocator.standings();
+        let standing = |line: &Member| standings.get(&JobId::of_driver(line.peer.incarnation.node)).cloned();
         for connection in std::mem::take(&mut self.asking).into_keys() {
             let listed =
                 self.roster.members().filter(|it| it.profile.is_some() || it.verdict != Some(Verdict::Gone));
-            let status = listed.map(|line| (line.clone(), self.usage_of(line))).collect();
+            let usage = |line| Usage { standing: standing(line).map(Box::new), ..self.usage_of(line) };
+            let status = listed.map(|line| (line.clone(), usage(line))).collect();
             self.send(connection, FromHead::Status(status));
         }
     }

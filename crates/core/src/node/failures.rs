@@ -170,6 +170,11 @@ impl Node {
             FromHead::Drain => self.runner.drain(&mut self.services),
             FromHead::Update(update) => self.on_roster_update(update),
             FromHead::Advice(advice) => self.on_advice(advice),
+            FromHead::Policy(accounts) => {
+                self.services.placement.policy.set_accounts(&accounts);
+                self.services.cx.accounts = accounts;
+                self.runner.on_accounts_changed(&self.services.cx);
+            }
             FromHead::Ack { dead_owners, .. } => {
                 self.services.locator.on_owners_dead(dead_owners, &mut self.services.cx)
             }
@@ -202,6 +207,7 @@ impl Node {
             }
             Advice::IdleNodes(claim, nodes) => placement.policy.on_idle_nodes(&claim, nodes),
             Advice::Weights(weights) => self.runner.set_weights(&weights, cx.now),
+            Advice::Quota(account, cpu) => self.runner.set_quota(account, cpu, cx),
         }
         placement.call_roll(&self.membership, cx);
     }
@@ -406,8 +412,10 @@ impl Node {
     // Processes
 
     pub(super) fn on_spawned(&mut self, process: ProcessId) {
-        if let Some(job) = self.runner.job_of(process).filter(|_| !self.runner.is_being_killed(process)) {
-            self.owners.open(process, job);
+        if let Some(job) = self.runner.whole_job_of(process).filter(|_| !self.runner.is_being_killed(process))
+        {
+            self.services.locator.jobs.insert(process, job.clone());
+            self.owners.open(process, job.id);
             self.services.processes.open(process);
             self.runner.on_spawned(process, &mut self.services);
         }
@@ -419,6 +427,7 @@ impl Node {
         if is_known {
             self.settle_table(process, exit);
         }
+        self.services.locator.jobs.remove(&process);
         self.services.processes.close(process, &mut self.services.store);
         if is_known {
             self.end_attempts(process, exit, claimed);

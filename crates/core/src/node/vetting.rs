@@ -44,9 +44,10 @@ impl Node {
                 require(!is_open, "a read that is open already")
             }
             Request::Done(ending) => self.vet_ending(worker, ending),
-            Request::Supply(..) | Request::CollectUnread(_) | Request::FinishRepeats(_) => {
-                Err(Violation("a request that only a driver makes"))
-            }
+            Request::Enrol(_)
+            | Request::Supply(..)
+            | Request::CollectUnread(_)
+            | Request::FinishRepeats(_) => Err(Violation("a request that only a driver makes")),
             _ => Ok(()),
         }
     }

@@ -376,7 +376,11 @@ impl Placement {
         let runners = self.policy.runners().saturating_sub(self.supervised.isolating(cx.now).count());
         self.outages.tick(runners, &cx.suspicion, cx.now);
         for template in self.policy.review_ready(is_waiting, cx.now) {
-            let warning = Warning::Unplaceable { task: template.name.clone(), needs: template.needs.clone() };
+            let (task, needs) = (template.name.clone(), template.needs.clone());
+            let warning = match cx.accounts.cap_of(&template.job.account) {
+                Some(cap) if needs.cpu > cap => Warning::OverCap { task, cap },
+                _ => Warning::Unplaceable { task, needs },
+            };
             cx.send(template.job.id.driver(), Message::Warn(warning));
         }
         for (template, size) in self.policy.take_store_warnings() {

@@ -48,7 +48,7 @@ impl Claims {
     pub fn demand(&mut self, job: &Job, pool: &NodePool, now: Time) -> &mut DemandEstimate {
         let (id, is_driver) = (ClaimId { job: job.id, pool: pool.clone() }, self.own_job == Some(job.id));
         let claim = self.by_id.entry(id).or_insert_with(|| LocalClaim::new(is_driver, now));
-        claim.demand.weight = job.weight;
+        claim.demand.set_job(job);
         &mut claim.demand
     }
 
@@ -136,7 +136,14 @@ impl Claims {
 }
 
 fn withdrawal(claim: ClaimId) -> DemandReport {
-    DemandReport { claim, weight: 0, share: 0, cpu: 0, waiting: None, previous: Vec::new() }
+    DemandReport {
+        claim,
+        claimant: Default::default(),
+        share: 0,
+        cpu: 0,
+        waiting: None,
+        previous: Vec::new(),
+    }
 }
 
 impl LocalClaim {

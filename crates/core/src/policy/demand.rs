@@ -10,7 +10,7 @@ use super::lanes::Wants;
 use super::runner_state::Totals;
 use crate::timing::HEARTBEAT;
 use crate::wire::SHARE_LIMIT;
-use crate::{ClaimId, DemandReport, Resources, Time, UNIT};
+use crate::{ClaimId, Claimant, DemandReport, Job, Resources, Time, UNIT};
 
 /// About how long a new worker takes to start.
 const WORKER_START_US: u64 = 10_000;
@@ -39,7 +39,10 @@ const PLACED_AGAIN_WITHIN: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub(super) struct DemandEstimate {
-    pub weight: u64,
+    /// `None` until a driver has enrolled.
+    claimant: Option<Claimant>,
+    /// The head has yet to be told of that.
+    has_new_claimant: bool,
     /// Between reports of large changes.
     interval: Duration,
     outstanding: Wants,
@@ -79,7 +82,8 @@ pub(super) fn wants_of(lanes: u64, share: u64, cpu: u64, lane_us: Option<u64>) -
 impl DemandEstimate {
     pub fn new(is_driver: bool, now: Time) -> Self {
         Self {
-            weight: UNIT,
+            claimant: None,
+            has_new_claimant: false,
             interval: if is_driver { DRIVER_REPORTS_EVERY } else { HEARTBEAT },
             outstanding: Wants::default(),
             ready: Wants::default(),
@@ -93,6 +97,12 @@ impl DemandEstimate {
             backlog: None,
             handed_back: None,
             reported: None,
+        }
+    }
+
+    pub fn set_job(&mut self, job: &Job) {
+        if self.claimant.is_none() && *self.claimant.insert(job.into()) != Claimant::default() {
+            self.has_new_claimant = true;
         }
     }
 
@@ -184,7 +194,7 @@ impl DemandEstimate {
     pub fn report_due(&self, now: Time) -> Option<Time> {
         let Some(Reported { at, share, waiting }) = &self.reported else { return Some(now) };
         let has_changed = |parts: u64, least: u64| self.wanted().abs_diff(*share) >= least.max(share / parts);
-        if self.wanted() >= share + share.max(&(UNIT / 2)) {
+        if self.has_new_claimant || self.wanted() >= share + share.max(&(UNIT / 2)) {
             Some(now)
         } else if has_changed(4, UNIT) || waiting.is_some() != self.waiting(now).is_some() {
             Some(*at + self.interval)
@@ -199,7 +209,9 @@ impl DemandEstimate {
         let (share, waiting) = (self.wanted(), self.waiting(now).cloned());
         self.reported = Some(Reported { at: now, share, waiting: waiting.clone() });
         let cpu = (share as f64 * self.cpu_fraction) as u64;
-        DemandReport { claim, weight: self.weight, share, cpu, waiting, previous: Vec::new() }
+        self.has_new_claimant = false;
+        let claimant = self.claimant.clone().unwrap_or_default();
+        DemandReport { claim, claimant, share, cpu, waiting, previous: Vec::new() }
     }
 
     /// Never zero, so that even an idle job has a node for its next call.

@@ -400,6 +400,21 @@ impl Fleet {
         }
     }
 
+    /// The nodes that the task could go to if they had room: those in its scope, or else the first outside.
+    pub fn choices(&self, request: Request) -> Vec<&RunnerState> {
+        let Some(tolerated) = self.least_drawbacks(request) else { return Vec::new() };
+        let request = Request { tolerated, ..request };
+        let will_do = |it: &&RunnerState| !it.is_suspect && it.fits(request) && it.suits(request);
+        let mut choices: Vec<_> = match self.pools.rare(request.needs) {
+            Some(rare) => rare.map(|node| &self.nodes[&node]).filter(will_do).collect(),
+            None => self.ranked(request.claim).map(|(_, runner)| runner).filter(will_do).collect(),
+        };
+        if choices.is_empty() {
+            choices.extend(self.nodes.values().filter(will_do).min_by_key(|runner| runner.preference));
+        }
+        choices
+    }
+
     /// `None` if no node fits the task. The search nearly always ends at the first node.
     fn least_drawbacks(&self, request: Request) -> Option<Drawbacks> {
         if self.with_findings.is_empty() && request.constraints == Constraints::NONE {

@@ -8,6 +8,7 @@
 //! | `allocator` | which nodes each job should use; it runs in the head |
 //! | `scheduler` | which task goes to which node, drawing on the files below |
 //! | `ready`, `mostly_sorted` | which task goes next |
+//! | `job_lanes` | which job goes next, if several submit from this node |
 //! | `chain_lengths` | which chains are so long that they should start early |
 //! | `fleet`, `runner_state` | which node has room for it |
 //! | `lanes` | nothing: it is the record of outstanding attempts, which `placement` keeps and the scheduler reads |
@@ -45,6 +46,7 @@ mod footprint;
 mod headless;
 mod health;
 mod hubs;
+mod job_lanes;
 pub(crate) mod lanes;
 mod locality;
 mod mostly_sorted;

@@ -6,6 +6,8 @@
 //!
 //! Within a queue the most senior task goes first, which finishes chains before it starts new ones. But when a
 //! queue is running out, its long chains go first, so that the job does not end with one of them running alone.
+//! A queue that keeps being refilled only seems to be running out. So a task that later ones have overtaken for a whole
+//! turnover of its queue goes ahead of them all.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
@@ -22,6 +24,9 @@ use crate::{JobId, ProcessId, Rank, Resources, Seq, TaskSeq, Template, Time};
 
 /// Chains that differ by less keep their order. A tree's branches are all shorter, so it stays depth first.
 const LINKS_THAT_MATTER: usize = 10;
+
+/// What a task that has been overtaken adds to its length. It is more than any chain's.
+const OVERTAKEN: u8 = 128;
 
 /// Amounts are in one class if this many of their leading bits agree.
 const CLASS_BITS: u32 = 4;
@@ -72,6 +77,15 @@ pub(super) struct ReadyQueue {
     /// Since it was last reordered: one up for each task that has left, and two down for each that has joined.
     /// So it grows only while the queue is running out.
     outflow: usize,
+    turnover: Option<Turnover>,
+}
+
+/// The time that a queue takes to place as many tasks as it had.
+#[derive(Clone, Copy, Debug)]
+struct Turnover {
+    tasks_left: usize,
+    /// That of the most junior task that it had.
+    seniority: Reverse<Seq>,
 }
 
 #[derive(Clone, Debug)]
@@ -103,6 +117,7 @@ impl ReadyQueue {
 
     pub fn pop(&mut self) -> Option<ReadyTask> {
         self.outflow += 1;
+        self.turnover.iter_mut().for_each(|it| it.tasks_left = it.tasks_left.saturating_sub(1));
         self.tasks.pop()
     }
 }
@@ -156,6 +171,14 @@ impl Ready {
         }
     }
 
+    /// A cap may have been raised.
+    pub fn unpark_all(&mut self) {
+        std::mem::take(&mut self.parked)
+            .into_values()
+            .flat_map(|it| it.tasks)
+            .for_each(|task| self.push(task));
+    }
+
     /// Returns a task of each class whose driver should now be warned that no node fits it.
     pub fn take_warnings(&mut self, now: Time) -> Vec<Arc<Template>> {
         let due = self.parked.values_mut().filter_map(|parked| {
@@ -188,9 +211,16 @@ impl Ready {
             queue.outflow = 0;
             let mut tasks = std::mem::take(&mut queue.tasks).into_vec();
             for ReadyTask { ticket, .. } in tasks.iter_mut().filter(|task| !task.ticket.is_measured) {
-                ticket.length = u8::try_from(links(ticket) / LINKS_THAT_MATTER).unwrap_or(u8::MAX);
+                ticket.length = (links(ticket) / LINKS_THAT_MATTER).min(usize::from(OVERTAKEN) - 1) as u8;
                 ticket.is_measured = true;
             }
+            if let Some(ended) = queue.turnover.take_if(|it| it.tasks_left == 0) {
+                let overtaken = tasks.iter_mut().filter(|task| task.ticket.seniority >= ended.seniority);
+                overtaken.for_each(|task| task.ticket.length = task.ticket.length.saturating_add(OVERTAKEN));
+            }
+            let most_junior = tasks.iter().map(|task| task.ticket.seniority).min();
+            let next = most_junior.map(|seniority| Turnover { tasks_left: tasks.len(), seniority });
+            queue.turnover = queue.turnover.or(next);
             tasks.into_iter().for_each(|task| queue.tasks.push(task));
         }
     }
@@ -311,6 +341,20 @@ mod tests {
         assert_eq!(order_with_chain(LINKS_THAT_MATTER, 3), [3, 1, 2]);
         assert_eq!(order_with_chain(LINKS_THAT_MATTER - 1, 3), [1, 2, 3]);
         assert_eq!(order_with_chain(LINKS_THAT_MATTER, 2), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_stream_of_long_chains_does_not_keep_a_short_one_waiting_for_ever() {
+        let mut ready = Ready::default();
+        let id = (0..20).map(|task| push(&mut ready, task, 0, Resources::cpus(1))).max().unwrap();
+        let is_short = |ticket: &Ticket| ticket.task.0.first_output() == Seq(10);
+        let turn = (20..1_000).position(|task| {
+            push(&mut ready, task, 0, Resources::cpus(1));
+            let placed = ready.pop(id).unwrap();
+            ready.put_long_chains_first(100, |ticket| if is_short(ticket) { 0 } else { 50 });
+            is_short(&placed.ticket)
+        });
+        assert!(turn.is_some_and(|turn| turn <= 40), "{turn:?}");
     }
 
     #[test]

@@ -45,6 +45,7 @@ impl Stragglers {
         if matches!(
             outcome,
             Outcome::HandedBack
+                | Outcome::Evicted
                 | Outcome::InputMissing
                 | Outcome::NoRoom(_)
                 | Outcome::WorkerDied(Exit::SIGSTOP)

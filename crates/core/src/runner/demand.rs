@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::classes::{Class, Classes};
 use crate::context::Context;
 use crate::{Load, Message, NodeId, Resources, Time, UNIT};
 
@@ -41,6 +42,7 @@ pub(super) struct Demand {
     cpus: u64,
     submitters: BTreeMap<NodeId, Submitter>,
     active: u64,
+    pub classes: Classes,
     backfill: u64,
     crowding: u8,
     closed: Option<Closed>,
@@ -54,12 +56,14 @@ pub(super) struct Demand {
     crowded_out: BTreeMap<NodeId, Time>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 struct Submitter {
     fetching: u64,
     active: u64,
     blocked: u64,
     told: Load,
+    /// Of the attempt that last changed.
+    class: Class,
 }
 
 impl Demand {
@@ -69,6 +73,7 @@ impl Demand {
             cpus,
             submitters,
             active: 0,
+            classes: Classes::default(),
             backfill: 0,
             crowding: 0,
             closed: None,
@@ -80,8 +85,15 @@ impl Demand {
         }
     }
 
-    pub fn shift(&mut self, node: NodeId, needs: &Resources, from: Activity, to: Activity) {
+    pub fn shift(&mut self, node: NodeId, needs: &Resources, class: &Class, from: Activity, to: Activity) {
+        if from == Activity::Active {
+            self.classes.remove(node, class, needs.cpu);
+        }
+        if to == Activity::Active {
+            self.classes.add(node, class, needs.cpu);
+        }
         let submitter = self.submitters.entry(node).or_default();
+        submitter.class.clone_from(class);
         self.active -= submitter.active;
         if let Some(total) = submitter.account(from) {
             *total -= from.amount(needs);
@@ -163,8 +175,9 @@ impl Demand {
         }
         while let Some(node) = self.changed.pop_first() {
             let submitter = self.submitters.entry(node).or_default();
+            let others = self.classes.taken_from(node, submitter.active, &submitter.class, self.cpus);
             // Beyond a full node and a short queue, the exact figure changes nothing.
-            let others = (self.active - submitter.active).min(self.cpus + self.cpus.max(UNIT));
+            let others = others.min(self.cpus + self.cpus.max(UNIT));
             let is_closed = self.closed.is_some_and(|closed| closed == Closed::ToAll || node != cx.me.node);
             let is_full = is_closed || self.crowded_out.contains_key(&node);
             let others = if is_full { others.max(self.cpus) } else { others };
@@ -182,7 +195,7 @@ impl Demand {
             if std::mem::replace(&mut submitter.told, load) != load {
                 cx.send(node, Message::Load(load));
             }
-            if *submitter == Submitter::default() {
+            if submitter.fetching + submitter.active + submitter.blocked == 0 && load == Load::default() {
                 self.submitters.remove(&node);
             }
             if load.others > 0 {
@@ -196,11 +209,16 @@ impl Demand {
     /// The CPU that no attempt is using or about to use.
     pub fn idle_cpu(&self) -> u64 {
         let fetching = self.submitters.values().map(|it| it.fetching).sum::<u64>();
-        self.cpus.saturating_sub(self.active + fetching).max(self.backfill)
+        self.cpus.saturating_sub(self.startable() + fetching).max(self.backfill)
     }
 
     pub fn has_invitations(&self) -> bool {
-        self.active < self.cpus && !self.warned.is_empty()
+        self.startable() < self.cpus && !self.warned.is_empty()
+    }
+
+    /// The CPU that the running and queued attempts need, as far as their caps allow.
+    fn startable(&self) -> u64 {
+        self.active - self.classes.caps.held_back()
     }
 
     pub fn len(&self) -> usize {
@@ -236,7 +254,7 @@ mod tests {
     fn a_closed_node_offers_no_backfill() {
         let (mut demand, submitter) = (Demand::new(4 * UNIT), NodeId(2));
         let mut cx = Context::new(Incarnation::unassigned(NodeId(1)), Time::default());
-        demand.shift(submitter, &Resources::cpus(1), Activity::None, Activity::Blocked);
+        demand.shift(submitter, &Resources::cpus(1), &Class::default(), Activity::None, Activity::Blocked);
         demand.set_backfill(UNIT);
         for (closed, backfill) in [(None, UNIT), (Some(Closed::ToOthers), 0)] {
             demand.set_closed(closed);

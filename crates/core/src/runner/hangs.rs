@@ -33,7 +33,7 @@ struct Parent {
 }
 
 impl Parents {
-    fn is_spared(&self, running: SlotId) -> bool {
+    pub fn is_spared(&self, running: SlotId) -> bool {
         self.0.back().is_some_and(|parent| parent.slot == running && parent.is_spared)
     }
 }
@@ -107,7 +107,9 @@ impl Runner {
     /// A task that is blocked in a read is waiting for others, and one with a time limit has said how long it may take.
     fn stoppable(&self, worker: &Worker, now: Time) -> Option<SlotId> {
         let is_long = worker.state == State::Busy && now - worker.since >= STALL_CHECK_EVERY / 2;
-        let id = worker.running().filter(|_| is_long && worker.reads.is_empty())?;
+        let id = worker
+            .running()
+            .filter(|_| is_long && worker.reads.is_empty() && !worker.starvation.is_starved())?;
         let slot = self.slots.get(id)?;
         let may_restart = slot.template.backup != BackupRule::Never && !worker.parents.is_spared(id);
         (may_restart && !time_limits::is_timed(worker, &self.slots, now)).then_some(id)

@@ -17,10 +17,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::Runner;
 use super::demand::Activity;
 use super::running::{HURRY_AFTER, HURRY_AGAIN_AFTER};
 use super::worker::Worker;
+use super::{Runner, preemption};
 use crate::context::Context;
 use crate::signal::{ReadEnd, ReadId, Signal};
 use crate::{Map, ProcessId, Resources, ResultId, Time};
@@ -225,9 +225,16 @@ impl Runner {
                 }
                 return false;
             }
-            if answer.needs_cpu && is_last && !self.can_return_cpu(needs.cpu, cx.now) {
+            let slot = self.slots.get(id).expect("it is running");
+            let is_within_cap = self.may_resume_within_cap(slot, cx);
+            preemption::consider(slot.class.precedence, &self.slots, &mut self.pool);
+            let has_cpu = || is_within_cap && self.can_return_cpu(needs.cpu, cx.now);
+            let must_wait = answer.needs_cpu && is_last && !has_cpu();
+            self.pool.preemption.cpu_below = 0;
+            if must_wait {
                 self.pool.claimed.add_named(needs);
-                self.pool.claimed.cpu += needs.cpu;
+                // Other accounts may use the CPU that a cap keeps it from.
+                self.pool.claimed.cpu += if is_within_cap { needs.cpu } else { 0 };
                 self.slots.set_activity(id, Activity::Active);
                 return false;
             }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::preemption::Preemption;
 use super::queue::{NextWorker, Queue};
 use super::worker::{State, Worker};
 use crate::context::Context;
@@ -20,7 +21,7 @@ const SURPLUS_AFTER: Duration = Duration::from_secs(10);
 const UNUSED_AFTER: Duration = Duration::from_secs(300);
 
 /// The head counts on a task that has run this long to keep what it holds.
-const LONG_TASK: Duration = Duration::from_secs(1);
+pub(super) const LONG_TASK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub(super) struct Pool {
@@ -29,6 +30,7 @@ pub(super) struct Pool {
     pub in_use: Resources,
     /// What blocked tasks are waiting to have back. No new task may take it.
     pub claimed: Resources,
+    pub preemption: Preemption,
     workers: BTreeMap<ProcessId, Worker>,
     /// For each job, the most lately used last.
     idle: Map<JobId, Vec<ProcessId>>,
@@ -39,8 +41,8 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(offer: Resources) -> Self {
-        let (in_use, claimed, workers, idle, running) = Default::default();
-        Self { offer, in_use, claimed, workers, idle, running, last_id: ProcessId::DRIVER }
+        let (in_use, claimed, preemption, workers, idle, running) = Default::default();
+        Self { offer, in_use, claimed, preemption, workers, idle, running, last_id: ProcessId::DRIVER }
     }
 
     pub fn get(&self, id: ProcessId) -> Option<&Worker> {
@@ -69,7 +71,7 @@ impl Pool {
     }
 
     pub fn has_cpu(&self, cpu: u64) -> bool {
-        cpu == 0 || self.in_use.cpu + self.claimed.cpu + cpu <= self.offer.cpu
+        cpu == 0 || self.in_use.cpu + self.claimed.cpu + cpu <= self.offer.cpu + self.preemption.cpu_below
     }
 
     /// Whether an attempt could start now.
@@ -138,6 +140,14 @@ impl Pool {
             .collect()
     }
 
+    /// The CPU that each job's tasks are using, apart from those that are starved.
+    pub fn cpu_by_job(&self) -> Vec<(JobId, u64)> {
+        let mut jobs = BTreeMap::<_, u64>::new();
+        let fed = self.running.iter().map(|id| &self.workers[id]).filter(|it| !it.starvation.is_starved());
+        fed.flat_map(|it| &it.grant).for_each(|it| *jobs.entry(it.job.id).or_default() += it.needs.cpu);
+        jobs.into_iter().collect()
+    }
+
     pub fn held_by(&self, is_counted: impl Fn(&Worker) -> bool) -> Resources {
         let mut held = Resources::default();
         for worker in self.iter().filter(|worker| is_counted(worker)) {
@@ -186,8 +196,10 @@ impl Pool {
 
     /// The idle worker that such a task would get.
     pub fn idle_for(&self, template: &Template) -> Option<ProcessId> {
+        let is_spoiled =
+            |id: &ProcessId| self.preemption.cpu_below > 0 && self.preemption.has_spoiled(&self.workers[id]);
         let idle = self.idle.get(&template.job.id)?.iter().copied();
-        let mut alike = idle.filter(|id| self.workers[id].group == template.group);
+        let mut alike = idle.filter(|id| self.workers[id].group == template.group && !is_spoiled(id));
         // A build goes to the one that has been idle longest, since the others' next tasks may be on their way.
         alike.clone().rfind(|id| self.workers[id].built.suits(template)).or_else(|| alike.next())
     }
@@ -269,7 +281,8 @@ impl Pool {
     /// The idle workers that could go, the longest idle first. A crowded node does not wait. A job that `is_waiting` for
     /// its turn keeps its last worker, or it would spend that turn on starting another.
     pub fn surplus(&self, now: Time, is_waiting: impl Fn(JobId) -> bool) -> Vec<ProcessId> {
-        let excess = self.workers.len().saturating_sub(self.offer.cpu.div_ceil(UNIT) as usize);
+        let kept = self.offer.cpu.div_ceil(UNIT) as usize * (1 + self.preemption.extra_priorities);
+        let excess = self.workers.len().saturating_sub(kept);
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);

@@ -1,18 +1,19 @@
 //! The attempts that lack only a CPU, and whose turn it is.
 //!
-//! Jobs share the node by weighted CPU time: the one that has had least goes next. The weights come from the head,
-//! which knows what each job has on other nodes. Within a job, the highest rank goes first, and then the lane that
-//! came first.
+//! The highest priority goes first. The jobs of one priority share the node by weighted CPU time: the one that has had
+//! least goes next. The weights come from the head, which knows what each job and account has on other nodes. Within a
+//! job, the highest rank goes first, and then the lane that came first.
 //!
 //! A job that would need a new worker lets the others get ahead first, in proportion to what its workers' imports have
 //! cost here. So a job pays for a worker only once it has lost more than that for lack of one.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::signal::SlotId;
-use crate::{Job, JobId, Rank, Resources, Template, Time, UNIT};
+use crate::{Accounts, Claimant, Job, JobId, JobTerms, Priority, Rank, Resources, Template, Time, UNIT};
 
 /// A running task is charged this much in advance, so that several free CPUs go to several jobs.
 const ADVANCE_US: u64 = 5_000;
@@ -57,8 +58,9 @@ pub(super) enum NextWorker {
 pub(super) struct Queue {
     jobs: BTreeMap<JobId, Share>,
     len: usize,
-    /// What the job that was last served had had. A job that has been idle starts from here.
-    floor: u128,
+    /// For each priority, what the job that was last served had had. A job that has been idle starts from here.
+    floors: BTreeMap<Priority, u128>,
+    accounts: Arc<Accounts>,
     /// As the head has set them, scaled to a mean of one [`UNIT`]. Any other job has its own weight.
     weights: BTreeMap<JobId, u64>,
 }
@@ -69,7 +71,10 @@ struct Share {
     lines: Vec<(Resources, BTreeMap<Place, Time>)>,
     len: usize,
     weight: u64,
+    /// Its weight while the head sets none.
     own_weight: u64,
+    claimant: Claimant,
+    terms: JobTerms,
     running_cpu: u64,
     /// Its CPU time over its weight, up to `since`.
     had: u128,
@@ -117,7 +122,7 @@ impl Share {
 
 impl Queue {
     pub fn push(&mut self, place: Place, template: &Template, now: Time) {
-        let floor = self.floor;
+        let floor = self.floor(self.accounts.priority_of(&template.job));
         let share = self.share(&template.job, now);
         if share.len == 0 {
             share.has_just_arrived = share.running_cpu == 0;
@@ -162,9 +167,8 @@ impl Queue {
         for (&job, share) in self.jobs.iter().filter(|(_, share)| share.len > 0) {
             let had =
                 share.had_by(now + Duration::from_micros(ADVANCE_US)) + share.handicap(next_worker(job));
-            heads.extend(
-                share.heads().filter(|(needs, _)| is_eligible(job, needs)).map(|(_, place)| (had, place)),
-            );
+            let eligible = share.heads().filter(|(needs, _)| is_eligible(job, needs));
+            heads.extend(eligible.map(|(_, place)| ((Reverse(place.rank.0.priority), had), place)));
         }
         heads.sort_unstable();
         heads.into_iter().map(|(_, place)| place).collect()
@@ -202,17 +206,31 @@ impl Queue {
     /// Changing a CPU's job wakes another worker, which a busy kernel often puts behind a running one while the freed CPU
     /// idles. So a job may get a little ahead of the one that would go next, unless that has only just arrived. And only
     /// the job that is furthest ahead yields at once, since one CPU is usually enough.
-    pub fn must_yield(&self, job: JobId, now: Time, next_worker: impl Fn(JobId) -> NextWorker) -> bool {
+    ///
+    /// `is_at_cap` tells the accounts that could not use another account's CPU.
+    pub fn must_yield(
+        &self,
+        job: JobId,
+        now: Time,
+        next_worker: impl Fn(JobId) -> NextWorker,
+        is_at_cap: impl Fn(&str) -> bool,
+    ) -> bool {
         let Some(own) = self.jobs.get(&job).filter(|own| own.len < self.len) else { return false };
+        let is_waiting = |it: &Share| {
+            it.len > 0 && (!is_at_cap(&it.terms.account) || it.terms.account == own.terms.account)
+        };
+        if self.jobs.values().any(|other| other.terms.priority > own.terms.priority && is_waiting(other)) {
+            return true;
+        }
         let (had, lead) = (own.had_by(now), u128::from(ALLOWED_LEAD_US * UNIT));
-        let others = || self.jobs.iter().filter(|(id, _)| **id != job);
+        let others = || self.peers(own.terms.priority).filter(|(id, _)| **id != job);
         let is_furthest_ahead = others().all(|(_, other)| other.running_cpu == 0 || other.had_by(now) <= had);
         let grace = if is_furthest_ahead { 0 } else { lead };
         let due = |(&id, other): (&JobId, &Share)| {
             let turn = if other.handicap(next_worker(id)) > 0 { other.turn() } else { 0 };
             (other.had_by(now) + turn, other.has_just_arrived)
         };
-        let next = others().filter(|(_, other)| other.len > 0).map(due).min_by_key(|(due, _)| *due);
+        let next = others().filter(|(_, other)| is_waiting(other)).map(due).min_by_key(|(due, _)| *due);
         next.is_some_and(|(due, has_just_arrived)| {
             had >= due + grace + if has_just_arrived { 0 } else { lead }
         })
@@ -231,22 +249,58 @@ impl Queue {
         share.running_cpu += cpu;
         share.kept_cpu = share.kept_cpu.saturating_sub(cpu);
         share.has_just_arrived = false;
-        let had = share.had;
+        let (had, priority) = (share.had, share.terms.priority);
         // It may have gone ahead of jobs that have no worker here, which must not set newcomers back.
-        let waiting = self.jobs.values().filter(|share| share.len > 0).map(|share| share.had);
+        let waiting = self.peers(priority).filter(|(_, share)| share.len > 0).map(|(_, share)| share.had);
         let level = waiting.fold(had, u128::min).max(had.saturating_sub(u128::from(QUANTUM_US * UNIT)));
-        self.floor = level.max(self.floor);
+        let floor = self.floors.entry(priority).or_default();
+        *floor = level.max(*floor);
+    }
+
+    /// A job whose priority changes starts level with its new peers.
+    pub fn set_accounts(&mut self, accounts: &Arc<Accounts>, now: Time) {
+        self.accounts = accounts.clone();
+        for share in self.jobs.values_mut() {
+            let terms = accounts.terms(&share.claimant.account, share.claimant.priority);
+            if terms.priority != share.terms.priority {
+                let floor = self.floors.get(&terms.priority).copied().unwrap_or(0);
+                (share.had, share.since, share.owed, share.forgone) = (floor, now, 0, 0);
+            }
+            share.terms = terms;
+        }
     }
 
     pub fn set_weights(&mut self, weights: &[(JobId, u64)], now: Time) {
         let mean =
             (weights.iter().map(|(_, weight)| weight).sum::<u64>() / weights.len().max(1) as u64).max(1);
         self.weights = weights.iter().map(|&(job, weight)| (job, (weight * UNIT / mean).max(1))).collect();
+        self.apply_weights(now);
+    }
+
+    /// The head sets no weights for a node that it does not allocate, such as one with a rare resource. An account must get no
+    /// more there for having more jobs.
+    fn divide_accounts_shares(&mut self, now: Time) {
+        let mut totals = BTreeMap::<Arc<str>, u128>::new();
+        for Share { claimant, .. } in self.jobs.values() {
+            *totals.entry(claimant.account.clone()).or_default() += u128::from(claimant.weight.max(1));
+        }
+        let mut has_changed = false;
+        for Share { claimant, terms, own_weight, .. } in self.jobs.values_mut() {
+            let part = u128::from(terms.share) * u128::from(claimant.weight) / totals[&claimant.account];
+            let weight = if totals.len() > 1 { part as u64 } else { claimant.weight }.max(1);
+            has_changed |= std::mem::replace(own_weight, weight) != weight;
+        }
+        if has_changed {
+            self.apply_weights(now);
+        }
+    }
+
+    fn apply_weights(&mut self, now: Time) {
         for (job, share) in &mut self.jobs {
             let weight = self.weights.get(job).copied().unwrap_or(share.own_weight);
             // Its lead stands for so much CPU time. Unless that is rescaled, a job whose weight rises would still wait long.
             let had = share.had_by(now);
-            let lead = had.saturating_sub(self.floor);
+            let lead = had.saturating_sub(self.floors.get(&share.terms.priority).copied().unwrap_or(0));
             share.had = had - lead + lead * u128::from(share.weight) / u128::from(weight);
             (share.weight, share.since) = (weight, now);
         }
@@ -272,7 +326,7 @@ impl Queue {
     pub fn kept_from(&self, job: JobId, worker: impl Fn() -> NextWorker, now: Time) -> u64 {
         let Some(own) = self.jobs.get(&job) else { return 0 };
         let is_behind = |other: &Share| other.had_by(now) < own.had_by(now) + own.handicap(worker());
-        let others = self.jobs.iter().filter(|(id, _)| **id != job).map(|(_, share)| share);
+        let others = self.peers(own.terms.priority).filter(|(id, _)| **id != job).map(|(_, share)| share);
         others.filter(|it| it.kept_at(now) > 0 && is_behind(it)).map(|it| it.kept_cpu).sum()
     }
 
@@ -286,6 +340,10 @@ impl Queue {
             share.lines.retain(|(_, line)| !line.is_empty());
             share.len > 0 || share.running_cpu > 0 || now - share.since < FORGET_AFTER
         });
+        self.floors.retain(|&priority, _| {
+            priority == 0 || self.jobs.values().any(|it| it.terms.priority == priority)
+        });
+        self.divide_accounts_shares(now);
     }
 
     pub fn len(&self) -> usize {
@@ -297,8 +355,18 @@ impl Queue {
         if self.jobs.len() == 1 {
             return 0;
         }
-        let most = self.jobs.values().map(|share| share.had_by(now)).max().unwrap_or(0);
-        most - self.jobs[&job].had_by(now)
+        let own = &self.jobs[&job];
+        let most = self.peers(own.terms.priority).map(|(_, share)| share.had_by(now)).max().unwrap_or(0);
+        most - own.had_by(now)
+    }
+
+    /// The jobs of one priority. Only their CPU times are compared.
+    fn peers(&self, priority: Priority) -> impl Iterator<Item = (&JobId, &Share)> {
+        self.jobs.iter().filter(move |(_, share)| share.terms.priority == priority)
+    }
+
+    fn floor(&self, priority: Priority) -> u128 {
+        self.floors.get(&priority).copied().unwrap_or(0)
     }
 
     /// The job's share, brought up to date.
@@ -308,6 +376,8 @@ impl Queue {
             len: 0,
             weight: self.weights.get(&job.id).copied().unwrap_or(job.weight.max(1)),
             own_weight: job.weight.max(1),
+            claimant: job.into(),
+            terms: self.accounts.terms(&job.account, job.priority),
             running_cpu: 0,
             had: 0,
             owed: 0,
@@ -326,8 +396,6 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
     use crate::AttemptId;
     use crate::fixtures::{at_ms, template};
@@ -369,11 +437,11 @@ mod tests {
         let (mut queue, busy, other) = (Queue::default(), job(1, 1), job(2, 1));
         queue.start_charging(&busy.job, UNIT, at_ms(0));
         queue.push(place(&other, 0, 0), &other, at_ms(10));
-        assert!(queue.must_yield(busy.job.id, at_ms(10), |_| NextWorker::Idle));
+        assert!(queue.must_yield(busy.job.id, at_ms(10), |_| NextWorker::Idle, |_| false));
         queue.start_charging(&other.job, UNIT, at_ms(10));
         queue.stop_charging(&other.job, UNIT, at_ms(20));
-        assert!(!queue.must_yield(busy.job.id, at_ms(100), |_| NextWorker::Idle));
-        assert!(queue.must_yield(busy.job.id, at_ms(300), |_| NextWorker::Idle));
+        assert!(!queue.must_yield(busy.job.id, at_ms(100), |_| NextWorker::Idle, |_| false));
+        assert!(queue.must_yield(busy.job.id, at_ms(300), |_| NextWorker::Idle, |_| false));
     }
 
     #[test]
@@ -389,7 +457,7 @@ mod tests {
         assert_eq!(first(&queue, 1_000, NextWorker::Idle), place(&slow, 0, 0));
         for (ms, is_due) in [(7_000, false), (9_000, true)] {
             assert_eq!(first(&queue, ms, NextWorker::New) == place(&slow, 0, 0), is_due);
-            assert_eq!(queue.must_yield(other.job.id, at_ms(ms), |_| NextWorker::New), is_due);
+            assert_eq!(queue.must_yield(other.job.id, at_ms(ms), |_| NextWorker::New, |_| false), is_due);
         }
     }
 
@@ -420,7 +488,7 @@ mod tests {
         );
         assert_eq!(queue.kept_from(short.job.id, || NextWorker::NewForOneTurn, at_ms(5_101)), 0);
         queue.push(place(&short, 1, 0), &short, at_ms(5_101));
-        assert!(queue.jobs[&short.job.id].had < queue.floor / 10);
+        assert!(queue.jobs[&short.job.id].had < queue.floor(0) / 10);
     }
 
     #[test]

@@ -151,6 +151,7 @@ impl Runner {
         let worker = self.pool.get_mut(process)?;
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
+            priority: slot.class.precedence,
             inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
             inherits_custom: slot.attempt.rank.inherits_custom
                 || slot.template.needs.custom().next().is_some(),

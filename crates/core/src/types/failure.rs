@@ -174,6 +174,11 @@ pub enum Warning {
         task: String,
         size: u64,
     },
+    /// This task alone needs more CPU than its account's cap.
+    OverCap {
+        task: String,
+        cap: u64,
+    },
     Excluded(Exclusion),
     Unreachable(Unreachable),
     /// This task has failed on every node that answers, and keeps its last try for one that is expected back.
@@ -247,6 +252,7 @@ impl Warning {
             | Self::NoWorkers { task, .. }
             | Self::Hung { task, .. }
             | Self::NoStore { task, .. }
+            | Self::OverCap { task, .. }
             | Self::NoRoomToKeep { task, .. }
             | Self::LastTryWaits { task } => task.len(),
             Self::UnreadFailure(failure) => match &failure.cause {

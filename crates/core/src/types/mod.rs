@@ -1,11 +1,13 @@
 //! The values that every layer uses: ids, tasks, values and failures. They are plain data.
 
+mod accounts;
 mod failure;
 mod ids;
 mod platform;
 mod task;
 mod value;
 
+pub use accounts::*;
 pub use failure::*;
 pub use ids::*;
 pub use platform::*;

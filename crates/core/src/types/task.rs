@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::{Affinity, Blob, FunctionId, JobId, NodeId, TemplateId};
+use crate::{Affinity, Blob, FunctionId, JobId, NodeId, Priority, TemplateId};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 ///
@@ -29,9 +29,6 @@ pub struct Job {
     /// How to prepare a worker. Only Python reads it.
     pub setup: Blob,
 }
-
-/// Higher goes first. The default is 0.
-pub type Priority = i32;
 
 impl Job {
     /// A job with no names and no options. Callers set only the fields that differ.

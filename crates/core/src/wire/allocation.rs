@@ -1,13 +1,14 @@
 //! What jobs ask of the head's allocator, and what it answers. All of it is advice: no promise depends on it.
 //!
-//! A *share* of a node is measured in its CPUs, in [`UNIT`](crate::UNIT)s. A task that takes a larger fraction of a
+//! A *share* of a node is measured in its CPUs, in [`UNIT`]s. A task that takes a larger fraction of a
 //! node's memory, or of another resource, than of its CPUs counts for that fraction of the CPUs.
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, NodeId, Resources};
+use crate::{Job, JobId, NodeId, Priority, Resources, UNIT};
 
 /// A set of nodes that the allocator divides between jobs. Pools overlap, and each is divided separately, because
 /// the tasks of different pools mostly compete for different things.
@@ -45,7 +46,7 @@ pub struct ClaimId {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DemandReport {
     pub claim: ClaimId,
-    pub weight: u64,
+    pub claimant: Claimant,
     /// Zero if the node has stopped submitting such tasks, and wants no more updates.
     pub share: u64,
     /// The CPU that the tasks would really use of that share.
@@ -54,6 +55,26 @@ pub struct DemandReport {
     pub waiting: Option<Resources>,
     /// In the first report on a connection, the nodes that it has been using. A new head gives it those again.
     pub previous: Vec<NodeId>,
+}
+
+/// What the allocator needs to know of a [`Job`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claimant {
+    pub account: Arc<str>,
+    pub priority: Option<Priority>,
+    pub weight: u64,
+}
+
+impl Default for Claimant {
+    fn default() -> Self {
+        Self { account: Arc::default(), priority: None, weight: UNIT }
+    }
+}
+
+impl From<&Job> for Claimant {
+    fn from(job: &Job) -> Self {
+        Self { account: job.account.clone(), priority: job.priority, weight: job.weight }
+    }
 }
 
 /// A change to the nodes on which the receiver should start tasks.
@@ -73,4 +94,56 @@ pub enum Advice {
     IdleNodes(ClaimId, Vec<NodeId>),
     /// To a runner: the proportions in which it should divide its CPU time.
     Weights(Vec<(JobId, u64)>),
+    /// To a runner: the most CPU that this capped account's tasks may use there.
+    Quota(Arc<str>, u64),
+}
+
+/// Where one capped account stands on one runner. All amounts are CPU.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CapUse {
+    pub account: Arc<str>,
+    /// The last [`Advice::Quota`].
+    pub quota: u64,
+    /// The quota, or what is running if that is more. The head gives none of this to another node.
+    pub held: u64,
+    /// What its attempts there need, and how much of that other accounts' long or urgent tasks leave free.
+    pub wanted: u64,
+    pub usable: u64,
+    /// The most that one of them needs. A smaller quota might start nothing.
+    pub widest: u64,
+}
+
+/// What a job has of the cluster, as the head sees it. All amounts are CPU.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobStanding {
+    pub account: Arc<str>,
+    pub priority: Priority,
+    /// What its tasks were using at their nodes' last heartbeats. Pre-empted tasks use none.
+    pub cpu: u64,
+    /// Its fair share, which is never more than it wants.
+    pub entitled: u64,
+    pub wanted: u64,
+    /// `None` unless its tasks have been waiting for a second or more.
+    pub waiting: Option<WaitReason>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WaitReason {
+    HigherPriority,
+    AccountCap,
+    FairShare,
+    LongTasks,
+    ClusterFull,
+}
+
+impl fmt::Display for WaitReason {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::HigherPriority => "behind a higher priority",
+            Self::AccountCap => "its account is at its cap",
+            Self::FairShare => "it has its fair share",
+            Self::LongTasks => "behind other jobs' long tasks",
+            Self::ClusterFull => "the nodes that fit its tasks are full",
+        })
+    }
 }

@@ -147,6 +147,7 @@ pub enum Setback {
     InputMissing,
     TooLate,
     HandedBack,
+    Evicted,
     NodeSilent,
     NodeDead,
     FilesChanged,

@@ -8,9 +8,9 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::{
-    Advice, Answer, Attempt, Body, DISK_BYTES, DemandReport, FromHead, Horizon, Incarnation, Input, Load,
-    Location, Member, Message, Need, Outcome, Output, Resources, ResultKind, RosterUpdate, TaskId, Template,
-    UNIT,
+    Accounts, Advice, Answer, Attempt, Body, CapUse, DISK_BYTES, DemandReport, FromHead, Horizon,
+    Incarnation, Input, Load, Location, Member, Message, Need, Outcome, Output, Resources, ResultKind,
+    RosterUpdate, TaskId, Template, UNIT, Usage,
 };
 
 /// The most CPUs that a node may offer. They are multiplied by weights and by times.
@@ -88,6 +88,8 @@ impl FromHead {
                 check_shares(update.grants.iter().map(|(_, cpu)| cpu))
             }
             Self::Advice(Advice::Weights(weights)) => check_shares(weights.iter().map(|(_, cpu)| cpu)),
+            Self::Advice(Advice::Quota(_, cpu)) => check_shares([cpu].into_iter()),
+            Self::Policy(accounts) => accounts.check_limits(),
             _ => Ok(()),
         }
     }
@@ -96,6 +98,26 @@ impl FromHead {
 impl DemandReport {
     pub(crate) fn check_limits(&self) -> Result<(), Violation> {
         check_shares([&self.share, &self.cpu].into_iter())
+    }
+}
+
+impl Accounts {
+    fn check_limits(&self) -> Result<(), Violation> {
+        require(self.0.values().all(|it| it.share > 0), "an account with no share")?;
+        check_shares(self.0.values().flat_map(|it| it.cap.iter().chain([&it.share])))
+    }
+}
+
+impl CapUse {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        check_shares([&self.quota, &self.held, &self.wanted, &self.usable, &self.widest].into_iter())
+    }
+}
+
+impl Usage {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        check_shares(self.running.iter().map(|(_, cpu)| cpu))?;
+        self.caps.iter().try_for_each(CapUse::check_limits)
     }
 }
 

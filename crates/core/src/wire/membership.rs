@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advice, DemandReport, Exclusion, FromLedger, Incarnation, JobId, Moment, NodeId, OwnerId, Platform,
-    ProcessId, Resources, TermId, ToLedger,
+    Accounts, Advice, CapUse, DemandReport, Exclusion, FromLedger, Incarnation, JobId, JobStanding, Moment,
+    NodeId, OwnerId, Platform, ProcessId, Resources, TermId, ToLedger,
 };
 
 /// An incarnation, and how to reach it.
@@ -163,6 +163,11 @@ pub struct Usage {
     pub idle_cpu: u64,
     /// What each job's tasks hold, of those that have been running for a second or more.
     pub long_tasks: Vec<(JobId, Resources)>,
+    /// The CPU that each job's tasks are using, apart from those that are starved.
+    pub running: Vec<(JobId, u64)>,
+    pub caps: Vec<CapUse>,
+    /// Of a driver's job. Only the head fills it in, for a status.
+    pub standing: Option<Box<JobStanding>>,
     pub workers: u32,
     pub attempts_queued: u32,
     /// Of this node's owners: tasks that have ended, and tasks that were started again for a lost value.
@@ -202,6 +207,8 @@ pub struct Hello {
     pub known: Vec<Member>,
     pub horizon: Horizon,
     pub unheard: Unheard,
+    /// The digest of the policy that it has.
+    pub policy: u64,
 }
 
 /// Who was already silent when a node came to a new head.
@@ -227,7 +234,7 @@ pub enum ToHead {
     Heartbeat {
         /// The time since the sender's last heartbeat or `Hello`.
         span: Duration,
-        usage: Usage,
+        usage: Box<Usage>,
         strangers: Vec<(NodeId, Option<Peer>)>,
         /// The peers that have left the sender's pings unanswered for some seconds.
         unreachable: Vec<NodeId>,
@@ -247,6 +254,8 @@ pub enum ToHead {
     /// A driver's word brings none.
     Fence(Incarnation),
     Demand(DemandReport),
+    /// [`Usage::caps`] has changed.
+    Caps(Vec<CapUse>),
     /// Answers `CheckQuorum`.
     InTouch(ProbeStamp),
     /// This driver has told the sender that it is leaving. It counts as that driver's own `Leave`.
@@ -282,6 +291,8 @@ pub enum FromHead {
     Status(Vec<(Member, Usage)>),
     Drain,
     Advice(Advice),
+    /// It replaces the member's own. A new member has it before it is admitted.
+    Policy(Arc<Accounts>),
     /// A verdict is due, and the head gives it only if most members answer this.
     CheckQuorum(ProbeStamp),
     Ledger(FromLedger),

@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 use crate::{
     AttemptId, Blob, Checksum, CopyId, Digest, Exit, Failure, HintMessage, JobId, Location, NodeId, OwnerId,
-    Peer, ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template, TemplateId, Warning,
-    WorkerGroup,
+    Peer, Precedence, Priority, ProbeStamp, RequestId, ResultId, Round, StoreFull, TaskId, Template,
+    TemplateId, Warning, WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Message {
     Locate {
         result: ResultId,
         need: Need,
+        /// That of the job which asks. The tasks that it has to wait for inherit it.
+        priority: Priority,
     },
     Located {
         result: ResultId,
@@ -336,6 +338,8 @@ pub struct Attempt {
     pub is_sole_reader: bool,
     /// Whether it races an earlier attempt that is late.
     pub is_backup: bool,
+    /// Whether its runner may kill it to make room for a higher priority.
+    pub may_be_evicted: bool,
     pub supervision: Option<Supervision>,
     pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,
@@ -396,6 +400,8 @@ impl IsolationTerms {
 /// The order in which a job's attempts start: the greatest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Rank {
+    /// The priority of another job that waits for it, if that is above its own job's.
+    pub priority: Precedence,
     /// A blocked task that holds memory or a custom resource is waiting for this one, which may therefore use what
     /// blocked tasks hold. Otherwise each could wait for the other for ever.
     pub inherits_resources: bool,
@@ -412,6 +418,7 @@ impl Rank {
     /// The lowest rank that is at least as high as both in every respect.
     pub(crate) fn raised_to(self, other: Self) -> Self {
         Self {
+            priority: self.priority.max(other.priority),
             inherits_resources: self.inherits_resources || other.inherits_resources,
             inherits_custom: self.inherits_custom || other.inherits_custom,
             depth: self.depth.max(other.depth),
@@ -455,6 +462,8 @@ pub enum Outcome {
     NoRoom(StoreFull),
     /// It did not start, or it ended through no fault of its own. This uses up no retry.
     HandedBack,
+    /// It was killed to make room for a higher priority. This uses up no retry either.
+    Evicted,
     /// No source would give it an input.
     InputMissing,
     /// Its worker was killed so that it would not see that a handle had been freed.

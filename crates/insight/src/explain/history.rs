@@ -60,6 +60,7 @@ fn setback(why: Setback) -> &'static str {
         Setback::InputMissing => "could not fetch an input to",
         Setback::TooLate => "was given a handle that had been freed, on",
         Setback::FilesChanged => "a file of its job changed while it ran on",
+        Setback::Evicted => "killed for a higher priority on",
         Setback::HandedBack => "handed back unfinished by",
         Setback::NodeSilent => "taken back, for the silence of",
         Setback::NodeDead => "an attempt was lost with",

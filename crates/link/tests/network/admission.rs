@@ -98,7 +98,7 @@ async fn heartbeats_go_on_while_the_loop_is_busy() {
         let (usage, strangers, unreachable) = Default::default();
         network.to_head(ToHead::Heartbeat {
             span: HEARTBEAT,
-            usage,
+            usage: Box::new(usage),
             strangers,
             unreachable,
             is_repeat: false,

@@ -26,7 +26,7 @@ use tenure_store::{Arena, Turnstile, reserve_standard_streams};
 use super::packets::{self, Fork, Report};
 
 /// With every core busy, the node still gets one promptly, to feed its workers and send heartbeats.
-const WORKER_NICENESS: i32 = 5;
+pub(crate) const WORKER_NICENESS: i32 = 5;
 /// If memory runs out before the node can act, the kernel takes a worker and not the node.
 const WORKER_OOM_SCORE: &str = "1000";
 /// How often it asks the kernel which workers are stopped. A pidfd tells only of a death.

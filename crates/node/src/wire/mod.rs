@@ -11,6 +11,7 @@ mod frames;
 pub mod packets;
 mod pass;
 
+pub(crate) use fork_server::WORKER_NICENESS;
 pub use fork_server::{LEAVES_COMMANDS, Lifeline, WorkerKit, serve_forks};
 pub(crate) use frames::READ_BYTES;
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};

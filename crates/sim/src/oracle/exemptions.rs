@@ -71,6 +71,7 @@ exemptions! {
 
     // A live worker or node is ended. Promise 2's exemptions can cost a worker too.
     KilledForMemory,
+    Evicted,
     FilesChanged,
     ForcedCancel,
     TimeLimit,
@@ -102,6 +103,7 @@ exemptions! {
     TaskAwaitsCalm,
     NodeAwaitsInputs,
     NodeSavesUp,
+    AccountAtCap,
     NodeHasLessThanOneCpu,
     NodeAtWorkerLimit,
     NodeNotAllocated,

@@ -108,6 +108,8 @@ pub struct History {
     introduced: FxHashMap<(NodeId, NodeId), Time>,
     pub store_bytes: FxHashMap<NodeId, u64>,
     pub plans: FxHashMap<NodeId, NodePlan>,
+    /// The accounts of the jobs that have one.
+    pub rules: FxHashMap<JobId, tenure_core::AccountRules>,
     /// Each node's place in the plan.
     pub slots: FxHashMap<NodeId, usize>,
     pub most_workers: usize,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_core::{BackupRule, OwnerId, ResultId, TaskId};
 
-use super::{Exemption, Oracle};
+use super::{Call, Exemption, Oracle};
 use crate::driver_of;
 use crate::env::Env;
 use crate::process::Death;
@@ -68,8 +68,14 @@ impl Oracle {
         let has_limit = |task| {
             self.call_of(task).is_some_and(|call| !call.attempts.borrow().are_rebuilds_on(worker.node))
         };
+        let rules = &self.history.rules;
+        let is_outranked =
+            rules.get(&life.job).is_some_and(|own| rules.values().any(|it| it.priority > own.priority));
+        let may_be_evicted =
+            |call: &Call| !call.task.needs.named.is_empty() && call.task.backup != BackupRule::Never;
         Exemption::first_of([
             (Exemption::KilledForMemory, death == Death::OutOfMemory),
+            (Exemption::Evicted, is_outranked && tasks.clone().any(|call| may_be_evicted(call))),
             (Exemption::FilesChanged, life.has_changed_files),
             (Exemption::NodeDeclaredDead, self.history.outlawed_until(worker.node) >= Some(life.born)),
             (Exemption::DriverGone, is_gone(driver_of(life.job.driver()))),

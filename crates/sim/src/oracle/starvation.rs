@@ -71,6 +71,8 @@ pub(super) struct Waits {
     saved_up_at: FxHashMap<NodeId, Time>,
     /// When each runner was last seen to hold back each submitter's tasks, for outputs that await second copies.
     held_back_at: FxHashMap<(NodeId, NodeId), Time>,
+    /// When each job's running tasks were last seen to leave too little of its cap for one that is ready.
+    at_cap_at: FxHashMap<JobId, Time>,
     /// When each runner was last seen to isolate an attempt.
     isolated_at: FxHashMap<NodeId, Time>,
     /// When each node was last seen to take the fleet for overloaded.
@@ -148,6 +150,7 @@ impl Oracle {
         if self.waits.ready_since.is_empty() {
             return self.waits.free.clear();
         }
+        self.note_caps(pending, machines, now);
         let submitters: FxHashSet<_> = self.waits.ready_since.keys().map(|task| task.owner.node).collect();
         for machine in machines.running() {
             match self.free_resources(machine, plan) {
@@ -174,6 +177,40 @@ impl Oracle {
                 self.waits.avoided_at.insert((avoider.id, machine.id), now);
             }
         }
+    }
+
+    fn note_caps(&mut self, pending: &[Rc<Call>], machines: &Machines, now: Time) {
+        for call in pending.iter().filter(|call| self.waits.ready_since.contains_key(&call.id)) {
+            let Some(cap) = self.history.rules.get(&call.job).and_then(|it| it.cap) else { continue };
+            let tasks =
+                machines.running().flat_map(|it| it.processes.values()).filter_map(|it| it.running_task());
+            let running =
+                tasks.filter(|(_, is_blocked)| !is_blocked).filter_map(|(task, _)| self.call_of(task));
+            let used: u64 = running.filter(|it| it.job == call.job).map(|it| it.task.needs.cpu).sum();
+            // A task also counts against the cap while its worker starts or loads it, which only its node can tell.
+            let usages: Vec<_> = machines.running().map(|it| it.core.usage()).collect();
+            let granted =
+                usages.iter().flat_map(|it| &it.running).filter(|it| it.0 == call.job).map(|it| it.1);
+            let account = self.history.slots[&call.job.driver()].to_string();
+            let queued = usages.iter().flat_map(|it| &it.caps).filter(|it| *it.account == account);
+            let widest = queued.map(|it| it.widest).fold(call.task.needs.cpu, u64::max);
+            if used.max(granted.sum()) + widest > cap {
+                self.waits.at_cap_at.insert(call.job, now);
+            }
+        }
+    }
+
+    /// Whether the job has a cap that is used up, or of which a part is on a node that no head can take it from.
+    fn is_held_by_cap(&self, job: JobId, env: &Env) -> bool {
+        let lately = env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE);
+        let is_out_of_reach = |&node: &NodeId| {
+            env.troubles.hindered_until(&[Site::Head, Site::Node(node)]) > lately
+                || self.history.disturbed_at.get(&node) > Some(&env.ago(WAIT_LIMIT + VERDICT_AFTER))
+        };
+        self.history.rules.get(&job).is_some_and(|it| it.cap.is_some())
+            && (self.waits.at_cap_at.get(&job) > Some(&env.ago(WAIT_LIMIT))
+                || env.troubles.minority_until() > lately
+                || self.history.slots.keys().any(is_out_of_reach))
     }
 
     fn is_ready(&self, call: &Call, machines: &Machines) -> bool {
@@ -464,6 +501,7 @@ impl Oracle {
             (Exemption::NodeIsolatesTask, self.waits.isolated_at.get(&idle) > Some(&env.ago(WAIT_LIMIT))),
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
+            (Exemption::AccountAtCap, self.is_held_by_cap(call.job, env)),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, was_outside && self.cannot_borrow(idle, call, env)),

@@ -7,11 +7,12 @@ mod program;
 mod random;
 mod workload;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use program::*;
 use tenure_core::timing::REMEMBRANCE;
-use tenure_core::{Platform, Resources};
+use tenure_core::{Accounts, Platform, Resources};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -24,6 +25,8 @@ pub struct Plan {
     pub faults: Vec<(Duration, Fault)>,
     /// How long a fault may lie in wait for the cluster to be in the middle of something.
     pub ambush: Duration,
+    /// Every head's policy. A driver's account, if it has one, is named after its slot.
+    pub accounts: Arc<Accounts>,
 }
 
 impl Plan {

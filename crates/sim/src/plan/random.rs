@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tenure_core::work::STEPS_PER_POLL;
-use tenure_core::{Resources, UNIT};
+use tenure_core::{AccountRules, Accounts, Resources, UNIT};
 
 use super::nesting::Nesting;
 use super::workload::Workload;
@@ -29,6 +29,18 @@ impl Plan {
         Self::random(seed, true)
     }
 
+    /// The same plan, in which each driver has an account with a random priority, and perhaps a cap that any one task fits.
+    pub fn with_accounts(seed: u64) -> Self {
+        let (plan, mut rng) = (Self::from_seed(seed), Rng::with_seed(!seed));
+        let largest = plan.nodes.iter().map(|node| node.resources.cpu).max();
+        let drivers = plan.nodes.iter().enumerate().filter(|(_, node)| node.driver.is_some());
+        let accounts = drivers.map(|(slot, _)| {
+            let (priority, cap) = (rng.i32(-1..=1), largest.filter(|_| rng.u8(..3) == 0));
+            (slot.to_string().into(), AccountRules { priority, cap, ..AccountRules::DEFAULT })
+        });
+        Self { accounts: Accounts(accounts.collect()).into(), ..plan }
+    }
+
     fn random(seed: u64, has_doubts: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let is_large = rng.u8(..50) == 0;
@@ -46,7 +58,14 @@ impl Plan {
         }
         let faults = Storm { rng: &mut rng, drivers, nodes: nodes.len() }.faults(span);
         let ambush = if rng.bool() { span / 4 } else { Duration::ZERO };
-        let mut plan = Self { pace: pace(&mut rng), seed: rng.u64(..), nodes, faults, ambush };
+        let mut plan = Self {
+            accounts: Default::default(),
+            pace: pace(&mut rng),
+            seed: rng.u64(..),
+            nodes,
+            faults,
+            ambush,
+        };
         match rng.u8(..4) {
             0 => plan.add_histories(&mut rng, &workload, drivers, span),
             1 if rng.u8(..3) == 0 => plan.add_broadcast(&mut rng, &workload, drivers),
@@ -99,7 +118,14 @@ impl Plan {
         for node in &mut nodes[..drivers] {
             node.driver = Some(Nesting::new(rng).driver(rng, neighbours_last, drivers == 1));
         }
-        Self { pace: Pace::default(), seed: rng.u64(..), nodes, faults: Vec::new(), ambush: Duration::ZERO }
+        Self {
+            pace: Pace::default(),
+            seed: rng.u64(..),
+            nodes,
+            faults: Vec::new(),
+            ambush: Duration::ZERO,
+            accounts: Default::default(),
+        }
     }
 
     /// Gives the first driver tasks that bring down whichever node runs them.

@@ -250,6 +250,7 @@ impl Process {
                 scene.env.coverage.count("driver: warned of a wait for an untried node");
                 Ok(())
             }
+            Reply::Warn(Warning::OverCap { .. }) => unreachable!("no plan has so low a cap"),
             Reply::Warn(Warning::NoStore { .. }) => {
                 scene.env.coverage.count("driver: warned of a wait for a larger store");
                 Ok(())

@@ -60,7 +60,7 @@ impl HeadServer {
         self.core.is_some()
     }
 
-    pub fn start(&mut self, folder: Folder, remembrance: Duration, env: &mut Env) {
+    pub fn start(&mut self, folder: Folder, plan: &crate::Plan, env: &mut Env) {
         if folder != Folder::Current {
             self.buried.clear();
         }
@@ -80,9 +80,10 @@ impl HeadServer {
         self.term.0 += 1;
         let origin = if self.term > TermId(1) { Origin::Successor(saved) } else { Origin::Founder };
         let core = self.core.insert(Head::new(
-            HeadConfig { origin, term: self.term, host: HEAD_HOST, remembrance },
+            HeadConfig { origin, term: self.term, host: HEAD_HOST, remembrance: plan.remembrance() },
             env.now(),
         ));
+        core.set_accounts(plan.accounts.clone());
         env.recordings.iter_mut().for_each(|it| it.add_head(core));
         self.alarm.hasten(env.now(), &mut env.agenda, Action::PollHead);
         self.reset_all(env);

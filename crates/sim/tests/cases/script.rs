@@ -25,6 +25,7 @@ impl Script {
             pace: Pace::default(),
             faults: Vec::new(),
             ambush: Duration::ZERO,
+            accounts: Default::default(),
         });
         script = script.driver(driver);
         for slot in 1..=nodes {

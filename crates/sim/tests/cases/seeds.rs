@@ -26,6 +26,11 @@ fn the_first_seeds_keep_every_promise_with_doubted_values() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_priorities_and_caps() {
+    (0..200).for_each(|seed| drop(passes(&Plan::with_accounts(seed))));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for plan in (0..10).map(Plan::from_seed) {
         assert!(replay(&plan).story.all().eq(replay(&plan).story.all()));

@@ -35,8 +35,16 @@ pub struct Driver {
 
 impl Driver {
     pub fn start(weight: u64, world: &mut World<Errands>) -> Self {
+        Self::start_in("", weight, world)
+    }
+
+    pub fn start_in(account: &str, weight: u64, world: &mut World<Errands>) -> Self {
         let node = world.start(0);
-        let job = Arc::new(Job { weight: weight * UNIT, ..Job::new(JobId::of_driver(node)) });
+        let job = Arc::new(Job {
+            account: account.into(),
+            weight: weight * UNIT,
+            ..Job::new(JobId::of_driver(node))
+        });
         let template = Template::new(TemplateId(node.0.into()), FunctionId(node.0), job, "errand");
         world.request(node, Request::Define(Arc::new(template)));
         Self { node, submitted: 0 }

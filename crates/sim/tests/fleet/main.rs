@@ -2,6 +2,7 @@
 //!
 //! Run with `--release -- --include-ignored --nocapture` to see the figures, the largest fleet's among them.
 
+mod accounts;
 mod costs;
 mod driver;
 mod nights;

@@ -30,6 +30,10 @@ pub struct Run {
 
 pub struct Worker<P> {
     pub program: P,
+    /// The node that sent its last task.
+    pub submitter: NodeId,
+    /// Its task takes no longer for that.
+    pub is_yielding: bool,
     line: VecDeque<Assignment>,
     turnstile: u64,
     /// The size of the running task's output, and how long it takes.
@@ -41,8 +45,8 @@ pub struct Worker<P> {
 
 impl<P: Program> Worker<P> {
     pub fn new(id: OwnerId) -> Self {
-        let (line, turnstile, making, pinned, last_written) = Default::default();
-        Self { program: P::new(id), line, turnstile, making, pinned, last_written }
+        let (submitter, is_yielding, line, turnstile, making, pinned, last_written) = Default::default();
+        Self { program: P::new(id), submitter, is_yielding, line, turnstile, making, pinned, last_written }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -63,7 +67,8 @@ impl<P: Program> Worker<P> {
             Argument::Previous(_) => self.last_written,
         }));
         (self.turnstile, self.making) = (self.turnstile + 1, Some((run.output_bytes, run.length)));
-        Some((assignment.task.owner.node, run))
+        self.submitter = assignment.task.owner.node;
+        Some((self.submitter, run))
     }
 
     /// What the running task must ask before it can finish, if its output is too large to go in a message.

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig, HeadEffect,
-    HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer,
-    ProcessId, Profile, Reply, Request, Resources, RosterUpdate, TermId, Time, ToHead, TransferId, timing,
+    Accounts, ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig,
+    HeadEffect, HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin,
+    OwnerId, Peer, ProcessId, Profile, Reply, Request, Resources, RosterUpdate, TermId, Time, ToHead,
+    TransferId, timing,
 };
 
 use crate::costs::{Costs, Network};
@@ -69,6 +70,7 @@ pub struct World<P> {
     pub recording: Option<(NodeId, Vec<Turn>)>,
     /// Each with the time of its next poll. A node that was killed is `None`.
     head: (Head, Time),
+    is_head_stopped: bool,
     cores: Vec<Option<(Node, Time)>>,
     has_driver: Vec<bool>,
     /// Each node, with each source of inputs that it has been shown.
@@ -101,6 +103,7 @@ impl<P: Program> World<P> {
             transfers: Transfers::default(),
             recording: None,
             head: (head, now),
+            is_head_stopped: false,
             cores,
             has_driver,
             workers,
@@ -144,6 +147,24 @@ impl<P: Program> World<P> {
     pub fn kill(&mut self, node: NodeId) {
         self.cores[node.0 as usize] = None;
         self.workers.retain(|id, _| id.node != node);
+    }
+
+    pub fn set_accounts(&mut self, accounts: Accounts) {
+        self.head.0.set_accounts(accounts.into());
+        self.poll_head();
+    }
+
+    /// It falls silent for good.
+    pub fn stop_head(&mut self) {
+        self.is_head_stopped = true;
+    }
+
+    /// How many tasks of each driver are running, apart from those that have been told to yield.
+    pub fn running_by_driver(&self) -> FxHashMap<NodeId, u64> {
+        let mut running = FxHashMap::default();
+        let busy = self.workers.values().filter(|worker| !worker.is_idle() && !worker.is_yielding);
+        busy.for_each(|worker| *running.entry(worker.submitter).or_default() += 1);
+        running
     }
 
     pub fn core(&self, node: NodeId) -> &Node {
@@ -203,6 +224,7 @@ impl<P: Program> World<P> {
                 Some(Some(node))
             }
             Step::Poll(node) => (self.cores[node.0 as usize].as_ref()?.1 == self.now).then_some(Some(node)),
+            Step::Head(_) | Step::PollHead if self.is_head_stopped => None,
             Step::Head(event) => {
                 self.tally.head_messages += 1;
                 let is_demand = matches!(event, HeadEvent::Received(_, ToHead::Demand(_)));
@@ -329,6 +351,8 @@ impl<P: Program> World<P> {
                 let claimed = self.worker(node, process).revoke(turn);
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
             }
+            Effect::SetYielding(process, yields) => self.worker(node, process).is_yielding = yields,
+            Effect::SeekHead | Effect::RedialHead if self.is_head_stopped => {}
             // Only an archived replica may go to disk.
             Effect::Disk(DiskOp::Spill { from, .. }) => {
                 let (core, _) = self.cores[node.0 as usize].as_ref().expect("it was polled");

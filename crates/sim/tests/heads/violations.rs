@@ -73,6 +73,7 @@ fn no_incarnation_number_that_a_member_claims_keeps_others_from_joining() {
         for horizon in [Horizon::default(), horizon_at(number)] {
             let (mut cluster, [_, _]) = Cluster::of();
             let hello = Hello {
+                policy: 0,
                 me: line(number),
                 version: None,
                 known: Vec::new(),

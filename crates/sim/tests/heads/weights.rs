@@ -25,13 +25,14 @@ fn hello(number: u64) -> ToHead {
     let peer = Peer { incarnation, address: ([127, 0, 0, 1], 1).into() };
     let me = Member { peer, profile: Some(Arc::new(profile)), verdict: None };
     let (version, known, horizon, unheard) = Default::default();
-    ToHead::Hello(Hello { me, version, known, horizon, unheard })
+    ToHead::Hello(Hello { me, version, known, horizon, unheard, policy: 0 })
 }
 
 fn demand(driver: u64) -> ToHead {
     let claim = ClaimId { job: JobId::of_driver(NodeId(driver)), pool: NodePool::Cpu };
     let (share, cpu) = (4 * UNIT, 4 * UNIT);
-    ToHead::Demand(DemandReport { claim, weight: driver, share, cpu, waiting: None, previous: Vec::new() })
+    let claimant = Claimant { weight: driver, ..Claimant::default() };
+    ToHead::Demand(DemandReport { claim, claimant, share, cpu, waiting: None, previous: Vec::new() })
 }
 
 #[test]

@@ -163,6 +163,10 @@ fn count(
             run.times_input_missing = run.times_input_missing.saturating_add(1);
             return None;
         }
+        Outcome::Evicted => {
+            run.times_evicted = run.times_evicted.saturating_add(1);
+            return None;
+        }
         Outcome::Returned { .. } | Outcome::HandedBack => return None,
     };
     *count += 1;

@@ -10,6 +10,9 @@ use crate::policy::Strikes;
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
 
+/// A task that has been killed this often for higher priorities is left to finish, or it might never do so.
+const EVICTIONS_LIMIT: u8 = 3;
+
 /// Why a task is sent back to wait for its inputs, or is to have a second attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::owner) enum Reason {
@@ -78,6 +81,11 @@ pub(in crate::owner) fn may_race(task: &Task) -> bool {
 /// Whether an attempt that hangs may be stopped.
 pub(in crate::owner) fn may_be_stopped(task: &Task) -> bool {
     task.template.backup != BackupRule::Never
+}
+
+/// Whether its next attempt may be killed to make room for a higher priority.
+pub(in crate::owner) fn may_be_evicted(task: &Task) -> bool {
+    may_be_stopped(task) && task.run.as_ref().is_some_and(|run| run.times_evicted < EVICTIONS_LIMIT)
 }
 
 /// How many times the task runs again after its worker's death, or after an exception that it has asked to have retried.

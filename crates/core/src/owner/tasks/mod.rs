@@ -119,6 +119,7 @@ pub(super) struct Run {
     /// The exceptions that were not to be retried. A rebuild tries again all the same.
     pub times_raised: u32,
     pub times_no_room: u32,
+    pub times_evicted: u8,
     /// When it first found no room for a cause that may pass: a disk at fault, or second copies that had yet to move.
     pub passing_shortage_since: Option<Time>,
     pub times_files_changed: u32,
@@ -484,6 +485,7 @@ impl Tasks {
             times_no_worker: 0,
             times_raised: 0,
             times_no_room: 0,
+            times_evicted: 0,
             passing_shortage_since: None,
             times_files_changed: 0,
             times_too_late: 0,

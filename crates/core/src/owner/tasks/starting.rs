@@ -26,8 +26,8 @@ use crate::services::Services;
 use crate::signal::Asker;
 use crate::timing::HICCUP;
 use crate::{
-    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Rank, Refusal,
-    ResultId, Seq, Stop, TaskSeq,
+    Answer, Attempt, AttemptId, Cause, Failure, Happening, Input, Message, Need, NodeId, Precedence, Rank,
+    Refusal, ResultId, Seq, Stop, TaskSeq,
 };
 
 /// Only this many of the tasks that wait for a result are considered for following its attempt.
@@ -241,10 +241,14 @@ pub(in crate::owner) fn hurry(state: &mut OwnerState, result: ResultId, rank: Ra
 pub(in crate::owner) fn hurry_task(
     state: &mut OwnerState,
     seq: TaskSeq,
-    rank: Rank,
+    mut rank: Rank,
     services: &mut Services,
 ) -> bool {
     let task = state.tasks.task(seq);
+    // Its own job's priority must not put it ahead of the job's other tasks.
+    if rank.priority <= Precedence::of(services.cx.accounts.priority_of(&task.template.job)) {
+        rank.priority = Precedence::default();
+    }
     let Some(run) = task.run.as_mut().filter(|run| run.inherited.raised_to(rank) != run.inherited) else {
         return false;
     };
@@ -571,6 +575,7 @@ fn send(
         follows: leader.map(|(_, attempt)| attempt),
         is_sole_reader,
         is_backup,
+        may_be_evicted: rule::may_be_evicted(task),
         supervision: task.run.as_ref().and_then(|run| run.supervision),
         ancestry: task.run.as_deref().and_then(poison::ancestry),
         rank: task.rank(),

@@ -3,14 +3,19 @@
 use std::collections::BTreeSet;
 
 use super::max_min::Ask;
-use crate::NodeId;
+use crate::{JobTerms, NodeId};
 
 /// A share may be one part in this many above or below its target.
 pub(super) const TOLERANCE: u64 = 10;
 
+/// The same while several accounts compete. All of one account's jobs may be above their targets, and all of another's below.
+pub(super) const TOLERANCE_BETWEEN_ACCOUNTS: u64 = 40;
+
 #[derive(Clone, Debug)]
 pub(super) struct Claim {
     pub ask: Ask,
+    pub terms: JobTerms,
+    pub tolerance: u64,
     /// The most that it may have, however much is free. See `Allocator::limit_to_fair_cpu`.
     pub limit: u64,
     /// What it should have.
@@ -41,7 +46,21 @@ pub(super) enum Step {
 impl Claim {
     pub fn new(ask: Ask) -> Self {
         let (target, deserved, deserves_room, held, occupied, nodes, awaited, past) = Default::default();
-        Self { ask, limit: u64::MAX, target, deserved, deserves_room, held, occupied, nodes, awaited, past }
+        let (terms, tolerance) = (JobTerms::default(), TOLERANCE);
+        Self {
+            ask,
+            terms,
+            tolerance,
+            limit: u64::MAX,
+            target,
+            deserved,
+            deserves_room,
+            held,
+            occupied,
+            nodes,
+            awaited,
+            past,
+        }
     }
 
     /// Whether it would use more than its fair share.
@@ -56,7 +75,7 @@ impl Claim {
             Step::RelieveShortage if self.deserves_room && self.held == self.occupied => {
                 self.held < self.target
             }
-            Step::RelieveShortage => self.held < self.target - self.target / TOLERANCE,
+            Step::RelieveShortage => self.held < self.target - self.target / self.tolerance,
         }
     }
 
@@ -65,7 +84,7 @@ impl Claim {
             Step::UseSurplus if self.held > self.ceiling() => self.held - self.target,
             // It gives a little more than its surplus, or the taker would collect a sliver from every job.
             Step::RelieveShortage if self.held > self.target => {
-                self.held - self.target + self.target / (2 * TOLERANCE)
+                self.held - self.target + self.target / (2 * self.tolerance)
             }
             _ => 0,
         }
@@ -74,7 +93,11 @@ impl Claim {
     /// How much of this room it takes: all if it can, so as to leave no sliver, and otherwise a worthwhile part.
     pub fn portion_of(&self, room: u64) -> u64 {
         let most = self.ceiling() - self.held;
-        if room <= most { room } else { (self.target - self.held).max(self.target / TOLERANCE).min(most) }
+        if room <= most {
+            room
+        } else {
+            (self.target - self.held).max(self.target / self.tolerance).min(most)
+        }
     }
 
     /// The job with the least is served first.
@@ -83,6 +106,6 @@ impl Claim {
     }
 
     fn ceiling(&self) -> u64 {
-        (self.target + self.target / TOLERANCE).min(self.ask.demand.max(self.target))
+        (self.target + self.target / self.tolerance).min(self.ask.demand.max(self.target))
     }
 }

@@ -29,14 +29,15 @@ pub(super) fn lend_idle_nodes(
     excluded: &BTreeSet<(JobId, NodeId)>,
     now: Time,
 ) -> impl Iterator<Item = (NodeId, Advice)> {
-    let submitters = claims.iter_mut().flat_map(|(claim, it)| it.iter_mut().map(move |each| (claim, each)));
+    let below_caps = claims.iter_mut().filter(|(_, it)| !it.is_at_cap);
+    let submitters = below_caps.flat_map(|(claim, it)| it.iter_mut().map(move |each| (claim, each)));
     let waiting = submitters.filter(|(_, (_, it))| it.waiting.is_some() && it.told.is_some());
     let mut waiting: Vec<_> = waiting
         .map(|(claim, (node, submitter))| Borrower { node, claim, submitter, offered: Vec::new() })
         .collect();
     waiting.sort_by_key(|it| (it.submitter.last_offer, it.allocated()));
     let (mut waiting, mut served) = (VecDeque::from(waiting), Vec::new());
-    for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.idle_beats >= IDLE_AFTER_BEATS) {
+    for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.is_idle()) {
         let Some(mut borrower) = next_borrower(&mut waiting, node, runner, excluded) else { continue };
         borrower.offered.push(node);
         (borrower.submitter.last_offer, runner.idle_beats) = (now, 0);
@@ -69,6 +70,12 @@ fn next_borrower<'a>(
         first(runner)
     })?;
     waiting.remove(index).inspect(|it| _ = runner.offered_to.insert((it.node, it.claim.clone())))
+}
+
+impl RunnerUsage {
+    pub(super) fn is_idle(&self) -> bool {
+        self.idle_beats >= IDLE_AFTER_BEATS
+    }
 }
 
 impl Borrower<'_> {
@@ -104,8 +111,14 @@ mod tests {
     fn waiting_claim(driver: NodeId) -> (ClaimId, Submitters) {
         let claim = ClaimId { job: JobId::of_driver(driver), pool: NodePool::Cpu };
         let (waiting, previous) = (Some(Resources::cpus(1)), Vec::new());
-        let report =
-            DemandReport { claim: claim.clone(), weight: UNIT, share: UNIT, cpu: UNIT, waiting, previous };
+        let report = DemandReport {
+            claim: claim.clone(),
+            claimant: Default::default(),
+            share: UNIT,
+            cpu: UNIT,
+            waiting,
+            previous,
+        };
         let mut submitters = Submitters::default();
         submitters.on_demand(driver, report);
         submitters.updates(&claim, &BTreeMap::new());

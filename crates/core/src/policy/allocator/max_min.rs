@@ -1,5 +1,9 @@
 //! Weighted max-min fair shares: no job gets more than it asks for, and the rest divide what is left by weight.
 
+use std::collections::BTreeMap;
+
+use crate::JobTerms;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ask {
     pub demand: u64,
@@ -41,6 +45,51 @@ pub(super) fn fair_shares_above(floors: &[u64], mut capacity: u64, asks: &[Ask])
     }
 }
 
+/// The same in two steps: between the accounts by their shares, and then between each account's jobs by their weights.
+pub(super) fn shares_by_account(
+    floors: &[u64],
+    capacity: u64,
+    asks: &[Ask],
+    terms: &[&JobTerms],
+) -> Vec<u64> {
+    let accounts = by_account(terms);
+    if accounts.len() == 1 {
+        return fair_shares_above(floors, capacity, asks);
+    }
+    let totals = accounts.iter().map(|jobs| {
+        let demand = jobs.iter().map(|&job| asks[job].demand.max(floors[job])).sum();
+        (pick(floors, jobs).iter().sum::<u64>(), Ask { demand, weight: terms[jobs[0]].share })
+    });
+    let (total_floors, totals): (Vec<_>, Vec<_>) = totals.unzip();
+    let mut shares = vec![0; asks.len()];
+    for (jobs, total) in accounts.iter().zip(fair_shares_above(&total_floors, capacity, &totals)) {
+        let within = fair_shares_above(&pick(floors, jobs), total, &pick(asks, jobs));
+        jobs.iter().zip(within).for_each(|(&job, share)| shares[job] = share);
+    }
+    shares
+}
+
+/// The asks, cut down so that no account asks for more than its cap.
+pub(super) fn capped(asks: &[Ask], terms: &[&JobTerms]) -> Vec<Ask> {
+    let mut capped = asks.to_vec();
+    for jobs in by_account(terms) {
+        let within = terms[jobs[0]].cap.into_iter().flat_map(|cap| fair_shares(cap, &pick(asks, &jobs)));
+        jobs.iter().zip(within).for_each(|(&job, share)| capped[job].demand = share);
+    }
+    capped
+}
+
+/// The indexes of each account's jobs.
+fn by_account(terms: &[&JobTerms]) -> Vec<Vec<usize>> {
+    let mut accounts = BTreeMap::<_, Vec<_>>::new();
+    terms.iter().enumerate().for_each(|(job, it)| accounts.entry(&it.account).or_default().push(job));
+    accounts.into_values().collect()
+}
+
+fn pick<T: Copy>(all: &[T], indexes: &[usize]) -> Vec<T> {
+    indexes.iter().map(|&index| all[index]).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -57,6 +106,14 @@ mod tests {
     #[test]
     fn what_a_modest_job_leaves_is_divided_by_weight() {
         assert_eq!(fair_shares(100, &asks([(500, 1), (10, 1), (500, 2)])), [30, 10, 60]);
+    }
+
+    #[test]
+    fn an_account_gets_no_more_for_having_more_jobs_or_heavier_ones() {
+        let [many, one] = ["many", "one"].map(|it| JobTerms { account: it.into(), ..JobTerms::default() });
+        let asks = asks([(500, 1_000), (500, 4_000), (500, 1)]);
+        assert_eq!(shares_by_account(&[0; 3], 100, &asks, &[&many, &many, &one]), [10, 40, 50]);
+        assert_eq!(shares_by_account(&[70, 0, 0], 100, &asks, &[&many, &many, &one]), [70, 0, 30]);
     }
 
     #[test]

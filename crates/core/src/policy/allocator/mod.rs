@@ -10,24 +10,32 @@
 //! | `partition`, `claim` | on which nodes |
 //! | `submitters` | who asks for it, and is told of it |
 //! | `lending` | nodes that are idle all the same |
+//! | `tiers` | what each priority leaves for the next |
+//! | `quotas` | how much of an account's cap each node may use |
+//! | `standing` | what people are told of all this |
 
 mod claim;
 mod lending;
 mod max_min;
 mod partition;
+mod quotas;
+mod standing;
 mod submitters;
+mod tiers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use max_min::{Ask, fair_shares};
+use max_min::{Ask, capped, shares_by_account};
 use partition::Partition;
+use quotas::{Allocated, Quotas};
 use submitters::Submitters;
+use tiers::RecentUse;
 
 use crate::{
-    Advice, ClaimId, DemandReport, JobId, Map, Member, NodeId, NodePool, Profile, Resources, Time, UNIT,
-    Usage,
+    Accounts, Advice, CapUse, ClaimId, DemandReport, JobId, JobTerms, Map, Member, NodeId, NodePool,
+    Priority, Profile, Resources, Time, UNIT, Usage,
 };
 
 /// After each rebalancing the allocator pauses this long for each node and claim, which bounds its part of the head's time.
@@ -39,8 +47,12 @@ const LEND_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Allocator {
     runners: Map<NodeId, RunnerUsage>,
     claims: BTreeMap<ClaimId, Submitters>,
-    /// Only those that have a claim.
-    pools: BTreeMap<NodePool, Partition>,
+    /// By tier and pool. Only those that have a claim.
+    pools: BTreeMap<(Priority, NodePool), Partition>,
+    /// If there are too many priorities, the tier that has all the lowest.
+    lowest_tier: Option<Priority>,
+    accounts: Arc<Accounts>,
+    quotas: Quotas,
     /// The nodes that each submitter has excluded for a job, if any. One submitter's word holds for the whole job.
     excluded_by: BTreeMap<NodeId, Vec<(JobId, NodeId)>>,
     /// Whether any input has changed since the last rebalancing.
@@ -61,6 +73,8 @@ struct RunnerUsage {
     idle_cpu: u64,
     in_use: Resources,
     idle_beats: u8,
+    running: Vec<(JobId, u64)>,
+    recent_use: RecentUse,
     /// The submitters that have had their turn to borrow it.
     offered_to: BTreeSet<(NodeId, ClaimId)>,
     told_weights: Vec<(JobId, u64)>,
@@ -68,19 +82,43 @@ struct RunnerUsage {
 
 impl RunnerUsage {
     fn new(profile: Arc<Profile>) -> Self {
-        let (in_use, idle_beats, offered_to, told_weights) = Default::default();
-        Self { idle_cpu: profile.resources.cpu, profile, in_use, idle_beats, offered_to, told_weights }
+        let (in_use, idle_beats, running, recent_use, offered_to, told_weights) = Default::default();
+        Self {
+            idle_cpu: profile.resources.cpu,
+            profile,
+            in_use,
+            idle_beats,
+            running,
+            recent_use,
+            offered_to,
+            told_weights,
+        }
     }
 }
 
 impl Allocator {
+    pub fn accounts(&self) -> &Arc<Accounts> {
+        &self.accounts
+    }
+
+    pub fn set_accounts(&mut self, accounts: Arc<Accounts>) {
+        (self.accounts, self.quotas.is_stale) = (accounts, true);
+        self.review_claims();
+    }
+
+    pub fn on_caps(&mut self, node: NodeId, uses: &[CapUse]) {
+        // Until every node has reported, a new head does not know how much of a cap is left.
+        self.has_predecessor |= !uses.is_empty() && self.next_rebalance == Time::default();
+        self.quotas.on_report(node, uses);
+    }
+
     pub fn on_roster_line(&mut self, line: &Member) {
         let Member { peer, profile: Some(profile), verdict: None } = line else { return };
         let (node, offer) = (peer.incarnation.node, &profile.resources);
         if !offer.runs_tasks() || self.runners.contains_key(&node) {
             return;
         }
-        for (_, partition) in self.pools.iter_mut().filter(|(pool, _)| pool.includes(offer)) {
+        for (_, partition) in self.pools.iter_mut().filter(|((_, pool), _)| pool.includes(offer)) {
             partition.add_node(node, capacity(offer));
         }
         self.runners.insert(node, RunnerUsage::new(profile.clone()));
@@ -90,11 +128,12 @@ impl Allocator {
     /// The node has died or left, and with it any job whose driver it had.
     pub fn on_gone(&mut self, node: NodeId) {
         self.remove_runner(node);
+        self.quotas.on_gone(node);
         self.set_excluded(node, Vec::new());
         let mut changed = Vec::new();
         for (claim, submitters) in &mut self.claims {
             if claim.job.driver() == node {
-                *submitters = Submitters::default();
+                submitters.clear();
             } else if submitters.remove(node).is_none() {
                 continue;
             }
@@ -126,12 +165,13 @@ impl Allocator {
         if usage.draining.is_some() {
             return self.remove_runner(node);
         }
+        self.note_use(node, &usage.running);
         let Some(runner) = self.runners.get_mut(&node) else { return };
         let offer = &runner.profile.resources;
         runner.idle_cpu = usage.idle_cpu.min(offer.cpu);
         runner.in_use.clone_from(&usage.resources_in_use);
         runner.idle_beats = if runner.idle_cpu > 0 { runner.idle_beats.saturating_add(1) } else { 0 };
-        for (pool, partition) in &mut self.pools {
+        for ((_, pool), partition) in &mut self.pools {
             let occupied = usage.long_tasks.iter().map(|(job, held)| (*job, share_held(pool, held, offer)));
             self.is_stale |= partition.set_occupied(node, occupied);
         }
@@ -144,7 +184,8 @@ impl Allocator {
         self.on_submitters_changed(claim.clone());
         // A task is cheapest on the node that submits it.
         previous.extend(self.runners.contains_key(&from).then_some(from));
-        if let Some(partition) = self.pools.get_mut(&claim.pool) {
+        let tier = self.claims.get(&claim).and_then(|it| it.tier);
+        if let Some(partition) = tier.and_then(|tier| self.pools.get_mut(&(tier, claim.pool))) {
             partition.prefer(claim.job, &previous);
         }
     }
@@ -158,7 +199,7 @@ impl Allocator {
     pub fn due(&self) -> Option<Time> {
         let has_news =
             self.is_stale || !self.claims_to_update.is_empty() || !self.runners_to_update.is_empty();
-        has_news.then_some(self.next_rebalance)
+        has_news.then_some(self.next_rebalance).or_else(|| Some(self.quotas.due()?.max(self.next_rebalance)))
     }
 
     /// Returns what should be sent now, and to whom.
@@ -170,28 +211,74 @@ impl Allocator {
                 self.rebalance();
             }
             self.update_runners(&mut advice);
+            advice.extend(self.quotas.review(&self.accounts, &self.allocated_to_capped(), now));
             self.update_submitters(&mut advice);
         }
         if now >= self.next_lending {
             self.next_lending = now + LEND_EVERY;
+            self.avoid_needless_preemption();
+            self.claims
+                .values_mut()
+                .for_each(|it| it.is_at_cap = self.quotas.saturated.contains(&it.terms.account));
             let excluded = self.excluded();
             advice.extend(lending::lend_idle_nodes(&mut self.runners, &mut self.claims, &excluded, now));
         }
         advice
     }
 
+    /// Brings the claim's terms up to date, and puts it in its tier.
     fn on_submitters_changed(&mut self, claim: ClaimId) {
-        let new = || new_partition(&claim.pool, &self.runners);
-        let (submitters, partition) =
-            (&self.claims[&claim], self.pools.entry(claim.pool.clone()).or_insert_with(new));
-        if submitters.is_empty() {
-            partition.remove_job(claim.job);
-            self.claims.remove(&claim);
-        } else {
-            partition.set_ask(claim.job, submitters.ask());
-            self.claims_to_update.insert(claim);
-        }
         self.is_stale = true;
+        let submitters = self.claims.get_mut(&claim).expect("it has had a report");
+        submitters.terms = self.accounts.terms(&submitters.claimant.account, submitters.claimant.priority);
+        let tier = self.lowest_tier.max(Some(submitters.terms.priority)).filter(|_| !submitters.is_empty());
+        let left = std::mem::replace(&mut submitters.tier, tier).filter(|&before| Some(before) != tier);
+        let mut former_nodes = Vec::new();
+        if let Some(partition) = left.and_then(|tier| self.pools.get_mut(&(tier, claim.pool.clone()))) {
+            former_nodes.extend(partition.grants_of(claim.job).map(|(node, _)| node));
+            partition.remove_job(claim.job);
+        }
+        let Some(tier) = tier else { return drop(self.claims.remove(&claim)) };
+        let entry = self.pools.entry((tier, claim.pool.clone()));
+        let partition = entry.or_insert_with_key(|key| new_partition(key, &self.runners));
+        partition.set_ask(claim.job, submitters.ask());
+        partition.set_terms(claim.job, &submitters.terms);
+        partition.prefer(claim.job, &former_nodes);
+        self.claims_to_update.insert(claim);
+    }
+
+    fn review_claims(&mut self) {
+        self.claims
+            .keys()
+            .cloned()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|it| self.on_submitters_changed(it));
+    }
+
+    fn claims_of(&self, job: JobId) -> impl Iterator<Item = &Submitters> {
+        let from = self.claims.range(ClaimId { job, pool: NodePool::Cpu }..);
+        from.take_while(move |(claim, _)| claim.job == job).map(|(_, submitters)| submitters)
+    }
+
+    /// The CPU that each job asks for with these of its claims, in all pools together.
+    fn cpu_asks(&self, is_counted: impl Fn(&Submitters) -> bool) -> BTreeMap<JobId, (Ask, &JobTerms)> {
+        let mut jobs = BTreeMap::new();
+        for (claim, it) in self.claims.iter().filter(|(_, it)| is_counted(it)) {
+            jobs.entry(claim.job).or_insert((Ask { demand: 0, ..it.ask() }, &it.terms)).0.demand += it.cpu();
+        }
+        jobs
+    }
+
+    fn allocated_to_capped(&self) -> Allocated {
+        let mut allocated = Allocated::new();
+        for (claim, submitters) in self.claims.iter().filter(|(_, it)| it.terms.cap.is_some() && it.cpu() > 0)
+        {
+            for (node, share) in self.pools[&key_of(claim, submitters)].grants_of(claim.job) {
+                *allocated.entry((node, submitters.terms.account.clone())).or_default() += share;
+            }
+        }
+        allocated
     }
 
     fn excluded(&self) -> BTreeSet<(JobId, NodeId)> {
@@ -213,40 +300,44 @@ impl Allocator {
     }
 
     fn rebalance(&mut self) {
-        self.limit_to_fair_cpu();
+        self.limit_tiers();
+        let tiers = self.pools.iter().filter(|((_, pool), _)| *pool == NodePool::Cpu);
+        for (tier, capacity) in tiers.map(|((tier, _), it)| (*tier, it.capacity())).collect::<Vec<_>>() {
+            self.limit_to_fair_cpu(tier, capacity);
+        }
         let excluded = self.excluded();
-        self.pools.retain(|pool, partition| {
+        self.pools.retain(|(tier, pool), partition| {
             partition.set_excluded(excluded.clone());
             partition.rebalance(|node| self.runners[&node].idle_cpu);
             for (job, node) in partition.take_changes() {
                 self.claims_to_update.insert(ClaimId { job, pool: pool.clone() });
                 self.runners_to_update.insert(node);
             }
-            self.claims.keys().any(|claim| claim.pool == *pool)
+            self.claims.iter().any(|(claim, it)| claim.pool == *pool && it.tier == Some(*tier))
         });
     }
 
     /// The tasks of every pool use the same CPUs. So a job that is alone in a pool must not have all its nodes, if
     /// that would give it more than its fair share of CPU.
-    fn limit_to_fair_cpu(&mut self) {
-        let Some(capacity) = self.pools.get(&NodePool::Cpu).map(Partition::capacity) else { return };
-        let mut jobs = BTreeMap::<JobId, Ask>::new();
-        for (claim, submitters) in &self.claims {
-            jobs.entry(claim.job).or_insert(Ask { demand: 0, ..submitters.ask() }).demand += submitters.cpu();
-        }
-        let shares = fair_shares(capacity, &jobs.values().copied().collect::<Vec<_>>());
-        let shares: Map<_, _> =
-            jobs.iter().zip(shares).map(|((&job, ask), fair)| (job, (fair, ask.demand))).collect();
-        for (claim, submitters) in &self.claims {
-            let (fair, wanted) = shares[&claim.job];
+    fn limit_to_fair_cpu(&mut self, tier: Priority, capacity: u64) {
+        let jobs = self.cpu_asks(|it| it.tier == Some(tier));
+        let (asks, terms): (Vec<_>, Vec<_>) = jobs.values().copied().unzip();
+        let allowed = capped(&asks, &terms);
+        let shares = shares_by_account(&vec![0; asks.len()], capacity, &allowed, &terms);
+        let indexes: Map<_, _> = jobs.into_keys().zip(0..).collect();
+        for (claim, submitters) in self.claims.iter().filter(|(_, it)| it.tier == Some(tier)) {
+            let index: usize = indexes[&claim.job];
+            let (fair, wanted) = (shares[index], asks[index].demand);
+            let is_capped = allowed[index].demand < wanted;
             // The pool of CPUs is fair by itself to a job that uses no other.
-            let is_exempt =
-                submitters.cpu() == 0 || (claim.pool == NodePool::Cpu && submitters.cpu() == wanted);
+            let is_exempt = submitters.cpu() == 0
+                || (claim.pool == NodePool::Cpu && submitters.cpu() == wanted && !is_capped);
             let limit = match fair < wanted && !is_exempt {
                 true => (u128::from(submitters.ask().demand) * u128::from(fair) / u128::from(wanted)) as u64,
                 false => u64::MAX,
             };
-            self.pools.get_mut(&claim.pool).expect("it has a claim").set_limit(claim.job, limit.max(1));
+            let partition = self.pools.get_mut(&key_of(claim, submitters)).expect("it has a claim");
+            partition.set_limit(claim.job, limit.max(1));
         }
     }
 
@@ -254,7 +345,7 @@ impl Allocator {
         for node in std::mem::take(&mut self.runners_to_update) {
             let Some(runner) = self.runners.get_mut(&node) else { continue };
             let mut weights = BTreeMap::<JobId, u64>::new();
-            let using_cpu = self.pools.iter().filter(|(pool, _)| **pool != NodePool::Workers);
+            let using_cpu = self.pools.iter().filter(|((_, pool), _)| *pool != NodePool::Workers);
             for (job, weight) in using_cpu.flat_map(|(_, partition)| partition.weights_on(node)) {
                 weights.entry(job).and_modify(|most| *most = weight.max(*most)).or_insert(weight);
             }
@@ -271,7 +362,7 @@ impl Allocator {
         for claim in std::mem::take(&mut self.claims_to_update) {
             let Some(submitters) = self.claims.get_mut(&claim) else { continue };
             // A submitter needs to know only how many tasks to keep there, and the fractions change far more often.
-            let grants = self.pools[&claim.pool].grants_of(claim.job);
+            let grants = self.pools[&key_of(&claim, submitters)].grants_of(claim.job);
             let allocation = grants.map(|(node, share)| (node, share.next_multiple_of(UNIT))).collect();
             let updates = submitters.updates(&claim, &allocation).into_iter();
             advice.extend(updates.map(|(node, update)| (node, Advice::Allocation(update))));
@@ -279,12 +370,15 @@ impl Allocator {
     }
 }
 
-fn new_partition(pool: &NodePool, runners: &Map<NodeId, RunnerUsage>) -> Partition {
+fn key_of(claim: &ClaimId, submitters: &Submitters) -> (Priority, NodePool) {
+    (submitters.tier.expect("it has a submitter"), claim.pool.clone())
+}
+
+fn new_partition(key: &(Priority, NodePool), runners: &Map<NodeId, RunnerUsage>) -> Partition {
     let mut partition = Partition::default();
-    let offers = runners.iter().map(|(&node, runner)| (node, &runner.profile.resources));
-    offers
-        .filter(|(_, offer)| pool.includes(offer))
-        .for_each(|(node, offer)| partition.add_node(node, capacity(offer)));
+    for (&node, runner) in runners.iter().filter(|(_, runner)| key.1.includes(&runner.profile.resources)) {
+        partition.add_node(node, runner.capacity_for(key));
+    }
     partition
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use super::max_min::Ask;
-use crate::{AllocationUpdate, ClaimId, DemandReport, NodeId, Resources, Time};
+use crate::{AllocationUpdate, ClaimId, Claimant, DemandReport, JobTerms, NodeId, Priority, Resources, Time};
 
 const SMALLEST_SAMPLE: usize = 8;
 
@@ -18,7 +18,12 @@ type Grants = BTreeMap<NodeId, u64>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Submitters {
-    weight: u64,
+    pub claimant: Claimant,
+    pub terms: JobTerms,
+    /// The tier whose partition has the claim.
+    pub tier: Option<Priority>,
+    /// Whether its account can use its whole cap without more nodes.
+    pub is_at_cap: bool,
     by_node: BTreeMap<NodeId, Submitter>,
     /// The sums of their reports.
     share: u64,
@@ -42,11 +47,11 @@ impl Submitters {
     pub fn on_demand(
         &mut self,
         from: NodeId,
-        DemandReport { weight, share, cpu, waiting, .. }: DemandReport,
+        DemandReport { claimant, share, cpu, waiting, .. }: DemandReport,
     ) {
         let before = self.remove(from).unwrap_or_default();
         if share > 0 {
-            (self.weight, self.share, self.cpu) = (weight, self.share + share, self.cpu + cpu);
+            (self.claimant, self.share, self.cpu) = (claimant, self.share + share, self.cpu + cpu);
             self.by_node.insert(from, Submitter { share, cpu, waiting, ..before });
         }
     }
@@ -66,8 +71,17 @@ impl Submitters {
         self.by_node.is_empty()
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.by_node.values().any(|submitter| submitter.waiting.is_some())
+    }
+
+    /// The job has ended.
+    pub fn clear(&mut self) {
+        *self = Self { tier: self.tier, ..Self::default() };
+    }
+
     pub fn ask(&self) -> Ask {
-        Ask { demand: self.share, weight: self.weight.max(1) }
+        Ask { demand: self.share, weight: self.claimant.weight.max(1) }
     }
 
     /// The CPU that the tasks would really use.

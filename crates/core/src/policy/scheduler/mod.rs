@@ -25,6 +25,7 @@ use super::demand::wants_of;
 use super::failures::{Evidence, Failures};
 use super::fleet::Fleet;
 use super::health::Reason;
+use super::job_lanes::JobLanes;
 use super::lanes::{Lane, LaneDemand, Lanes, Outstanding, Turn};
 use super::locality::Locality;
 use super::platforms::Platforms;
@@ -36,8 +37,8 @@ use super::stragglers::Stragglers;
 use crate::membership::Suspicion;
 use crate::timing::{PING_AFTER, TICK};
 use crate::{
-    AllocationUpdate, AttemptId, ClaimId, DemandReport, Exclusion, JobId, Load, Map, NodeId, NodePool,
-    Outcome, ProcessId, Profile, Resources, Symptom, Template, Time,
+    Accounts, AllocationUpdate, AttemptId, ClaimId, DemandReport, Exclusion, Job, JobId, Load, NodeId,
+    NodePool, Outcome, ProcessId, Profile, Resources, Symptom, Template, Time,
 };
 
 /// So many of the lanes on a node stand for all of them, since a window can be thousands deep.
@@ -55,8 +56,7 @@ pub(crate) struct Scheduler {
     affinities: Affinities,
     fleet: Fleet,
     claims: Claims,
-    /// The CPU that each job's outstanding lanes need. Workers of several jobs may submit from one node.
-    cpu_by_job: Map<JobId, u64>,
+    jobs: JobLanes,
     rotation: Rotation,
     absentees: Absentees,
     stragglers: Stragglers,
@@ -94,7 +94,7 @@ impl Scheduler {
             affinities: Affinities::default(),
             fleet: Fleet::new(me),
             claims: Claims::default(),
-            cpu_by_job: Map::default(),
+            jobs: JobLanes::default(),
             rotation: Rotation::default(),
             absentees: Absentees::default(),
             stragglers: Stragglers::default(),
@@ -120,7 +120,7 @@ impl Scheduler {
         if let Some(LaneDemand { pool, wants }) = &demand {
             self.claims.demand(&template.job, pool, now).on_lane_started(*wants);
         }
-        *self.cpu_by_job.entry(template.job.id).or_default() += template.needs.weight();
+        self.jobs.add(node, template);
         self.fleet.add_lane(node, &template.needs, now);
         self.fleet.on_sent(node, template.job.id, now);
         self.on_routed_lane_started(node, template, now);
@@ -620,6 +620,16 @@ impl Scheduler {
         self.claims.add_driver(job, now);
     }
 
+    /// The driver's account is now known.
+    pub fn enrol(&mut self, job: &Job, now: Time) {
+        self.claims.demand(job, &NodePool::Cpu, now);
+    }
+
+    pub fn set_accounts(&mut self, accounts: &Arc<Accounts>) {
+        self.jobs.set_accounts(accounts);
+        self.ready.unpark_all();
+    }
+
     pub fn on_allocation(&mut self, update: AllocationUpdate) -> Option<DemandReport> {
         self.claims.on_allocation(update, &mut self.fleet)
     }
@@ -773,11 +783,7 @@ impl Scheduler {
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }
-        let cpu = self.cpu_by_job.get_mut(&template.job.id).expect("its lane was counted");
-        *cpu -= template.needs.weight();
-        if *cpu == 0 {
-            self.cpu_by_job.remove(&template.job.id);
-        }
+        self.jobs.remove(node, template);
     }
 }
 

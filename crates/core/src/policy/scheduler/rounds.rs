@@ -17,7 +17,7 @@ use crate::policy::locality::{self, Advice, HasCopy, Kind, WORTH_WAITING_FOR_BYT
 use crate::policy::ready::{QueueId, ReadyQueue, ReadyTask, Ticket};
 use crate::policy::runner_state::Request;
 use crate::policy::task_times::TaskTimes;
-use crate::{ClaimId, NodeId, Template, Time, UNIT};
+use crate::{ClaimId, NodeId, Precedence, Template, Time};
 
 /// A window holds about this much work for each CPU, beyond what is running.
 pub(super) const WINDOW_US: u64 = 4_000;
@@ -35,8 +35,9 @@ pub(crate) struct Round {
     now: Time,
 }
 
-/// Its place in the rotation, its job's use of CPU, its first task, and which queue it is. It may be one for a particular node.
-type OpenQueue = (Reverse<(Option<Time>, u64)>, Ticket, QueueId, Option<NodeId>);
+/// Its priority, its place in the rotation, its job's use of CPU, its first task, and which queue it is.
+/// It may be one for a particular node.
+type OpenQueue = (Reverse<(Reverse<Precedence>, Option<Time>, (u64, u64))>, Ticket, QueueId, Option<NodeId>);
 
 /// A node with room for a task, and the constraints under which it was chosen.
 pub(crate) struct Choice {
@@ -70,12 +71,14 @@ impl Scheduler {
         for (id, queue) in self.ready.queues() {
             if self.best(queue).is_some() {
                 open.push(self.turn_of(id, None, queue.first()));
-            } else if !self.fleet.can_run(&queue.first().template.needs, |_| true) {
-                closed.push(id);
+            } else if !self.could_ever_run(&queue.first().template) {
+                closed.push((id, queue.first().template.job.clone()));
             }
         }
-        for id in closed {
-            self.ready.park(id, now, |needs| self.fleet.can_run(needs, |_| true));
+        for (id, job) in closed {
+            self.ready.park(id, now, |needs| {
+                !self.jobs.is_over_cap(&job, needs) && self.fleet.can_run(needs, |_| true)
+            });
             open.extend(self.reopen(id, None));
         }
         open.extend(self.open_node_queues());
@@ -261,14 +264,20 @@ impl Scheduler {
         self.fleet.runner(node).is_some_and(|runner| runner.fits(request) && runner.suits(request))
     }
 
+    fn could_ever_run(&self, Template { job, needs, .. }: &Template) -> bool {
+        !self.jobs.is_over_cap(job, needs) && self.fleet.can_run(needs, |_| true)
+    }
+
     fn turn_of(&self, id: QueueId, only: Option<NodeId>, first: &ReadyTask) -> OpenQueue {
-        let cpu = self.cpu_by_job.get(&id.job).copied().unwrap_or(0);
-        let used = cpu.saturating_mul(UNIT) / first.template.job.weight.max(1);
-        (Reverse((self.rotation.place_of(id), used)), first.ticket, id, only)
+        let (priority, used) = self.jobs.turn_of(&first.template.job, first.ticket.rank.priority);
+        (Reverse((priority, self.rotation.place_of(id), used)), first.ticket, id, only)
     }
 
     pub(super) fn best(&self, queue: &ReadyQueue) -> Option<NodeId> {
         let task @ ReadyTask { ticket, template, .. } = queue.first();
+        if self.jobs.is_over_cap(&template.job, &template.needs) {
+            return None;
+        }
         // It needs no room in the window, which other tasks could keep full. Its pool sends one call at a time.
         if let Some(home) = self.home_of(template, task.constraints()) {
             return (!home.is_suspect).then_some(home.node);
@@ -299,7 +308,9 @@ impl Scheduler {
             inherits_resources: ticket.rank.inherits_resources,
             ..self.request(template, &claim)
         };
-        let best = self.fleet.best(request);
+        let past_others =
+            || self.jobs.past_other_lanes(&template.job, ticket.rank.priority, request, &self.fleet);
+        let best = self.fleet.best(request).or_else(past_others);
         let would_wait =
             || best.and_then(|it| self.fleet.runner(it)).is_none_or(|it| !it.has_cpu_for(request));
         let best = self.fleet.for_trial(template, request).filter(|_| would_wait()).or(best);
@@ -347,7 +358,7 @@ pub(super) fn constrained<'a>(
 mod tests {
     use super::*;
     use crate::fixtures::{at_ms, profile, template};
-    use crate::{ProcessId, Rank, Resources, Seq, TaskSeq};
+    use crate::{ProcessId, Rank, Resources, Seq, TaskSeq, UNIT};
 
     #[test]
     fn the_queue_with_the_most_urgent_task_comes_first() {

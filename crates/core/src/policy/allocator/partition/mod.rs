@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use smallvec::SmallVec;
 
-use super::claim::{Claim, Step, TOLERANCE};
-use super::max_min::{Ask, fair_shares, fair_shares_above};
-use crate::{JobId, Map, NodeId, UNIT};
+use super::claim::{Claim, Step, TOLERANCE, TOLERANCE_BETWEEN_ACCOUNTS};
+use super::max_min::{Ask, fair_shares, shares_by_account};
+use crate::{JobId, JobTerms, Map, NodeId, UNIT};
 
 /// A job's target is up to this much more than its long tasks occupy, so that its other tasks are not stuck behind them.
 /// A job that is over its fair share gets that only if it is spare, or it would start one more long task after another.
@@ -88,9 +88,47 @@ impl Partition {
         self.capacity
     }
 
+    /// A higher tier has taken some of the node, or has given it back. Returns whether that is news.
+    pub fn set_capacity(&mut self, node: NodeId, capacity: u64) -> bool {
+        let Some(host) = self.hosts.get(&node).filter(|host| host.capacity != capacity) else { return false };
+        let held = host.capacity - host.free;
+        let shrink = |amount: u64| amount * capacity.min(held) / held;
+        for Grant { job, held, occupied, expiring } in host.grants.clone() {
+            let [held, occupied, expiring] = [held, occupied, expiring].map(shrink);
+            self.set(node, Grant { job, held, occupied, expiring });
+        }
+        let host = self.hosts.get_mut(&node).expect("it was just found");
+        self.capacity = self.capacity + capacity - host.capacity;
+        (host.free, host.capacity) = (host.free + capacity - host.capacity, capacity);
+        true
+    }
+
+    pub fn free_on(&self, node: NodeId) -> u64 {
+        self.hosts.get(&node).map_or(0, |host| host.free)
+    }
+
+    /// Takes about this much from the jobs on such nodes, and has none prefer those. Returns whether it took any.
+    pub fn vacate(&mut self, amount: u64, is_unwanted: impl Fn(NodeId) -> bool) -> bool {
+        let hosts = self.hosts.iter().filter(|(node, host)| !host.grants.is_empty() && is_unwanted(**node));
+        let grants = hosts.flat_map(|(&node, host)| host.grants.iter().map(move |&grant| (node, grant)));
+        let mut taken = 0;
+        for (node, grant) in grants.filter(|(_, grant)| grant.occupied == 0).collect::<Vec<_>>() {
+            if taken + grant.held.min(self.claims[&grant.job].ask.demand) <= amount {
+                taken += grant.held;
+                self.set(node, Grant::none(grant.job));
+            }
+        }
+        self.claims.values_mut().for_each(|claim| claim.past.retain(|&node| !is_unwanted(node)));
+        taken > 0
+    }
+
     pub fn set_ask(&mut self, job: JobId, ask: Ask) {
         self.claims.entry(job).or_insert_with(|| Claim::new(ask));
         self.update_claim(job, |claim| claim.ask = ask);
+    }
+
+    pub fn set_terms(&mut self, job: JobId, terms: &JobTerms) {
+        self.update_claim(job, |claim| claim.terms.clone_from(terms));
     }
 
     pub fn set_limit(&mut self, job: JobId, limit: u64) {
@@ -238,7 +276,8 @@ impl Partition {
         let floor =
             |it: &Claim| it.occupied + it.ask.demand.saturating_sub(it.occupied).clamp(1, BESIDE_LONG_TASKS);
         let floors: Vec<_> = claims().map(|it| if it.occupied > 0 { floor(it) } else { 0 }).collect();
-        let shares = fair_shares_above(&floors, self.capacity, &asks);
+        let terms: Vec<_> = claims().map(|it| &it.terms).collect();
+        let shares = shares_by_account(&floors, self.capacity, &asks, &terms);
 
         // A job reports at once only when its demand doubles. So if there is room, it gets enough to last until then.
         let headroom = |(it, &share): (&Claim, &u64)| Ask {
@@ -248,13 +287,17 @@ impl Partition {
         let spare = self.capacity.saturating_sub(shares.iter().sum());
         let extras = fair_shares(spare, &claims().zip(&shares).map(headroom).collect::<Vec<_>>());
 
-        let deserved = fair_shares(self.capacity, &asks);
+        let deserved = shares_by_account(&vec![0; jobs.len()], self.capacity, &asks, &terms);
+        // An idle driver asks for one unit.
+        let mut busy = claims().filter(|it| it.ask.demand > 1).map(|it| &it.terms.account);
+        let has_rivals = busy.next().is_some_and(|first| busy.any(|other| other != first));
+        let tolerance = if has_rivals && spare == 0 { TOLERANCE_BETWEEN_ACCOUNTS } else { TOLERANCE };
         for (index, &job) in jobs.iter().enumerate() {
             let (deserved, occupied) = (deserved[index], self.claims[&job].occupied);
             let is_satisfied = deserved >= asks[index].demand;
             self.update_claim(job, |claim| {
                 claim.target = shares[index] + extras[index];
-                claim.deserved = deserved;
+                (claim.deserved, claim.tolerance) = (deserved, tolerance);
                 claim.deserves_room = is_satisfied || occupied < deserved;
             });
             if !is_satisfied && occupied > deserved + deserved / TOLERANCE {
@@ -350,7 +393,7 @@ impl Partition {
         // What no job takes is used by those on the node, so it must be too little to matter to them either.
         let users = host.grants.iter().map(|grant| &self.claims[&grant.job]).filter(|it| it.is_limited());
         let smallest_target = users.map(|it| it.target).fold(claim.target, u64::min);
-        let is_sliver = portion < (smallest_target / TOLERANCE).min(host.capacity / 2);
+        let is_sliver = portion < (smallest_target / claim.tolerance).min(host.capacity / 2);
         let can_do_without = step == Step::UseSurplus;
         if portion == 0 || (is_sliver && can_do_without && !claim.nodes.contains(&node)) {
             return false;

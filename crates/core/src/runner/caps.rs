@@ -1,0 +1,159 @@
+//! This node's part of each capped account's CPU, which the head sets (`policy/allocator/quotas.rs`).
+//!
+//! Invariant: no task starts while that would take its account past its quota here. The quota stands while there is no head.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Runner;
+use super::pool::{LONG_TASK, Pool};
+use super::slot::Slot;
+use super::slots::Slots;
+use super::worker::Worker;
+use crate::context::Context;
+use crate::{Accounts, CapUse, Effect, Time, ToHead};
+
+/// What was wanted is still asked for during this time, since the next task may be on its way.
+const WANTED_FOR: Duration = Duration::from_millis(100);
+
+/// Submitters are told of a quota for this long after it has held a task back. They would otherwise send that task again.
+const LIMITS_FOR: Duration = Duration::from_secs(1);
+
+/// A change that holds up no task here is reported at most this often, since every node may have one all the time.
+const REPORT_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Caps {
+    accounts: BTreeMap<Arc<str>, Quota>,
+    /// As of the last poll. Every heartbeat has them.
+    pub uses: Vec<CapUse>,
+    /// What the head was last told between heartbeats, and when.
+    reported: (Vec<CapUse>, Time),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Quota {
+    cpu: u64,
+    /// How many of the running and queued attempts need each amount of CPU.
+    attempts: BTreeMap<u64, u64>,
+    /// The most that they have lately needed in all and singly, and when.
+    peak: (u64, u64, Time),
+    /// When it last held an attempt back, if that was lately.
+    limited_at: Option<Time>,
+}
+
+impl Quota {
+    fn needed(&self) -> u64 {
+        self.attempts.iter().map(|(cpu, count)| cpu * count).sum()
+    }
+}
+
+impl Caps {
+    pub fn add(&mut self, account: &Arc<str>, cpu: u64) {
+        *self.accounts.entry(account.clone()).or_default().attempts.entry(cpu).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, account: &str, cpu: u64) {
+        let attempts = &mut self.accounts.get_mut(account).expect("it was added before").attempts;
+        let count = attempts.remove(&cpu).expect("it was added before");
+        attempts.extend((count > 1).then_some((cpu, count - 1)));
+    }
+
+    pub fn drop_uncapped(&mut self, accounts: &Accounts) {
+        self.accounts.retain(|account, _| accounts.cap_of(account).is_some());
+    }
+
+    /// The account's quota, if that is holding its attempts back.
+    pub fn limit_on(&self, account: &str) -> Option<u64> {
+        self.accounts
+            .get(account)
+            .filter(|it| it.limited_at.is_some() || it.needed() > it.cpu)
+            .map(|it| it.cpu)
+    }
+
+    /// The CPU that attempts need and may not have.
+    pub fn held_back(&self) -> u64 {
+        self.accounts.values().map(|it| it.needed().saturating_sub(it.cpu)).sum()
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        self.accounts.values().any(|it| it.peak.0 > 0 || it.limited_at.is_some())
+    }
+}
+
+/// The quota of the task's account, and how much its tasks are using. `None` if no cap applies to the task.
+pub(super) fn quota_and_use(slot: &Slot, slots: &Slots, pool: &Pool) -> Option<(u64, u64)> {
+    let account = slot.class.capped.as_ref().filter(|_| slot.template.needs.cpu > 0)?;
+    let quota = slots.demand.classes.caps.accounts.get(account).map_or(0, |it| it.cpu);
+    Some((quota, cpu_in_use(account, pool)))
+}
+
+pub(super) fn cpu_in_use(account: &str, pool: &Pool) -> u64 {
+    let grants = pool.running.iter().filter_map(|&process| pool.get(process)?.grant.as_ref());
+    grants.filter(|it| *it.job.account == *account).map(|it| it.needs.cpu).sum()
+}
+
+/// The CPU that the account could soon have here, if its quota allowed.
+fn cpu_within_reach(account: &Arc<str>, pool: &Pool, cx: &Context) -> u64 {
+    let priority = cx.accounts.terms(account, None).priority;
+    let stays = |worker: &Worker| match cx.accounts.priority_of(&worker.job).cmp(&priority) {
+        Ordering::Greater => true,
+        Ordering::Equal => worker.job.account != *account && worker.own_time(cx.now) >= LONG_TASK,
+        Ordering::Less => false,
+    };
+    pool.offer.cpu.saturating_sub(pool.held_by(stays).cpu)
+}
+
+impl Runner {
+    pub fn set_quota(&mut self, account: Arc<str>, cpu: u64, cx: &Context) {
+        if cx.accounts.cap_of(&account).is_some() {
+            self.slots.demand.classes.caps.accounts.entry(account).or_default().cpu = cpu;
+            self.slots.demand.refresh();
+        }
+    }
+
+    /// Whether a blocked task may have its CPU back. With no head its node cannot get more quota, and it cannot move.
+    /// So it may then go on beyond the quota, if none of its account's other tasks is running here.
+    pub(super) fn may_resume_within_cap(&self, slot: &Slot, cx: &Context) -> bool {
+        quota_and_use(slot, &self.slots, &self.pool).is_none_or(|(quota, used)| {
+            used + slot.template.needs.cpu <= quota || (used == 0 && !cx.is_roster_current)
+        })
+    }
+
+    /// Tells the head at once of a change that a task here or on another node may be waiting for.
+    pub(super) fn report_caps(&mut self, cx: &mut Context) {
+        let Caps { accounts, uses, reported: (reported, reported_at) } = &mut self.slots.demand.classes.caps;
+        if accounts.is_empty() && uses.is_empty() && reported.is_empty() {
+            return;
+        }
+        let now = cx.now;
+        uses.clear();
+        accounts.retain(|account, it| {
+            let needed = it.needed().min(self.pool.offer.cpu);
+            if needed >= it.peak.0 || now - it.peak.2 >= WANTED_FOR {
+                it.peak = (needed, it.attempts.keys().next_back().copied().unwrap_or(0), now);
+            }
+            it.limited_at =
+                if needed > it.cpu { Some(now) } else { it.limited_at.filter(|&at| now - at < LIMITS_FOR) };
+            let ((wanted, widest, _), held) = (it.peak, it.cpu.max(cpu_in_use(account, &self.pool)));
+            if held + wanted > 0 {
+                let usable =
+                    if wanted > 0 { wanted.min(cpu_within_reach(account, &self.pool, cx)) } else { 0 };
+                uses.push(CapUse { account: account.clone(), quota: it.cpu, held, wanted, usable, widest });
+            }
+            held + wanted > 0 || it.limited_at.is_some() || !it.attempts.is_empty()
+        });
+        let is_covered = |it: &CapUse, told: &CapUse| {
+            (&it.account, it.quota, it.held) == (&told.account, told.quota, told.held)
+                && it.wanted <= it.quota.max(told.wanted)
+        };
+        let is_urgent = uses.len() != reported.len()
+            || !uses.iter().zip(&*reported).all(|(it, told)| is_covered(it, told));
+        if is_urgent || (uses != reported && now - *reported_at >= REPORT_EVERY) {
+            (*reported, *reported_at) = (uses.clone(), now);
+            cx.effects.push(Effect::ToHead(ToHead::Caps(uses.clone())));
+        }
+    }
+}

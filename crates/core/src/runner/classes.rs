@@ -1,0 +1,138 @@
+//! Each attempt's priority and cap, and how busy that makes the node for each submitter.
+//!
+//! To a submitter, the CPU that it could pre-empt is free, and the CPU beyond its account's quota is taken. So it places
+//! and recalls its tasks by the usual rules, whether or not there is a head.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Runner;
+use super::caps::Caps;
+use crate::context::Context;
+use crate::{Accounts, Job, NodeId, Precedence};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Class {
+    /// Its job's priority, or the one that it has inherited.
+    pub precedence: Precedence,
+    /// Its account, if that has a cap.
+    pub capped: Option<Arc<str>>,
+}
+
+impl Default for Class {
+    fn default() -> Self {
+        Self { precedence: Precedence::ORDINARY, capped: None }
+    }
+}
+
+impl Class {
+    pub fn of(job: &Job, inherited: Precedence, accounts: &Accounts) -> Self {
+        Self {
+            precedence: Precedence::of(accounts.priority_of(job)).max(inherited),
+            capped: accounts.cap_of(&job.account).map(|_| job.account.clone()),
+        }
+    }
+}
+
+/// The CPU that the running and queued attempts need.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Classes {
+    /// Most attempts are of the default class, and cost only this sum.
+    ordinary: u64,
+    others: BTreeMap<(Class, NodeId), u64>,
+    pub caps: Caps,
+}
+
+impl Classes {
+    pub fn add(&mut self, submitter: NodeId, class: &Class, cpu: u64) {
+        if *class == Class::default() {
+            self.ordinary += cpu;
+        } else if cpu > 0 {
+            *self.others.entry((class.clone(), submitter)).or_default() += cpu;
+            class.capped.iter().for_each(|account| self.caps.add(account, cpu));
+        }
+    }
+
+    pub fn remove(&mut self, submitter: NodeId, class: &Class, cpu: u64) {
+        if *class == Class::default() {
+            self.ordinary -= cpu;
+        } else if cpu > 0 {
+            let key = (class.clone(), submitter);
+            let left = self.others.get_mut(&key).expect("it was added before");
+            *left -= cpu;
+            if *left == 0 {
+                self.others.remove(&key);
+            }
+            class.capped.iter().for_each(|account| self.caps.remove(account, cpu));
+        }
+    }
+
+    pub fn has_any_below(&self, precedence: Precedence) -> bool {
+        (self.ordinary > 0 && Precedence::ORDINARY < precedence)
+            || self.others.first_key_value().is_some_and(|((lowest, _), _)| lowest.precedence < precedence)
+    }
+
+    pub fn highest(&self) -> Precedence {
+        let ordinary = (self.ordinary > 0).then_some(Precedence::ORDINARY);
+        ordinary.max(self.others.last_key_value().map(|((class, _), _)| class.precedence)).unwrap_or_default()
+    }
+
+    /// The CPU that a submitter should leave to others. `own` is what all its attempts need, and `latest` the class of the last.
+    ///
+    /// One that submits for several jobs is told what holds for the lowest, and makes its own allowance for the others.
+    pub fn taken_from(&self, submitter: NodeId, own: u64, latest: &Class, cpus: u64) -> u64 {
+        if self.others.is_empty() && *latest == Class::default() {
+            return self.ordinary - own;
+        }
+        let its = || self.others.iter().filter(|((_, node), _)| *node == submitter);
+        let (ordinary, own_ordinary) = (Class::default(), own - its().map(|(_, cpu)| cpu).sum::<u64>());
+        let classes = its().map(|((class, _), _)| class).chain((own_ordinary > 0).then_some(&ordinary));
+        let lowest = classes.min().unwrap_or(latest);
+
+        let mut by_account = BTreeMap::<_, u64>::new();
+        let rivals =
+            self.others.iter().filter(|((_, node), _)| *node != submitter).map(|((it, _), &cpu)| (it, cpu));
+        for (class, cpu) in rivals.chain([(&ordinary, self.ordinary - own_ordinary)]) {
+            // Pre-empting a task of the same capped account would not free any quota.
+            if class.precedence >= lowest.precedence
+                || (class.capped.is_some() && class.capped == lowest.capped)
+            {
+                *by_account.entry(&class.capped).or_default() += cpu;
+            }
+        }
+        let limit = |account: &Option<Arc<str>>| self.caps.limit_on(account.as_ref()?);
+        let taken: u64 =
+            by_account.iter().map(|(it, &cpu)| limit(it).map_or(cpu, |most| cpu.min(most))).sum();
+        let Some(quota) = limit(&lowest.capped) else { return taken };
+        taken.max(cpus.saturating_sub(quota) + by_account.get(&lowest.capped).unwrap_or(&0))
+    }
+}
+
+impl Runner {
+    /// The policy has changed, for the attempts that are here already too.
+    pub fn on_accounts_changed(&mut self, cx: &Context) {
+        self.slots.queue.set_accounts(&cx.accounts, cx.now);
+        self.slots
+            .find(|_, _| true)
+            .into_iter()
+            .for_each(|id| _ = self.slots.promote(id, Default::default(), cx));
+        self.slots.demand.classes.caps.drop_uncapped(&cx.accounts);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::UNIT;
+
+    #[test]
+    fn a_submitter_is_told_only_of_the_attempts_that_it_cannot_preempt() {
+        let class = |priority| Class { precedence: Precedence::of(priority), capped: None };
+        let mut classes = Classes::default();
+        for (node, priority, cpus) in [(1, -1, 1), (2, 0, 2), (3, 5, 4)] {
+            classes.add(NodeId(node), &class(priority), cpus * UNIT);
+        }
+        let told = |priority| classes.taken_from(NodeId(9), 0, &class(priority), 8 * UNIT) / UNIT;
+        assert_eq!([-1, 0, 5, 6].map(told), [7, 6, 4, 0]);
+    }
+}
