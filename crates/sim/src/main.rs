@@ -45,6 +45,9 @@ struct Kind {
     /// Run long tasks that write files, under long silences.
     #[arg(long)]
     writers: bool,
+    /// Give the drivers priorities and caps.
+    #[arg(long)]
+    accounts: bool,
 }
 
 impl Kind {
@@ -52,6 +55,7 @@ impl Kind {
         match self {
             Self { doubts: true, .. } => Plan::with_doubts,
             Self { writers: true, .. } => Plan::with_writers,
+            Self { accounts: true, .. } => Plan::with_accounts,
             _ => Plan::from_seed,
         }
     }
@@ -93,10 +97,7 @@ fn run_seeds(
     let (run, failed) = (sweep.seeds_run, sweep.failures.len());
     writeln!(out, "{run} seeds, {failed} failed, in {:.1?} on {threads} threads", began.elapsed())?;
     if let Some((seed, _)) = sweep.failures.first() {
-        writeln!(
-            out,
-            "See why with `tenure-sim replay {seed}`, and `--doubts` or `--writers` if this run had it."
-        )?;
+        writeln!(out, "See why with `tenure-sim replay {seed}`, and the same kind of plan.")?;
     }
     Ok(failed == 0)
 }

@@ -46,6 +46,7 @@ impl Stragglers {
             outcome,
             Outcome::HandedBack
                 | Outcome::Unconfinable { .. }
+                | Outcome::Evicted
                 | Outcome::InputMissing
                 | Outcome::NoRoom(_)
                 | Outcome::WorkerDied(Exit::SIGSTOP)

@@ -8,11 +8,12 @@ mod random;
 mod workload;
 mod writers;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use program::*;
 use tenure_core::timing::REMEMBRANCE;
-use tenure_core::{Platform, Resources};
+use tenure_core::{Accounts, Platform, Resources};
 
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -25,6 +26,8 @@ pub struct Plan {
     pub faults: Vec<(Duration, Fault)>,
     /// How long a fault may lie in wait for the cluster to be in the middle of something.
     pub ambush: Duration,
+    /// Every head's policy. A driver's account, if it has one, is named after its slot.
+    pub accounts: Arc<Accounts>,
 }
 
 impl Plan {

@@ -14,6 +14,9 @@ use crate::{BackupRule, TaskId};
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
 
+/// A task that has been killed this often for higher priorities is left to finish, or it might never do so.
+const EVICTIONS_LIMIT: u8 = 3;
+
 /// Why a task is sent back to wait for its inputs, or is to have a second attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::owner) enum Reason {
@@ -112,6 +115,12 @@ fn may_be_confined(task: &Task) -> bool {
 /// Whether a second attempt may be started beside one that is merely late.
 pub(in crate::owner) fn may_race(task: &Task) -> bool {
     task.template.backup == BackupRule::IfLate && !task.has_submitted
+}
+
+/// Whether its next attempt may be killed to make room for a higher priority.
+pub(in crate::owner) fn may_be_evicted(task: &Task) -> bool {
+    task.template.backup != BackupRule::Never
+        && task.run.as_ref().is_some_and(|run| run.times_evicted < EVICTIONS_LIMIT)
 }
 
 /// How many times the task runs again after its worker's death, or after an exception that it has asked to have retried.
