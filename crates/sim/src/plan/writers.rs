@@ -27,7 +27,7 @@ impl Plan {
             ..Pace::default()
         };
         let ambush = if rng.bool() { SPAN / 20 } else { Duration::ZERO };
-        Self { pace, seed: rng.u64(..), nodes, faults, ambush }
+        Self { pace, seed: rng.u64(..), nodes, faults, ambush, accounts: Default::default() }
     }
 }
 
