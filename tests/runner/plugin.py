@@ -92,3 +92,10 @@ def take(file: IO[bytes], core: int) -> bool:
     except (BlockingIOError, PermissionError):
         return False
     return True
+
+
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Puts a failure in the log at once, since the summary may be a quarter of an hour away."""
+    if report.failed and hasattr(report, "node"):  # Only the process that gathers the reports has that.
+        ending = "\n".join(report.longreprtext.splitlines()[-40:])
+        print(f"\nFailed just now: {report.nodeid}\n{ending}\n", flush=True)
