@@ -128,7 +128,7 @@ fn member() -> Member {
 }
 
 fn template() -> Arc<Template> {
-    let job = Arc::new(Job { id: JobId::of_driver(NODE), weight: UNIT, setup: blob() });
+    let job = Arc::new(Job { setup: blob(), ..Job::new(JobId::of_driver(NODE)) });
     Arc::new(Template {
         code: blob(),
         needs: resources(),
