@@ -54,7 +54,7 @@ These are the bounds that `crates/sim/tests/cases/overlaps.rs` asserts, in simul
 
 - A node that is killed while there is no head costs a writer the whole lease, and so does one whose connection to a remote head ends with a reset.
 - A driver that is silent for 25 s loses its running tasks, with no head too. An `Executor(1)`'s first call is never confined.
-- A task that freezes its nodes fails three leases later than before.
+- A task that freezes its nodes fails three leases later than before: after 83 s on real processes.
 - A long task that writes only at its end may lose one whole run to its confinement. That is avoided only if its first attempt had run ten times as long as the wait.
 - With `backup=True`, no result is held back for another attempt any more, even after a silence. Such a task should write through `tenure.output`.
 - While a parent's lease is stale, each answer visits the submitter's attempts on that runner. A sweep that names attempts visits every ended parent on its node.
@@ -66,7 +66,7 @@ These are the bounds that `crates/sim/tests/cases/overlaps.rs` asserts, in simul
 | Simulator: `a_repeat_that_hangs_delays_its_result_only_for_a_while` | A third run, within 28 s. | `..._does_not_delay_its_result`: within 4 s, and the repeat is killed. |
 | Simulator: `a_holder_whose_owner_is_further_behind_than_the_slack_never_sees_the_gap` | A refusal after a silence of 50 s. | The refusal after 20 s. After 50 s the lease has killed the holder first. |
 | Simulator: the oracle | | New rule `OneAttemptAtATime`. New exemptions `LeaseEnded`, `AttemptGivenUp`, `AncestorGivenUp`, `ChildLeftRunning` and `TaskAwaitsLease`. A verdict of silence is fair at once on a node with no driver behind a firewall, which no plan had before. |
-| `test_poison_tasks.py`: four cases with SIGSTOP | An error within 80 s. | The same checks, within 80 s and three leases. |
+| `test_poison_tasks.py`: six cases with SIGSTOP | An error within 80 s. | The same checks, within 80 s and three leases. |
 | `test_cuts_and_verdicts.py`: `..._was_running_when_its_node_was_cut_off_...`, `..._whose_native_code_...`, `..._whose_subprocess_...` | The old attempt reopens the file, and then completes it. | The file is never touched again. |
 | The same file: `test_a_repeat_that_hangs_...`, and the two of the next task of a chain | Two attempts have the file open. | The second starts during the pause and tries to empty the file. It is whole for the reader, which runs once. |
 | The same file: `test_a_repeat_that_dies_...` | A second attempt within 30 s. | Within 30 s and a lease. |

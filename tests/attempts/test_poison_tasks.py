@@ -19,11 +19,13 @@ def bring_down(how):
 def poison(how=signal.SIGKILL):
     bring_down(how)
 
-def error_of(ref, how=signal.SIGKILL):
+def waits_for_leases(how):
     # A frozen node's attempt may still be running, so each of the three after it waits for a lease to end.
-    leases = 3 * 25 if how == signal.SIGSTOP else 0
+    return 3 * 25 if how == signal.SIGSTOP else 0
+
+def error_of(ref, how=signal.SIGKILL):
     try:
-        tenure.get(ref, timeout=80 + leases)
+        tenure.get(ref, timeout=80 + waits_for_leases(how))
     except tenure.exceptions.WorkerCrashedError as error:
         return [type(error).__name__, str(error).split()[1]]
 
@@ -109,8 +111,8 @@ def test_one_that_a_task_submits_fails_and_its_parent_can_carry_on(run_on, depth
         @tenure.remote
         def parent(depth):
             if depth > 1: return tenure.get(parent.remote(depth - 1))
-            return error_of(tenure.remote(poison).remote(signal.{how}))
-        report(tenure.get(parent.remote({depth}), timeout=100))
+            return error_of(tenure.remote(poison).remote(signal.{how}), signal.{how})
+        report(tenure.get(parent.remote({depth}), timeout=100 + waits_for_leases(signal.{how})))
         """)  # fmt: skip
     assert report == ["NodeCrashedError", "poison"]
     assert down <= 4
