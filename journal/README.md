@@ -25,6 +25,10 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
 
+| Operating | |
+|---|---|
+| [jobs-and-history](jobs-and-history.md) | How a job ended, the history, killing a job, and the arguments of single tasks. |
+
 | Structure | |
 |---|---|
 | [core-layers](core-layers.md) | The core's layers, and one rule for running a task again. |
