@@ -168,6 +168,27 @@ def test_a_name_leads_to_its_runs_and_the_stage_that_was_slow_is_marked(cluster,
     page.photograph("history")
 
 
+def test_a_jobs_owner_share_and_reason_for_waiting_are_shown_everywhere(cluster, page, trace):
+    cluster.add_node(cpus=2)
+    os.environ["TENURE_USER"] = "ada"
+    tenure.init(cluster.address, name='what "if"', account="research")
+    refs = [gated.remote(trace, "gate") for _ in range(100)]
+
+    def share():
+        return ask(cluster, "jobs")["jobs"][0]["share"] or {}
+
+    eventually(lambda: (it := share()).get("waiting") and it["cpus"] == it["cpus_entitled"] == 2, "a wait")
+    why = share()["waiting"]
+    assert all(text in say(cluster, "jobs") for text in ("ada", "research", "2 / 2", why))
+    labels = 'name="what _if_",user="ada",account="research"'
+    metrics = fetch(tenure.dashboard_url() + "metrics")[1]
+    assert f"{labels}}} 2\n" in metrics and f'{labels},reason="{why}"}} 1\n' in metrics
+    page.browser.get(tenure.dashboard_url())
+    for text in ("ada, for research", f"2 / 2{why}"):
+        page.wait_for("tr.job", text)
+    del refs
+
+
 def test_a_thousand_nodes_fit_on_a_screen_and_one_can_be_found(cluster, page):
     cluster.start()
     page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": A_THOUSAND_NODES})

@@ -104,6 +104,13 @@ function progress({ submitted, succeeded, failed, pending, rebuilt }, filter) {
   ];
 }
 
+// Its CPUs against its entitlement, and why it has no more.
+function cpus({ id, share }) {
+  if (!share) return "";
+  const used = link("tasks", { list: "running", job: id }, number(share.cpus));
+  return [used, ` / ${number(share.cpus_entitled)}`, html("div", { class: "note" }, share.waiting)];
+}
+
 function jobRows(job) {
   const age = job.state === "running" ? faint(` for ${span(Math.max(0, Date.now() / 1000 - job.started))}`) : null;
   const timeline = html("a", { href: `api/timeline?job=${job.id}`, download: `timeline-${job.id}.json` }, "timeline");
@@ -114,11 +121,13 @@ function jobRows(job) {
     " · ",
     timeline,
   ];
+  const whose = html("div", { class: "note" }, [...new Set([job.user, job.account])].join(", for "));
+  const state = html("span", { title: job.reason ?? "" }, badge(job.state), age);
   const counts = job.tasks ? progress(job.tasks, { job: job.id }) : [faint(`${number(job.runs)} runs`), "", "", "", ""];
   const largest = job.lines.toSorted((a, b) => b.tasks.submitted - a.tasks.submitted).slice(0, LINES_SHOWN);
   const lines = job.lines.filter((line) => largest.includes(line));
   return [
-    ["job", jobName(job), html("span", { title: job.reason ?? "" }, badge(job.state), age), ...counts, span(job.busy_seconds), links],
+    ["job", [jobName(job), whose], state, ...counts, cpus(job), span(job.busy_seconds), links],
     ...lines.map((line) => [
       "line",
       line.maker ?? "?",
@@ -130,7 +139,8 @@ function jobRows(job) {
 
 function jobsCard(answer) {
   const running = answer.jobs.filter((job) => job.ended === null).length;
-  const headings = ["Job, and its tasks", "", "Progress", "#Done", "#Pending", "#Failed", "#Rebuilt", "#Busy", "#"];
+  const counts = ["#Done", "#Pending", "#Failed", "#Rebuilt", "#CPUs / entitled", "#Busy"];
+  const headings = ["Job, and its tasks", "", "Progress", ...counts, "#"];
   const rows = answer.jobs.slice(0, running + ENDED_SHOWN).flatMap(jobRows);
   return card("Jobs", faint(`${running} running`), rows.length ? table(headings, rows) : null, warnings(answer));
 }

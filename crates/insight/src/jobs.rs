@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tenure_core::{
-    Effort, JobDescription, JobId, Profile, Progress, Question, Site, SiteTable, ToLedger, Verdict, Workload,
+    Effort, JobDescription, JobId, JobStanding, Priority, Profile, Progress, Question, Site, SiteTable,
+    ToLedger, Verdict, Workload,
 };
 
 use crate::history::{Record, State};
 use crate::survey::{AT_ONCE, ROWS, Unanswered};
-use crate::words::{self, Origin, table};
+use crate::words::{self, Amount, Origin, table};
 use crate::{Error, Survey};
 
 /// Text shows this many of a job's lines.
@@ -47,10 +48,29 @@ struct Job {
     ended: Option<f64>,
     /// `None` if it is running, and its driver did not answer.
     tasks: Option<Tasks>,
+    /// `None` unless it is running, and has asked for CPUs.
+    share: Option<Share>,
     running: u64,
     runs: u64,
     busy_seconds: f64,
     lines: Vec<Line>,
+}
+
+#[derive(Debug, Serialize)]
+struct Share {
+    priority: Priority,
+    cpus: Amount,
+    cpus_entitled: Amount,
+    cpus_wanted: Amount,
+    /// Why its tasks wait, if they do.
+    waiting: Option<String>,
+}
+
+impl From<&JobStanding> for Share {
+    fn from(&JobStanding { priority, cpu, entitled, wanted, waiting, .. }: &JobStanding) -> Self {
+        let [cpus, cpus_entitled, cpus_wanted] = [cpu, entitled, wanted].map(Amount);
+        Self { priority, cpus, cpus_entitled, cpus_wanted, waiting: waiting.map(|why| why.to_string()) }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -104,7 +124,12 @@ impl Survey {
             counts.entry(job).or_default().by_site.insert(site, progress);
         }
         let describe = |(job, record): (JobId, _)| {
-            Job::new(record, counts.remove(&job).unwrap_or_default(), answered.contains_key(&job.driver()))
+            Job::new(
+                record,
+                counts.remove(&job).unwrap_or_default(),
+                answered.contains_key(&job.driver()),
+                self.standing(job),
+            )
         };
         let mut jobs: Vec<_> = records.into_iter().map(describe).collect();
         jobs.sort_by_key(|job| (job.state.has_ended(), -(job.ended.unwrap_or(job.started) * 1e6) as i64));
@@ -119,7 +144,12 @@ fn unreported(job: JobId, profile: &Profile, state: State) -> Record {
 }
 
 impl Job {
-    fn new(record: Record, Counts { effort, by_site }: Counts, has_answered: bool) -> Self {
+    fn new(
+        record: Record,
+        Counts { effort, by_site }: Counts,
+        has_answered: bool,
+        standing: Option<&JobStanding>,
+    ) -> Self {
         let (recorded, mut total) = (record.totals(), Progress::default());
         by_site.values().for_each(|progress| total += *progress);
         let Record { id, name, user, account, hostname, pid, started, until, state, reason, .. } = record;
@@ -140,6 +170,7 @@ impl Job {
             } else {
                 has_answered.then(|| total.into())
             },
+            share: standing.map(Share::from),
             running: effort.running,
             runs: effort.runs.max(recorded.runs),
             busy_seconds: (effort.busy_us as f64 / 1e6).max(recorded.busy_seconds),
@@ -175,8 +206,8 @@ impl fmt::Display for Jobs {
             return write!(f, "No job is running, and none has lately.{}", self.unanswered);
         }
         let headings = [
-            "JOB", "NAME", "USER", "ACCOUNT", "STATE", "DRIVER", "AGE", "DONE", "PENDING", "FAILED",
-            "REBUILT", "RUNNING", "RUNS", "BUSY",
+            "JOB", "NAME", "USER", "ACCOUNT", "STATE", "CPUS", "DRIVER", "AGE", "DONE", "PENDING", "FAILED",
+            "REBUILT", "RUNNING", "RUNS", "BUSY", "WAITING",
         ];
         let running = self.jobs.iter().filter(|job| !job.state.has_ended()).count();
         let shown = || self.jobs.iter().take(running + ENDED_SHOWN);
@@ -207,7 +238,7 @@ impl fmt::Display for Jobs {
 }
 
 impl Job {
-    fn row(&self) -> [String; 14] {
+    fn row(&self) -> [String; 16] {
         let unknown = || "-".to_owned();
         let [done, pending, failed, rebuilt] =
             self.tasks.as_ref().map_or_else(|| std::array::from_fn(|_| unknown()), Tasks::cells);
@@ -217,6 +248,7 @@ impl Job {
             self.user.clone(),
             self.account.clone(),
             self.state.word(),
+            self.share.as_ref().map_or_else(unknown, |it| format!("{} / {:.1}", it.cpus, it.cpus_entitled)),
             format!("{}, pid {}", self.hostname, self.pid),
             words::since(self.started),
             done,
@@ -226,6 +258,7 @@ impl Job {
             self.running.to_string(),
             self.runs.to_string(),
             words::span(self.busy_seconds),
+            self.share.as_ref().and_then(|it| it.waiting.clone()).unwrap_or_default(),
         ]
     }
 }

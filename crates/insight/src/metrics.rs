@@ -2,12 +2,15 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{NodeStatus, Status};
+use tenure_core::{JobId, JobStanding, ToLedger};
+
+use crate::history::Record;
+use crate::{Amount, Error, NodeStatus, Status, Survey};
 
 /// Its name, its help, and how to read it. One whose name ends in `_total` is a counter.
-type Metric = (&'static str, &'static str, fn(&NodeStatus) -> f64);
+type Metric<Of> = (&'static str, &'static str, fn(&Of) -> f64);
 
-const OF_EACH_NODE: [Metric; 13] = [
+const OF_EACH_NODE: [Metric<NodeStatus>; 13] = [
     ("cpus", "CPUs that the node offers.", |node| node.cpus.into()),
     ("cpus_in_use", "CPUs that running tasks have.", |node| node.cpus_in_use.into()),
     ("workers", "Worker processes.", |node| node.workers.into()),
@@ -27,11 +30,35 @@ const OF_EACH_NODE: [Metric; 13] = [
     ("repairs_total", "Leaked copies that an audit freed. Any is a bug.", |node| node.repairs_total as f64),
 ];
 
-pub(crate) struct Metrics(pub Status);
+const OF_EACH_JOB: [Metric<JobStanding>; 4] = [
+    ("job_cpus", "CPUs that the job's tasks have.", |job| Amount(job.cpu).into()),
+    ("job_cpus_entitled", "The job's fair share, up to what it wants.", |job| Amount(job.entitled).into()),
+    ("job_cpus_wanted", "CPUs that the job could use.", |job| Amount(job.wanted).into()),
+    ("job_priority", "Higher goes first.", |job| job.priority.into()),
+];
+
+pub(crate) struct Metrics {
+    status: Status,
+    /// Each running job's labels, and its share.
+    jobs: Vec<(String, JobStanding)>,
+}
+
+impl Survey {
+    pub(crate) fn metrics(&self) -> Result<Metrics, Error> {
+        let records: Vec<(JobId, Record)> = self.ask_ledger(ToLedger::Recent)?;
+        let labelled = |(job, record): (JobId, Record)| {
+            let [name, user, account] = [record.name, record.user, record.account].map(|it| label(&it));
+            // Prometheus has a label of its own called `job`.
+            let labels = format!("job_id=\"{job}\",name=\"{name}\",user=\"{user}\",account=\"{account}\"");
+            Some((labels, self.standing(job)?.clone()))
+        };
+        Ok(Metrics { status: self.status(), jobs: records.into_iter().filter_map(labelled).collect() })
+    }
+}
 
 impl Display for Metrics {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let nodes = &self.0.nodes;
+        let nodes = &self.status.nodes;
         let tally = |alive, has_driver| {
             nodes.iter().filter(move |it| (it.alive, it.has_driver) == (alive, has_driver))
         };
@@ -50,12 +77,24 @@ impl Display for Metrics {
             introduce(f, name, help)?;
             for node in nodes.iter().filter(|node| node.alive) {
                 let (id, kind) = (&node.id, if node.has_driver { "driver" } else { "node" });
-                let host = node.hostname.replace(['\\', '"', '\n'], "_");
+                let host = label(&node.hostname);
                 writeln!(f, "tenure_{name}{{node=\"{id}\",host=\"{host}\",kind=\"{kind}\"}} {}", read(node))?;
             }
         }
-        Ok(())
+        for (name, help, read) in OF_EACH_JOB {
+            introduce(f, name, help)?;
+            self.jobs
+                .iter()
+                .try_for_each(|(labels, job)| writeln!(f, "tenure_{name}{{{labels}}} {}", read(job)))?;
+        }
+        introduce(f, "job_waiting", "1 for each job whose tasks are waiting, with the reason.")?;
+        let mut waiting = self.jobs.iter().filter_map(|(labels, job)| Some((labels, job.waiting?)));
+        waiting.try_for_each(|(labels, why)| writeln!(f, "tenure_job_waiting{{{labels},reason=\"{why}\"}} 1"))
     }
+}
+
+fn label(text: &str) -> String {
+    text.replace(['\\', '"', '\n'], "_")
 }
 
 fn introduce(f: &mut Formatter, name: &str, help: &str) -> fmt::Result {

@@ -13,8 +13,8 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{
-    Cursor, Inquiry, JobId, JobOutcome, Member, NodeId, Page, Peer, Profile, Question, Report, ToLedger,
-    Usage,
+    Cursor, Inquiry, JobId, JobOutcome, JobStanding, Member, NodeId, Page, Peer, Profile, Question, Report,
+    ToLedger, Usage,
 };
 use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
@@ -150,6 +150,11 @@ impl Survey {
 
     pub(crate) fn member(&self, node: NodeId) -> Option<&Member> {
         self.roster.get(&node).map(|(member, _)| member)
+    }
+
+    /// `None` unless the job is running.
+    pub(crate) fn standing(&self, job: JobId) -> Option<&JobStanding> {
+        self.roster.get(&job.driver())?.1.standing.as_deref().filter(|_| self.is_alive(job.driver()))
     }
 
     pub(crate) fn profile(&self, node: NodeId) -> Option<&Profile> {

@@ -20,7 +20,6 @@ use tokio::time::{sleep, timeout};
 
 use self::http::Response;
 pub use self::http::Visit;
-use crate::metrics::Metrics;
 use crate::{ALL_TASK_LISTS, Cluster, Error};
 
 /// How many answers of each kind exist at once, from when a thread starts to work one out until it is sent.
@@ -134,7 +133,7 @@ fn answer(cluster: &Cluster, page: &str, visit: &Visit) -> Result<Response, Erro
     let named = visit.parameter("job");
     let job = named.map(|job| survey.find_job(job)).transpose();
     Ok(match page {
-        "metrics" => Response::ok("text/plain; version=0.0.4", Metrics(survey.status()).to_string()),
+        "metrics" => Response::ok("text/plain; version=0.0.4", survey.metrics()?.to_string()),
         "api/status" => json(&survey.status()),
         "api/jobs" => json(&survey.jobs()?),
         "api/memory" => json(&survey.memory(job?)),
