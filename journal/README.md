@@ -118,6 +118,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
+| [environments](environments.md) | How a job gets its own packages: what travels, who builds, and what that costs. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
 | [progress-to-c2763174](progress-to-c2763174.md) | Where those bugs stood at c2763174, and leads that were not followed. |

@@ -33,7 +33,7 @@ USES = {
     ],
     "has no lazy graphs": [lambda: echo.bind(1)],
     "none of Ray's libraries": [lambda: ray.data, lambda: ray.util],
-    "installs no packages": [lambda: ray.init(runtime_env={"pip": ["numpy"]})],
+    "installs only Python packages": [lambda: ray.init(runtime_env={"conda": ["numpy"]})],
     "has one runtime_env": [lambda: echo.options(runtime_env={})],
     "has no ray:// client": [lambda: ray.init("ray://head:10001")],
 }

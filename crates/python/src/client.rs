@@ -89,7 +89,7 @@ impl Client {
 #[pymethods]
 impl Client {
     #[staticmethod]
-    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, account, priority, weight, setup))]
+    #[pyo3(signature = (*, address, port, cpus, resources, store_bytes, name, account, priority, weight, setup, environment))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn start_driver(
         py: Python<'_>,
@@ -103,6 +103,7 @@ impl Client {
         priority: Option<tenure_core::Priority>,
         weight: f64,
         setup: &[u8],
+        environment: &str,
     ) -> PyResult<Self> {
         let options = driver::Options {
             address,
@@ -115,6 +116,7 @@ impl Client {
             priority,
             weight,
             setup,
+            environment,
         };
         let (session, embedded) = driver::start(py, options)?;
         Ok(Self {

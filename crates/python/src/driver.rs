@@ -42,6 +42,7 @@ pub struct Options<'a> {
     pub priority: Option<Priority>,
     pub weight: f64,
     pub setup: &'a [u8],
+    pub environment: &'a str,
 }
 
 /// Dropping it stops both, except in a forked child, which has neither.
@@ -115,6 +116,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         priority: options.priority,
         weight: to_units(options.weight),
         setup: options.setup.into(),
+        environment: options.environment.into(),
     });
     let owner = OwnerId { node: node.id(), process: ProcessId::DRIVER };
     let channel = Channel::embedded(node.requests().clone(), Arc::clone(mailbox));

@@ -14,6 +14,7 @@ from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._connectors import joblib_hook
+from tenure._environments import lock as environment_lock
 from tenure._interpreter import main_module, unsupported
 from tenure._native import Client
 from tenure._state import surroundings
@@ -64,8 +65,8 @@ def init(
         num_cpus: The CPUs of a cluster that is started here. The default is all that this process may use.
         object_store_memory: The bytes of shared memory for this process's own store.
         resources: Other resources that a cluster started here offers, by name.
-        runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers. Local
-            modules reach them without it.
+        runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers, and
+            their packages, as `uv` or `pip`. Local modules reach them without it.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
         configure_logging: Whether the next two apply.
@@ -110,6 +111,7 @@ def init(
                 "Give them to `tenure node` instead."
             )
         env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        lock = environment_lock.of(runtime_env or {})
         installed = packages.Inventory.of_this_process()
         setup = Setup.of_this_process(env, installed, bool(log_to_driver))
         setup = setup._replace(keep=Options().updated({"keep": keep}).keep)
@@ -130,6 +132,7 @@ def init(
             priority=_priority(priority),
             weight=_positive("weight", weight),
             setup=setup.encode(),
+            environment=lock,
         )
         sender.current = sender.Sender(driver, env, installed)
         current, _notices = driver, task_output.Notices(driver)

@@ -33,6 +33,11 @@ def in_memory() -> str:
     return os.environ["TENURE_MEMORY_CODE_FOLDER"]
 
 
+def environments() -> str:
+    """Has a slot for each set of packages that a job has asked for, within a limit of its own."""
+    return os.path.join(on_disk(), "environments")
+
+
 def roots() -> tuple[str, ...]:
     """Empty in a process that no node has started."""
     return (on_disk(), in_memory()) if "TENURE_MEMORY_CODE_FOLDER" in os.environ else ()

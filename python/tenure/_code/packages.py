@@ -13,6 +13,7 @@ import sys
 from collections.abc import Callable
 from typing import NamedTuple
 
+from tenure._code import cache
 from tenure._native import Client, checksum
 
 REPORT_PREFIX = "report/"
@@ -89,7 +90,8 @@ class Differences:
         if (here := Inventory.of_this_process()).checksum() != drivers_checksum:
             drivers = json.loads(client.want("packages"))
             for name, found in here.distributions.items():
-                if drivers.get(name, found.version) != found.version:
+                is_jobs_own = found.metadata.startswith(cache.environments())
+                if drivers.get(name, found.version) != found.version and not is_jobs_own:
                     self._by_module |= dict.fromkeys(found.modules(), (name, found.version))
         if self._by_module:
             self._report(self._by_module, imported=sorted(self._by_module.keys() & sys.modules.keys()))
@@ -124,5 +126,5 @@ class Mismatches:
         return (
             f"The node on {host} has other versions of packages than this driver: {versions}. Tasks there "
             f"may compute other results. Install the same versions for its interpreter, {interpreter}, or "
-            "send wheels in runtime_env['py_modules']. Other nodes with these versions are not reported."
+            "ask for them in runtime_env['uv']. Other nodes with these versions are not reported."
         )

@@ -10,7 +10,7 @@ from tenure._code import local
 from tenure._code.parcels import Archive, exceeds
 from tenure._interpreter import unsupported
 
-_FIELDS = ("env_vars", "excludes", "py_modules", "working_dir")
+_FIELDS = ("env_vars", "excludes", "pip", "py_modules", "uv", "working_dir")
 _LIMIT_BYTES = 500 << 20
 
 

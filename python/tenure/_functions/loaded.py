@@ -17,12 +17,15 @@ from tenure._script_globals import namespaces as _namespaces
 from tenure._state import leftovers, surroundings
 from tenure._state.surroundings import Surroundings, torch_generator
 from tenure._values import classes
+from tenure.exceptions import RuntimeEnvSetupError
 
 
 class Loaded:
     _function: Callable[..., object]
 
     def __init__(self) -> None:
+        if environment_failure is not None:
+            raise RuntimeEnvSetupError(environment_failure)
         self._classes: dict[type, classes.Attributes] = {}
         self._bases: dict[type, tuple[type, ...]] = {}
         self._as_sent: dict[type, str] = {}
@@ -137,6 +140,9 @@ class Loaded:
 _entered: Loaded | None = None
 
 is_worker = False
+
+environment_failure: str | None = None
+"""Why this worker lacks the packages that its job asked for. It must then run none of the job's code."""
 
 at_end: list[Callable[[], object]] = []
 """What to call when the running task ends."""

@@ -8,7 +8,7 @@ GROUPS = "tenure has no placement groups or labels. Give nodes named resources, 
 GRAPHS = "tenure has no lazy graphs. Pass handles from call to call, or use tenure.dask."
 _LIBRARY = "tenure runs tasks, and has none of Ray's libraries. See tenure.dask and the joblib backend."
 _RECYCLING = "tenure reuses a worker for as long as its job needs one. Run what leaks in a subprocess."
-_PACKAGES = "tenure installs no packages. Install them on each node, or send their wheels in py_modules."
+_PACKAGES = "tenure installs only Python packages. List them in runtime_env['uv']."
 
 
 def _each(why: str, names: str) -> dict[str, str]:
@@ -34,4 +34,4 @@ OPTIONS = {
 
 INIT_OPTIONS = {**_each(_GPUS, "num_gpus"), **_each(GROUPS, "labels")}
 
-RUNTIME_ENV_FIELDS = _each(_PACKAGES, "conda container image_uri pip py_executable uv")
+RUNTIME_ENV_FIELDS = _each(_PACKAGES, "conda container image_uri py_executable")

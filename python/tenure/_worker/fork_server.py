@@ -12,6 +12,8 @@ import sys
 
 from tenure import _native
 from tenure._code import parcels
+from tenure._environments.installation import Installation
+from tenure._functions import loaded
 from tenure._interpreter import none_hash, signals
 from tenure._worker import life, preload
 
@@ -29,11 +31,29 @@ def main() -> None:
     for variable in ("OMP_NUM_THREADS", "POLARS_MAX_THREADS"):
         os.environ.setdefault(variable, "1")
     modules = os.environ.pop(preload.VARIABLE, "")
+    if (installation := Installation.of_this_process()) is not None:
+        return _serve_environment(installation)
     preloaded = preload.Preloaded(modules.split(",")) if modules else None
     newborn = _native.fork_workers(_fork)
     if newborn is not None:
         life.restart_if_needed(newborn, preloaded, _warm_up())
         life.run(newborn)
+
+
+def _serve_environment(installation: Installation) -> None:
+    """Forks the workers of the jobs that ask for these packages. `--preload` does not apply to them."""
+    _native.die_with_node()
+    installation.enter()
+    has_failed = installation.failure is not None
+    if (newborn := _native.fork_workers(preload.fork if has_failed else _fork)) is None:
+        return
+    installation.enter()
+    loaded.environment_failure = installation.failure
+    if installation.failure is None:
+        if has_failed or installation.hides_loaded_modules:
+            life.restart(newborn)
+        life.restart_if_needed(newborn, None, _warm_up())
+    life.run(newborn)
 
 
 def _fork() -> int:
@@ -47,10 +67,10 @@ def _warm_up() -> preload.LoadedFiles:
     with contextlib.suppress(Exception):  # If it is broken, the task that imports it will say so.
         import numpy  # noqa: F401
     parcels.load_unpacker()
-    loaded = preload.LoadedFiles()
+    files = preload.LoadedFiles()
     # The collector writes to each object that it visits, which would copy these pages into every worker.
     gc.freeze()
-    return loaded
+    return files
 
 
 if __name__ == "__main__":

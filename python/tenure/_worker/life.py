@@ -48,10 +48,19 @@ def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: Loa
         return
     if preloaded is not None:
         preloaded.restore_environment()
+    restart(newborn)
+
+
+def restart(newborn: Newborn) -> NoReturn:
+    """Replaces this process with a new interpreter, which goes on as the same worker."""
     for number in SURVIVED_SIGNALS:
         signal.signal(number, signal.SIG_IGN)  # Unlike a handler, this outlasts the `exec`.
     descriptors = map(str, newborn.bequeath())
-    os.execve(sys.executable, [*sys.orig_argv, *descriptors], setup.environment())
+    os.execve(
+        sys.executable,
+        [sys.executable, *sys.orig_argv[1:], *descriptors],
+        Setup.decode(newborn.setup).environment(),
+    )
 
 
 def run(newborn: Newborn) -> NoReturn:

@@ -28,13 +28,15 @@ pub struct Job {
     pub weight: u64,
     /// How to prepare a worker. Only Python reads it.
     pub setup: Blob,
+    /// The lock of the packages that it has asked for, if any. Jobs with the same one share a fork server on each node.
+    pub environment: Arc<str>,
 }
 
 impl Job {
     /// A job with no names and no options. Callers set only the fields that differ.
     pub fn new(id: JobId) -> Self {
-        let (name, user, account, priority, setup) = Default::default();
-        Self { id, name, user, account, priority, weight: UNIT, setup }
+        let (name, user, account, priority, setup, environment) = Default::default();
+        Self { id, name, user, account, priority, weight: UNIT, setup, environment }
     }
 }
 

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tenure_link::{Heads, Secret};
 
+#[derive(Clone)]
 pub struct Pass {
     pub heads: Heads,
     pub secret: Secret,

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -60,6 +61,7 @@ pub enum News {
 }
 
 /// How to start a fork server.
+#[derive(Clone)]
 pub struct Launch {
     pub interpreter: PathBuf,
     /// The modules that it imports for all its workers.
@@ -73,6 +75,8 @@ pub struct Launch {
 
 pub struct Nursery {
     launch: Launch,
+    /// See [`Job::environment`](tenure_core::Job::environment).
+    environment: Arc<str>,
     arena: Arena,
     server: Option<ForkServer>,
     /// Those that were stuck. Their workers would die with them, so each is killed only when it has none left,
@@ -86,9 +90,10 @@ pub struct Nursery {
 }
 
 impl Nursery {
-    pub fn new(launch: Launch, arena: Arena) -> Self {
+    pub fn new(launch: Launch, environment: Arc<str>, arena: Arena) -> Self {
         Self {
             launch,
+            environment,
             arena,
             server: None,
             replaced: Vec::new(),
@@ -100,7 +105,7 @@ impl Nursery {
 
     pub fn start_server(&mut self) {
         self.earliest_start = Instant::now() + RESTART_GAP;
-        match ForkServer::start(&self.launch) {
+        match ForkServer::start(&self.launch, &self.environment) {
             Ok(server) => self.server = Some(server),
             Err(error) => {
                 tracing::error!(%error, interpreter = %self.launch.interpreter.display(), "cannot start workers");
@@ -128,6 +133,14 @@ impl Nursery {
             return false;
         }
         !self.server.as_ref().is_some_and(is_late)
+    }
+
+    /// Whether a new one would do as well.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        now >= self.earliest_start
+            && self.server.is_none()
+            && self.replaced.is_empty()
+            && self.queued.is_empty()
     }
 
     pub fn order(&mut self, process: ProcessId) {
@@ -162,7 +175,9 @@ impl Nursery {
     }
 
     pub fn gather(&mut self, now: Instant, cx: &mut Context) -> Vec<News> {
-        if self.queued.is_empty() && self.server.take_if(|server| server.is_stale(now)).is_some() {
+        let was_stale =
+            self.queued.is_empty() && self.server.take_if(|server| server.is_stale(now)).is_some();
+        if was_stale && self.environment.is_empty() {
             self.start_server();
         }
         if self.server.is_none() && !self.queued.is_empty() && now >= self.earliest_start {
@@ -221,7 +236,7 @@ enum Order {
 }
 
 impl ForkServer {
-    fn start(launch: &Launch) -> io::Result<Self> {
+    fn start(launch: &Launch, environment: &str) -> io::Result<Self> {
         let (ours, theirs) = packets::pair()?;
         rustix::io::ioctl_fionbio(&ours, true)?;
         let socket = watch(ours, Interest::READABLE)?;
@@ -235,6 +250,8 @@ impl ForkServer {
             .env("TENURE_ADDRESS", launch.pass.heads.to_string())
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
             .env("TENURE_MEMORY_CODE_FOLDER", &launch.memory_code_folder)
+            .env("TENURE_ENVIRONMENT", environment)
+            .env_remove("TENURE_NODE_PYTHON")
             .env("TENURE_PRELOAD", launch.preload.join(","))
             // A rebuild on another node must walk its sets in the same order.
             .env("PYTHONHASHSEED", "0")

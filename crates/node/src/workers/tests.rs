@@ -189,7 +189,7 @@ async fn every_spawn_ends_when_the_fork_server_cannot_start() {
     for interpreter in ["/no/such/python", "false"] {
         let mut rig = Rig::new(interpreter);
         let processes = (1..=40).map(ProcessId);
-        processes.clone().for_each(|process| rig.workers.spawn(process));
+        processes.clone().for_each(|process| rig.workers.spawn(process, &Default::default()));
         rig.run_until(|rig| rig.events.len() >= 40).await;
         assert_eq!(rig.events.len(), 40);
         assert!(processes.into_iter().all(|process| rig.events.contains(&never_ran(process, Exit::Unknown))));
@@ -199,7 +199,7 @@ async fn every_spawn_ends_when_the_fork_server_cannot_start() {
 #[tokio::test]
 async fn a_worker_killed_before_it_is_forked_exits_at_once() {
     let mut rig = Rig::new("unused");
-    rig.workers.spawn(WORKER);
+    rig.workers.spawn(WORKER, &Default::default());
     rig.workers.kill(WORKER, &mut rig.events);
     assert_eq!(rig.events, [never_ran(WORKER, Exit::Unknown)]);
     assert_eq!(rig.workers.deadline(), None);

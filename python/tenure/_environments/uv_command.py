@@ -1,0 +1,65 @@
+"""Runs uv."""
+
+import contextlib
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from typing import IO
+
+from tenure.exceptions import RuntimeEnvSetupError
+
+_TIME_LIMIT_S = 1800
+
+
+def run(
+    purpose: str,
+    *arguments: str,
+    given: str = "",
+    folder: str | None = None,
+    in_child: Callable[[], None] | None = None,
+) -> str:
+    """Returns what uv prints. `purpose` completes the sentence "uv could not ..."."""
+    try:
+        from uv import find_uv_bin
+
+        with (
+            _file_of(given) as source,
+            subprocess.Popen(
+                [find_uv_bin(), "--quiet", "--color=never", "--no-python-downloads", *arguments],
+                stdin=source,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                cwd=folder,
+                encoding="utf-8",
+                errors="replace",
+                preexec_fn=in_child,
+            ) as process,
+        ):
+            try:
+                printed, why = _wait(process)
+            finally:
+                process.kill()
+        if process.returncode == 0:
+            return printed
+    except ImportError:
+        why = "It is not installed. Install tenure[uv] for the driver and for each node."
+    except OSError as error:
+        why = str(error)
+    raise RuntimeEnvSetupError(f"uv could not {purpose}:\n{why.strip()}")
+
+
+def _file_of(text: str) -> IO[bytes]:
+    file = tempfile.TemporaryFile()  # noqa: SIM115 (the caller closes it)
+    file.write(text.encode())
+    file.seek(0)
+    return file
+
+
+def _wait(process: "subprocess.Popen[str]") -> tuple[str, str]:
+    """Wakes every second, since a node replaces a fork server that does not run at all."""
+    deadline = time.monotonic() + _TIME_LIMIT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return process.communicate(timeout=1)
+    raise TimeoutError(f"It had not finished after {_TIME_LIMIT_S} s.")
