@@ -89,6 +89,24 @@ PROGRAMS = {
             assert call(lambda it: it[0] is MISSING is not OTHER, given)
         assert get(result)[0] is MISSING is in_a_pool(lambda it: it, MISSING)
         """,
+    "a method's default is a module's marker": """
+        import pathlib
+        pathlib.Path(__file__).with_name("limits.py").write_text("UNSET = object()")
+        from limits import UNSET
+        class Bond:
+            def limit(self, limit=UNSET): return limit
+        for bond in put(Bond()), Bond():
+            assert call(lambda it: it.limit() is UNSET, bond)
+        """,
+    "a put's class keeps a module's object": """
+        import pathlib
+        pathlib.Path(__file__).with_name("market.py").write_text("CURVES = {'usd': [1]}")
+        from market import CURVES
+        class Bond: curves, curve = CURVES, CURVES["usd"]
+        assert call(lambda it: it.curves is CURVES and it.curve is CURVES["usd"], put(Bond()))
+        assert call(lambda read: read() is CURVES, put(lambda it=CURVES: it))
+        assert call(lambda read: read() is CURVES["usd"], put(lambda it=CURVES["usd"]: it))
+        """,
     "a result's method sees a bump that a method makes": CURVE
     + """
         class Bond:

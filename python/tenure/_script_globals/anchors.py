@@ -60,9 +60,7 @@ class Globals:
         found: Anchors = {number: objects[key] for key, number in self._numbers.items()}
         # A child may be given the same `put` value as its parent.
         inherited = {key: it for key, it in of_the_running_task.items() if type(key) is not int}
-        return (
-            found | {key: it for key, it in inherited.items() if id(it) in present} | _of_puts.among(present)
-        )
+        return found | {key: it for key, it in inherited.items() if id(it) in present} | _of_puts.among(self)
 
     def to_send(self, anchors: Anchors) -> Anchors:
         """A global that is a module's object is not copied, and nor is its anchor."""
@@ -111,9 +109,12 @@ class _OfPuts:
             expiry.expire_soon(self)
         return Loads(_find_or, (self.objects[id(obj)][0], _native.digest(obj)), obj)
 
-    def among(self, ids: Collection[int]) -> Anchors:
-        entries = [(number, get()) for key, (number, get) in self.objects.copy().items() if key in ids]
-        return {(number, _native.digest(it)): it for number, it in entries if it is not None}
+    def among(self, brought: Globals) -> Anchors:
+        entries = [
+            (number, get()) for key, (number, get) in self.objects.copy().items() if key in brought.holders
+        ]
+        alive = [(number, it) for number, it in entries if it is not None and not failure_to_pickle(it)]
+        return {(number, _native.digest(it)): it for number, it in alive}
 
     def added_since(self, count: int) -> list[int]:
         return list(itertools.islice(reversed(self.objects), self.count - count))

@@ -23,6 +23,7 @@ from cloudpickle import cloudpickle
 from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import anchors, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
+from tenure._state import references
 from tenure._values import classes, private_memory, quoted, reach, stand_ins
 from tenure._values.pickling import Pickled, ValuePickler, dump_value
 
@@ -46,6 +47,11 @@ class _Pickler(ValuePickler):
         if cls.__module__ == "__main__":
             self.kept[cls] = reach.kept_by(cls)
         return super().reduce_class(cls)
+
+    def reduce_marker(self, marker: object) -> Any:
+        """After `from limits import UNSET`, the task's function has the worker's `limits.UNSET` too."""
+        place = references.place_of(marker)
+        return super().reduce_marker(marker) if place is None else (references.value_at, place)
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         if callable(brought := purpose.get()):

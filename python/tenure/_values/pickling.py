@@ -166,6 +166,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         quoted.note(function)
         return super()._dynamic_function_reduce(lazy_annotations.readable(function))
 
+    def reduce_marker(self, marker: object) -> Any:
+        return main_module.reduce_marker(marker, is_driver=classes.running is None)
+
     def reduce_array(self, array: Any) -> Any:
         if self.wants_private_memory and private_memory.is_view_of_the_store(array):
             return array.copy(order="A").__reduce_ex__(5)  # Its own pickle would say that it is read-only.
@@ -239,7 +242,7 @@ _BY_CLASS: dict[type, Reducer] = {
     **dict.fromkeys(builtin_values.VIEWS, _reduce_view),
     FunctionType: lambda pickler, function: pickler.reduce_function(function),
     ObjectRef: _reduce_handle,
-    object: lambda _, marker: main_module.reduce_marker(marker, is_driver=classes.running is None),
+    object: lambda pickler, marker: pickler.reduce_marker(marker),
 }
 _BY_NAME: dict[str, Reducer] = {
     **dict.fromkeys(("numpy.memmap", "numpy.ndarray"), lambda pickler, array: pickler.reduce_array(array)),
