@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from support.remedies import local, send
+from support.remedies import edit, local, send
 from support.scenes.importing import IN_EACH_PROCESS, start
 
 pytestmark = pytest.mark.by_version
@@ -442,13 +442,13 @@ report(seen)"""
 
 
 @pytest.mark.parametrize(
-    ("module", "between"),
+    ("module", "between", "size"),
     [
-        pytest.param("if sys.argv[-1].isdigit(): SIZE = sys.argv.pop()", "pass", id="kept"),
-        pytest.param("SIZE = sys.argv[-1]", "sys.argv[-1] = '7'", id="an older pool"),
+        pytest.param("if sys.argv[-1].isdigit(): SIZE = sys.argv.pop()", "pass", "5", id="kept"),
+        pytest.param("SIZE = sys.argv[-1]", "sys.argv[-1] = '7'", "7", id="an older pool"),
     ],
 )
-def test_a_reload_leaves_what_the_first_import_took_from_the_command_line(site, module, between):
+def test_a_reload_leaves_what_the_first_import_took_from_the_command_line(site, module, between, size):
     program = f"""
 tenure.init()
 import importlib, cli
@@ -459,7 +459,7 @@ with tenure.Executor(1) as pool:
     importlib.reload(cli)
     report(pool.submit(size).result(60))"""
     driver = start(site, module, program, ["5"])
-    assert driver.read() == "5", driver.output()
+    assert driver.read() == size, driver.output()
 
 
 def test_an_import_writes_in_its_nodes_copy_of_the_working_dir(site):
@@ -543,6 +543,10 @@ EXPECTED_ERRORS = {
 
 
 REMEDIES = {
+    "test_a_reload_leaves_what_the_first_import_took_from_the_command_line[kept]": send("cli.SIZE"),
+    "test_a_reload_leaves_what_the_first_import_took_from_the_command_line[an older pool]": edit(
+        "Executor(1)", "Executor(2)", "sys.argv"
+    ),
     "test_an_import_may_use_a_file_for_its_own_work": IN_EACH_PROCESS + local("cli.it").naming(),
     "test_an_import_may_use[a log that begins afresh]": IN_EACH_PROCESS,
     "test_an_import_may_use[a file of a subprocess]": IN_EACH_PROCESS,
