@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [surroundings](surroundings.md) | The environment, the directory, libraries' settings, and the guard on repeated imports. |
 | [checked-copies](checked-copies.md) | The same rule for the script's globals, classes and arguments. |
 | [pools-and-state](pools-and-state.md) | The same rule for the Executor, joblib and Dask. |
+| [state-settled](state-settled.md) | The outcome of every wrong answer and loss that needs no fault. |
 | [state-tests](state-tests.md), [state-independent-programs](state-independent-programs.md) | How the tests were converted, and 83 programs by a model that wrote none of the code. |
 
 | Faults | |

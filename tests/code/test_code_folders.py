@@ -10,6 +10,17 @@ from support.scenes.restarts import restart_on
 pytestmark = REPRODUCTION
 
 
+def test_a_subprocess_finds_the_jobs_module_in_a_folder_with_a_colon_in_a_container(site):
+    site.write("home/job/book.py", "RATE = 5")
+    [node] = site.add_nodes()
+    restart_on(site, node, {"/dev/shm": "noexec"}, dir=site.cluster.folder / "run-20:15")
+    driver = site.start("""
+        import book
+        report(run(lambda: book and os.popen(f"{sys.executable} -c 'import book; print(book.RATE)'").read()))
+    """)
+    assert driver.read() == "5\n", driver.output()
+
+
 @pytest.mark.parametrize("name", ["run-20:15", "run-20-15"], ids=["colon", "control"])
 def test_a_shell_runs_the_jobs_program_though_one_node_has_an_odd_folder_in_a_container(site, name):
     """Containers mount `/dev/shm` with `noexec`. The node's own folder allows execution."""

@@ -118,3 +118,11 @@ def test_a_change_that_the_jobs_own_import_makes_to_a_library_is_seen_by_a_prelo
 def test_a_job_does_not_get_the_time_at_which_its_node_imported_a_module(site):
     add_node(site, "import time\nSTARTED = time.time_ns()")
     assert in_new_job(site, f"import book; report({IS_PRELOADED})") is False
+
+
+@pytest.mark.xfail(reason="R83")
+def test_a_preloaded_module_does_not_keep_an_old_file_in_an_object(site):
+    rates = site.write("rates.txt", "3")
+    add_node(site, f"import types\nRATES = {str(rates)!r}\nFILE = types.SimpleNamespace(size={NATIVE})")
+    rates.write_text("50")
+    assert in_new_job(site, "import book; report(run(lambda: book.FILE.size))") == 2

@@ -42,6 +42,37 @@ def test_a_function_that_was_already_used_warns_of_a_rewrite(site, change, call)
     assert "factor.txt has changed" in driver.finish()
 
 
+@pytest.mark.parametrize("model", ["model", "__import__('model')"], ids=["loaded first", "imported late"])
+def test_native_code_does_not_read_the_first_version(site, model):
+    driver = start(
+        site,
+        f"""
+        import model, pyarrow
+        def read(): return pyarrow.OSFile(str({model}.FILE)).read().decode()
+        run(int), model.FILE.write_text("3")
+        report([run(read), run(lambda: {model}.FILE.name)])
+        """,
+    )
+    assert driver.read() == ["error", "factor.txt"] and "This task reads" in driver.output()
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["cat {}/factor.txt", pytest.param("cd {}; cat fact*", marks=pytest.mark.xfail(reason="W331"))],
+    ids=["named", "unnamed"],
+)
+def test_a_subprocess_does_not_read_the_first_version(site, command):
+    driver = start(
+        site,
+        f"""
+        import model
+        run(int), model.FILE.write_text("3")
+        report(run(lambda: os.popen({command!r}.format(model.FILE.parent)).read()))
+        """,
+    )
+    assert driver.read() == "error"
+
+
 def test_only_the_tasks_that_read_a_changed_file_raise(site):
     driver = start(
         site,

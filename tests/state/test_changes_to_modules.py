@@ -30,6 +30,7 @@ def show(where, function):
     except (ValueError, tenure.exceptions.StateError) as error:
         print("error:", *getattr(error, "variables", [error]))
         print(f"{type(error).__name__}: {error}", file=sys.stderr)
+        getattr(sys, "end_if_awaited", id)(error)
 """
 
 

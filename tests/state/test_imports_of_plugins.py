@@ -54,3 +54,10 @@ def test_a_plugin_may_print_and_keep_a_log(site):
     logs = "logging.basicConfig(filename=registry.FOLDER + '/log')\nimport fractions\nlogging.warning('here')"
     driver = start(site, f"import logging, registry\nprint('here', flush=True)\n{logs}\n{REGISTERS['class']}")
     assert driver.read() == [1, True], driver.output()
+
+
+@pytest.mark.xfail(reason="R41")
+def test_a_plugin_does_not_empty_a_file_that_nothing_names(site):
+    empties = "pyarrow.OSFile(registry.report(), 'wb').close()"
+    driver = start(site, f"import pyarrow, registry\n{empties}\n{REGISTERS['class']}")
+    assert driver.read()[1] is True

@@ -322,3 +322,25 @@ def test_an_exchange_rate_raises_until_a_set_up_adds_it(seen):
         ql.ExchangeRateManager.instance().clear(), tenure.setup(add)
         [refused, run(rate)]
         """) == [["QuantLib.exchange_rates"], 1.25]
+
+
+def test_an_object_that_the_script_assigns_in_a_library_is_compared_by_its_contents(seen):
+    program = """
+        import calendar
+        calendar.c = calendar.TextCalendar(6)
+        def first_day(): return calendar.c.firstweekday
+        [refusal(first_day), tenure.send("calendar.c") or run(first_day)]
+        """
+    assert seen(program, DIGITS) == [["calendar.c"], 6]
+
+
+def test_a_sent_table_of_a_library_has_the_changes_that_the_source_does_not_show(seen):
+    program = """
+        import calendar
+        tenure.send("calendar.mdays")
+        calendar.mdays[1] = 1
+        def shorten(days): days[2] = 2
+        shorten(calendar.mdays)
+        run(lambda: calendar.mdays[1:3])
+        """
+    assert seen(program, DIGITS) == [1, 2]

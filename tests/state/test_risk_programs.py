@@ -593,8 +593,13 @@ def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
 
 
-def test_a_module_that_only_tasks_import_has_the_settings_of_each_call(site):
-    """This is a limit of running in several processes. One process imports it once, and keeps the first rate."""
+@pytest.mark.parametrize(
+    "expected",
+    [[0, 1.25], pytest.param([0, 0], marks=pytest.mark.xfail(reason="W259"))],
+    ids=["of each call", "of the first call"],
+)
+def test_a_module_that_only_tasks_import_has_the_settings(site, expected):
+    """One process imports it once, and keeps the first rate."""
     site.write("home/job/config.py", "RATE = 0")
     site.write("home/job/pricer.py", "from config import RATE\ndef price(size): return size * RATE")
     site.add_nodes()
@@ -607,7 +612,7 @@ def test_a_module_that_only_tasks_import_has_the_settings_of_each_call(site):
         config.RATE = 0.25
         report([first, run(price, 5)])
         """)
-    assert driver.read() == [0, 1.25], driver.output()
+    assert driver.read() == expected, driver.output()
 
 
 LIBRARY = """

@@ -378,11 +378,22 @@ def test_a_task_may_walk_and_list_a_package_with_a_file_that_git_ignores(site):
     assert driver.read() == [True, True, 2], driver.output()
 
 
-@pytest.mark.xfail(reason="W15", raises=AssertionError, strict=True)
-def test_native_code_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site):
-    source = """
+@pytest.mark.parametrize(
+    "size",
+    [
+        "int(os.popen('stat -Lc %s ' + FILE).read())",
+        pytest.param(
+            "__import__('pyarrow.fs').fs.LocalFileSystem().get_file_info(FILE).size",
+            marks=pytest.mark.xfail(reason="W15"),
+        ),
+    ],
+    ids=["a command", "a library"],
+)
+def test_native_code_does_not_get_a_wrong_size_for_a_file_that_git_ignores(site, size):
+    source = f"""
         import os
-        def write(): return int(os.popen(f"stat -Lc %s {os.path.dirname(__file__)}/prices.out").read())
+        FILE = os.path.dirname(__file__) + "/prices.out"
+        def write(): return {size}
         """
     site.write("home/job/package/prices.out", "1,2,3")
     assert with_ignored_files(site, source, []).read() in ("error", 5)

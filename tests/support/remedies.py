@@ -8,7 +8,8 @@ A file's `REMEDIES` has a remedy for each such case, or for a test with all its 
     }
 
 Under its own name, the case has the remedy and must pass. With `[undeclared]` added to its name, it has none,
-and must fail with a `StateError` that names the remedy's variables. So neither accepts a wrong value.
+and a `StateError` that names the remedy's variables must end its program. So neither accepts a wrong value.
+A program whose calls each lack another variable goes on until all have been named.
 
 Scripts get the remedy from `Site.start` and `Program.script`, and this process has its declarations too. A test
 that starts a script in another way passes it through `applied`.
@@ -75,10 +76,29 @@ def cases(test, remedies):
 REMEDY = pytest.StashKey[Remedy]()
 UNDECLARED = "[undeclared]"
 
-__tenure_local__ = ["_current", "_made_edits", "outputs"]
+ENDED = "The program has ended with: "
+_NOTE_ENDING = f"""
+import sys
+def is_state_error(error):
+    return any(it.__name__ == "StateError" for it in type(error).__mro__)
+def note(kind, error, trace):
+    sys.__excepthook__(kind, error, trace)
+    if is_state_error(error):
+        print({ENDED!r}, *str(error).split(), file=sys.stderr, flush=True)
+def end_if_awaited(error):
+    if is_state_error(error):
+        AWAITED[:] = [it for it in AWAITED if it not in str(error)]
+        if not AWAITED:
+            raise error
+sys.excepthook, sys.end_if_awaited = note, end_if_awaited
+"""
+
+__tenure_local__ = ["_current", "_made_edits", "awaited", "outputs"]
 
 _current = Remedy()
 _made_edits = set()
+awaited = []
+"""In a case with no remedy, the names with which `outcome` is to end the script."""
 outputs = []
 """Functions that return what this case's scripts have printed."""
 
@@ -92,7 +112,7 @@ def applied(source: str, folder: Path) -> str:
     for old, new in _current.edits:
         _made_edits.update([old] if old in source else [])
         source = source.replace(old, new)
-    return source
+    return f"exec({_NOTE_ENDING!r}, dict(AWAITED={awaited}))\n{source}" if awaited else source
 
 
 @pytest.hookimpl(wrapper=True)  # so that the new cases can be selected, and are sorted, like the others
@@ -121,6 +141,7 @@ def declarations(request):
     remedy = request.node.stash.get(REMEDY, Remedy())
     _current = Remedy() if request.node.name.endswith(UNDECLARED) else remedy
     _made_edits.clear(), outputs.clear()
+    awaited[:] = remedy.names if request.node.name.endswith(UNDECLARED) else ()
     before = tenure._state.declarations.called
     tenure.send(*_current.send), tenure.local(*_current.local)
     yield
@@ -147,5 +168,14 @@ def pytest_runtest_call(item):
         headlines = " ".join(re.findall(r"StateError\b.*", text))
         if lacking := [it for it in item.stash[REMEDY].names if it not in headlines]:
             raise AssertionError(f"No StateError names {', '.join(lacking)}.") from error
+        if not any(name in it for it in _endings(error) for name in item.stash[REMEDY].names):
+            raise AssertionError("The StateError did not end the program.") from error
         return None
     pytest.fail("It passes with no remedy.")
+
+
+def _endings(error) -> list[str]:
+    """The headline of each `StateError` that has ended this case or one of its scripts."""
+    if isinstance(error, tenure.exceptions.StateError):
+        return [str(error)]
+    return [it for output in outputs for it in re.findall(f"{ENDED}(.*)", output())]

@@ -38,6 +38,7 @@ def outcome(call):
         return "timeout"
     except Exception as error:
         print(type(error).__name__, error, file=sys.stderr, flush=True)
+        getattr(sys, "end_if_awaited", id)(error)  # See `support.remedies`.
         return "error"
 
 def run(function, *args, timeout=30, **options):

@@ -215,6 +215,7 @@ def test_a_module_that_the_script_makes_gives_way_only_if_it_is_a_stub(site, bod
             report(tenure.get(tenure.remote(model.rate).remote()))
         except tenure.exceptions.StateError as error:
             print(type(error).__name__, error, flush=True)
+            getattr(sys, "end_if_awaited", id)(error)
             report("refused")
         """)
     assert driver.read() == expected

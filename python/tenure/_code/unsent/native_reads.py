@@ -16,7 +16,7 @@ from tenure._code.unsent.places import UnsentDataError
 opened_by_python: set[str] = set()
 """The base names of the files that the audit hook has judged in the running task."""
 stamps: dict[str, object] = {}
-"""The files of a checkout that the running task has named or read, each with its stamp at that time."""
+"""The files there that the running task has named or read, each with its stamp at that time."""
 
 _opens = Opens()
 _opened: set[str] = set()
@@ -55,7 +55,9 @@ def take_events() -> None:
 
 def note_named(words: list[str]) -> None:
     paths = (os.path.normpath(it) for it in words if it.startswith("/"))
-    stamps.update((it, outputs.stamp_of(it)) for it in paths if it.startswith(tuple(places.checkouts)))
+    stamps.update(
+        (it, outputs.stamp_of(it)) for it in paths if it.startswith((*places.checkouts, *places.copies))
+    )
 
 
 def begin_task() -> None:

@@ -109,6 +109,8 @@ def check_opening(path: str, flags: int) -> None:
             raise OSError(errno.ENXIO, "A file that was not sent links here", path)
     elif is_placeholder(path) or _is_partial(path) or (replaced and located(path) in replaced):
         if not flags & os.O_TRUNC and not (flags & os.O_APPEND and flags & os.O_ACCMODE == os.O_WRONLY):
+            if _is_partial(path) and _drivers_size(os.path.abspath(path)) == 0:
+                return
             raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
         _replace_with_empty_file(path)
         if flags & os.O_TRUNC:

@@ -1,0 +1,15 @@
+"""Pins each limit that docs/state.md states. `support.limits` shows the same answers on Ray and loky."""
+
+import pytest
+
+from support import limits
+
+
+@pytest.mark.parametrize("name", limits.LIMITS)
+def test_several_processes_give_another_answer_if(site, name):
+    site.add_nodes()
+    script = limits.write(name, "tenure", site.root / "home/job", site.root / "report")
+    driver = site.start(f"{script}report(seen)")
+    assert driver.read() == limits.LIMITS[name].answer != limits.answer_of(name, "one process"), (
+        driver.output()
+    )
