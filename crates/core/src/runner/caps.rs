@@ -4,6 +4,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,13 @@ const WANTED_FOR: Duration = Duration::from_millis(100);
 
 /// Submitters are told of a quota for this long after it has held a task back. They would otherwise send that task again.
 const LIMITS_FOR: Duration = Duration::from_secs(1);
+
+/// They are told only once the head has had this long to raise it. Otherwise each would recall its task before that.
+const LIMITS_AFTER: Duration = Duration::from_millis(500);
+
+/// A quota that attempts leave unused for this long, perhaps for lack of another resource, is offered to other nodes
+/// until the second time is up.
+const UNUSED_FOR: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
 /// A change that holds up no task here is reported at most this often, since every node may have one all the time.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
@@ -40,13 +48,29 @@ struct Quota {
     attempts: BTreeMap<u64, u64>,
     /// The most that they have lately needed in all and singly, and when.
     peak: (u64, u64, Time),
-    /// When it last held an attempt back, if that was lately.
-    limited_at: Option<Time>,
+    /// When it first and last held an attempt back, if that was lately.
+    limited: Option<(Time, Time)>,
+    /// Since when it has had room for an attempt that has not started.
+    unused_since: Option<Time>,
 }
 
 impl Quota {
     fn needed(&self) -> u64 {
         self.attempts.iter().map(|(cpu, count)| cpu * count).sum()
+    }
+
+    fn review(&mut self, used: u64, cpus: u64, now: Time) {
+        let needed = self.needed().min(cpus);
+        if needed >= self.peak.0 || now - self.peak.2 >= WANTED_FOR {
+            self.peak = (needed, self.attempts.keys().next_back().copied().unwrap_or(0), now);
+        }
+        self.limited.take_if(|(_, last)| now - *last >= LIMITS_FOR);
+        if needed > self.cpu {
+            self.limited.get_or_insert((now, now)).1 = now;
+        }
+        let (wanted, widest, _) = self.peak;
+        let since = self.unused_since.filter(|&since| now - since < UNUSED_FOR.end).unwrap_or(now);
+        self.unused_since = (used < wanted && used + widest <= self.cpu).then_some(since);
     }
 }
 
@@ -65,12 +89,14 @@ impl Caps {
         self.accounts.retain(|account, _| accounts.cap_of(account).is_some());
     }
 
-    /// The account's quota, if that is holding its attempts back.
-    pub fn limit_on(&self, account: &str) -> Option<u64> {
-        self.accounts
-            .get(account)
-            .filter(|it| it.limited_at.is_some() || it.needed() > it.cpu)
-            .map(|it| it.cpu)
+    pub fn quota_of(&self, account: &str) -> Option<u64> {
+        self.accounts.get(account).map(|it| it.cpu)
+    }
+
+    /// The account's quota, if its submitters should know that it holds their attempts back.
+    pub fn lasting_limit_on(&self, account: &str) -> Option<u64> {
+        let quota = self.accounts.get(account)?;
+        quota.limited.filter(|&(first, last)| last - first >= LIMITS_AFTER).map(|_| quota.cpu)
     }
 
     /// The CPU that attempts need and may not have.
@@ -79,7 +105,7 @@ impl Caps {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        self.accounts.values().any(|it| it.peak.0 > 0 || it.limited_at.is_some())
+        self.accounts.values().any(|it| it.peak.0 > 0 || it.limited.is_some())
     }
 }
 
@@ -131,19 +157,18 @@ impl Runner {
         let now = cx.now;
         uses.clear();
         accounts.retain(|account, it| {
-            let needed = it.needed().min(self.pool.offer.cpu);
-            if needed >= it.peak.0 || now - it.peak.2 >= WANTED_FOR {
-                it.peak = (needed, it.attempts.keys().next_back().copied().unwrap_or(0), now);
-            }
-            it.limited_at =
-                if needed > it.cpu { Some(now) } else { it.limited_at.filter(|&at| now - at < LIMITS_FOR) };
-            let ((wanted, widest, _), held) = (it.peak, it.cpu.max(cpu_in_use(account, &self.pool)));
+            let used = cpu_in_use(account, &self.pool);
+            it.review(used, self.pool.offer.cpu, now);
+            let ((wanted, widest, _), held) = (it.peak, it.cpu.max(used));
             if held + wanted > 0 {
-                let usable =
-                    if wanted > 0 { wanted.min(cpu_within_reach(account, &self.pool, cx)) } else { 0 };
+                let usable = match it.unused_since {
+                    Some(since) if UNUSED_FOR.contains(&(now - since)) => used,
+                    _ if used >= wanted => wanted,
+                    _ => wanted.min(cpu_within_reach(account, &self.pool, cx)),
+                };
                 uses.push(CapUse { account: account.clone(), quota: it.cpu, held, wanted, usable, widest });
             }
-            held + wanted > 0 || it.limited_at.is_some() || !it.attempts.is_empty()
+            held + wanted > 0 || it.limited.is_some() || !it.attempts.is_empty()
         });
         let is_covered = |it: &CapUse, told: &CapUse| {
             (&it.account, it.quota, it.held) == (&told.account, told.quota, told.held)

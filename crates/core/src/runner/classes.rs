@@ -100,10 +100,12 @@ impl Classes {
                 *by_account.entry(&class.capped).or_default() += cpu;
             }
         }
-        let limit = |account: &Option<Arc<str>>| self.caps.limit_on(account.as_ref()?);
+        let limit = |account: &Option<Arc<str>>| self.caps.quota_of(account.as_ref()?);
         let taken: u64 =
             by_account.iter().map(|(it, &cpu)| limit(it).map_or(cpu, |most| cpu.min(most))).sum();
-        let Some(quota) = limit(&lowest.capped) else { return taken };
+        let Some(quota) = lowest.capped.as_ref().and_then(|it| self.caps.lasting_limit_on(it)) else {
+            return taken;
+        };
         taken.max(cpus.saturating_sub(quota) + by_account.get(&lowest.capped).unwrap_or(&0))
     }
 }

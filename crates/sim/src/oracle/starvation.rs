@@ -201,11 +201,12 @@ impl Oracle {
     }
 
     /// Whether the job has a cap that is used up, or of which a part is on a node that no head can take it from.
-    fn is_held_by_cap(&self, job: JobId, env: &Env) -> bool {
+    fn is_held_by_cap(&self, job: JobId, machines: &Machines, env: &Env) -> bool {
         let lately = env.ago(WAIT_LIMIT + CATCH_UP + HEAD_SILENCE);
         let is_out_of_reach = |&node: &NodeId| {
             env.troubles.hindered_until(&[Site::Head, Site::Node(node)]) > lately
-                || self.history.disturbed_at.get(&node) > Some(&env.ago(WAIT_LIMIT + VERDICT_AFTER))
+                || (!machines.is_running(node)
+                    && self.history.declared_at(node).is_none_or(|at| at > env.ago(WAIT_LIMIT)))
         };
         self.history.rules.get(&job).is_some_and(|it| it.cap.is_some())
             && (self.waits.at_cap_at.get(&job) > Some(&env.ago(WAIT_LIMIT))
@@ -502,7 +503,7 @@ impl Oracle {
             (Exemption::NodeIsolatesTask, self.waits.isolated_at.get(&idle) > Some(&env.ago(WAIT_LIMIT))),
             (Exemption::NodeAwaitsInputs, transfers.has_downloaded(idle, env.ago(WAIT_LIMIT))),
             (Exemption::NodeSavesUp, has_saved_up && there.any(|other| !free.can_run(&other.task.needs))),
-            (Exemption::AccountAtCap, self.is_held_by_cap(call.job, env)),
+            (Exemption::AccountAtCap, self.is_held_by_cap(call.job, machines, env)),
             (Exemption::NodeHasLessThanOneCpu, free.cpu < UNIT && (was_sent || !is_allocated)),
             (Exemption::NodeAtWorkerLimit, machines.get(idle).is_some_and(|it| is_crowded(it, plan))),
             (Exemption::NodeNotAllocated, was_outside && self.cannot_borrow(idle, call, env)),
