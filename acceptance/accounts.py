@@ -101,21 +101,15 @@ def main_job(cpus: int, seconds: float, began: Path) -> float:
     return time.monotonic() - start
 
 
-def service(seconds: float, burst: int) -> tuple[list[float], float]:
-    """Bursts of tasks of 3 ms. Returns each burst's time, and the CPU seconds of them all."""
+def service(seconds: float, burst: int) -> list[float]:
+    """Bursts of tasks of 3 ms. Returns each burst's time."""
     tenure.get([compute.remote(0.1) for _ in range(burst)])
     times, end, pauses = [], time.monotonic() + seconds, random.Random(1)
     while (start := time.monotonic()) < end:
         tenure.get([compute.remote(0.003) for _ in range(burst)])
         times.append(time.monotonic() - start)
         time.sleep(pauses.expovariate(10))
-    return times, burst * (0.1 + 0.003 * len(times))
-
-
-def batch(cpus: int, seconds: float) -> float:
-    start = time.monotonic()
-    tenure.get([compute.remote(2) for _ in range(cpus * int(seconds / 2))])
-    return time.monotonic() - start
+    return times
 
 
 def keep_busy(log: Path, until: float, backlog: int) -> None:
@@ -189,6 +183,15 @@ class Firm(Cluster):
                 seconds[process.pid] = sum(process.cpu_times()[:2])
         return seconds
 
+    def workers_cpus_during(self, wait: Callable[[], Any]) -> tuple[Any, float]:
+        """Returns what `wait` does, and how many CPUs the workers used meanwhile."""
+        start, before = time.monotonic(), self.cpu_seconds()
+        result, nodes = wait(), {node.process.pid for node in self.nodes}
+        used = sum(
+            after - before.get(pid, 0) for pid, after in self.cpu_seconds().items() if pid not in nodes
+        )
+        return result, used / (time.monotonic() - start)
+
 
 def mean_cpus(log: Path, start: float, seconds: float) -> float:
     runs = [map(float, line.split()) for line in log.read_text().splitlines()]
@@ -239,17 +242,19 @@ def full(firm: Firm, options: argparse.Namespace) -> Figures:
 
 def urgent(firm: Firm, options: argparse.Namespace) -> Figures:
     """A service sends bursts, on an idle cluster and then beside a batch that fills every CPU."""
-    cpus, seconds = firm.add_pinned_nodes(options), options.seconds
-    idle, _ = firm.start("what-if", service, seconds, 4 * cpus).result()
-    alone_s = firm.start("rates", batch, cpus, seconds + 10).result()
-    running = firm.start("rates", batch, cpus, seconds + 10)
-    time.sleep(2)
-    beside, taken_s = firm.start("what-if", service, seconds, 4 * cpus).result()
+    cpus, seconds, log = firm.add_pinned_nodes(options), options.seconds, firm.folder / "starts"
+    idle = firm.start("what-if", service, seconds, 4 * cpus).result()
+    batch = firm.start("rates", long_tasks, cpus * int(seconds / 2 + 8), 2, log, False)
+    time.sleep(3)
+    _, cpus_alone = firm.workers_cpus_during(lambda: time.sleep(10))
+    beside, cpus_of_both = firm.workers_cpus_during(firm.start("what-if", service, seconds, 4 * cpus).result)
+    assert not batch.done()
+    batch.result()
     quantiles = {"idle_ms": idle, "beside_ms": beside}
     return {
         name: {f"p{at}": round(1000 * sorted(times)[at * (len(times) - 1) // 100], 1) for at in (50, 99, 100)}
         for name, times in quantiles.items()
-    } | {"bursts": len(beside), "batch_loss": round((running.result() - taken_s / cpus) / alone_s - 1, 3)}
+    } | {"bursts": len(beside), "batch_loss": round(1 - cpus_of_both / cpus_alone, 3)}
 
 
 def shares(firm: Firm, options: argparse.Namespace) -> Figures:
