@@ -5,11 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Runner;
 use super::caps::Caps;
 use crate::context::Context;
-use crate::{Accounts, Job, NodeId, Precedence};
+use crate::{Accounts, Job, NodeId, Precedence, Time};
+
+/// A submitter's lowest class counts for this long after its last attempt. Otherwise the node would look free as soon as
+/// such an attempt had been recalled, and would be sent it again.
+const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Class {
@@ -32,6 +37,17 @@ impl Class {
             capped: accounts.cap_of(&job.account).map(|_| job.account.clone()),
         }
     }
+}
+
+/// The class for which one submitter is told of the load. If it has several, that is the lowest, and it makes its own
+/// allowance for the others.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Viewpoint {
+    /// Of its attempt that last changed.
+    pub latest: Class,
+    lowest: Class,
+    /// When it last had an attempt of that one.
+    seen: Time,
 }
 
 /// The CPU that the running and queued attempts need.
@@ -77,17 +93,21 @@ impl Classes {
         ordinary.max(self.others.last_key_value().map(|((class, _), _)| class.precedence)).unwrap_or_default()
     }
 
-    /// The CPU that a submitter should leave to others. `own` is what all its attempts need, and `latest` the class of the last.
-    ///
-    /// One that submits for several jobs is told what holds for the lowest, and makes its own allowance for the others.
-    pub fn taken_from(&self, submitter: NodeId, own: u64, latest: &Class, cpus: u64) -> u64 {
-        if self.others.is_empty() && *latest == Class::default() {
+    /// The CPU that a submitter should leave to others. `own` is what all its attempts need.
+    pub fn taken_from(&self, submitter: NodeId, own: u64, view: &mut Viewpoint, cpus: u64, now: Time) -> u64 {
+        let ordinary = Class::default();
+        if self.others.is_empty() && view.latest == ordinary && view.lowest == ordinary {
+            view.seen = now;
             return self.ordinary - own;
         }
         let its = || self.others.iter().filter(|((_, node), _)| *node == submitter);
-        let (ordinary, own_ordinary) = (Class::default(), own - its().map(|(_, cpu)| cpu).sum::<u64>());
+        let own_ordinary = own - its().map(|(_, cpu)| cpu).sum::<u64>();
         let classes = its().map(|((class, _), _)| class).chain((own_ordinary > 0).then_some(&ordinary));
-        let lowest = classes.min().unwrap_or(latest);
+        let present = classes.min().unwrap_or(&view.latest);
+        if *present <= view.lowest || view.seen == Time::default() || now - view.seen >= REMEMBERED_FOR {
+            (view.lowest, view.seen) = (present.clone(), now);
+        }
+        let lowest = &view.lowest;
 
         let mut by_account = BTreeMap::<_, u64>::new();
         let rivals =
@@ -134,7 +154,12 @@ mod tests {
         for (node, priority, cpus) in [(1, -1, 1), (2, 0, 2), (3, 5, 4)] {
             classes.add(NodeId(node), &class(priority), cpus * UNIT);
         }
-        let told = |priority| classes.taken_from(NodeId(9), 0, &class(priority), 8 * UNIT) / UNIT;
-        assert_eq!([-1, 0, 5, 6].map(told), [7, 6, 4, 0]);
+        let mut view = Viewpoint::default();
+        let mut told = |(priority, ms)| {
+            view.latest = class(priority);
+            classes.taken_from(NodeId(9), 0, &mut view, 8 * UNIT, crate::fixtures::at_ms(ms)) / UNIT
+        };
+        assert_eq!([(6, 1), (5, 2), (0, 3), (-1, 4)].map(&mut told), [0, 4, 6, 7]);
+        assert_eq!([(6, 5), (6, 2_000)].map(&mut told), [7, 0]);
     }
 }

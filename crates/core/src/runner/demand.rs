@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::classes::{Class, Classes};
+use super::classes::{Class, Classes, Viewpoint};
 use crate::context::Context;
 use crate::{Load, Message, NodeId, Resources, Time, UNIT};
 
@@ -62,8 +62,7 @@ struct Submitter {
     active: u64,
     blocked: u64,
     told: Load,
-    /// Of the attempt that last changed.
-    class: Class,
+    view: Viewpoint,
 }
 
 impl Demand {
@@ -93,7 +92,7 @@ impl Demand {
             self.classes.add(node, class, needs.cpu);
         }
         let submitter = self.submitters.entry(node).or_default();
-        submitter.class.clone_from(class);
+        submitter.view.latest.clone_from(class);
         self.active -= submitter.active;
         if let Some(total) = submitter.account(from) {
             *total -= from.amount(needs);
@@ -175,7 +174,8 @@ impl Demand {
         }
         while let Some(node) = self.changed.pop_first() {
             let submitter = self.submitters.entry(node).or_default();
-            let others = self.classes.taken_from(node, submitter.active, &submitter.class, self.cpus);
+            let others =
+                self.classes.taken_from(node, submitter.active, &mut submitter.view, self.cpus, cx.now);
             // Beyond a full node and a short queue, the exact figure changes nothing.
             let others = others.min(self.cpus + self.cpus.max(UNIT));
             let is_closed = self.closed.is_some_and(|closed| closed == Closed::ToAll || node != cx.me.node);
