@@ -91,6 +91,7 @@ INPUTS = {
     "setup 1, <lambda>": "tenure.setup(lambda: str(today))",
     "os.environ.VALUATION_DATE": "os.environ['VALUATION_DATE'] = str(today)",
     "decimal.prec": "import decimal\ndecimal.getcontext().prec = 27 + today.day",
+    "mpmath.mp.dps": "import mpmath\nmpmath.mp.dps = 30 + today.day",
     "QuantLib.evaluationDate": "import QuantLib as ql\nql.Settings.instance().evaluationDate = ql.Date(today.day, 1, 2027)",
 }
 

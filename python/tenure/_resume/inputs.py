@@ -16,6 +16,7 @@ from tenure._native import checksum
 from tenure._resume.digests import Digester
 from tenure._resume.variables import Readings, Variables
 from tenure._state import declarations, modules, surroundings
+from tenure._state.surroundings import library_values
 
 Digests = dict[str, str]
 
@@ -155,11 +156,12 @@ class InputReader:
                 for name, it in each.items()
             },
             **{f"QuantLib.{kind}": it for kind, it in (around.tables or {}).items() if it},
-            **{
-                ".".join(map(str, (module, *path))): it.variable.digest
-                for (module, path), it in around.values.items()
-            },
         }
+        # The runtime's own digests of these may change with a release. An object that is not sent, such as a
+        # client, may change with each use, so it is read once, as a variable is.
+        for place, it in around.values.items():
+            name, value = ".".join(map(str, (place[0], *place[1]))), library_values._value_at(place)
+            settings[name] = value if it.pickled else self._readings.of(name, value).digest
         return {
             name: self._digest(it) for name, it in settings.items() if not name.startswith("os.environ.AWS_")
         }
