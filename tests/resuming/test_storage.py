@@ -58,3 +58,27 @@ def test_any_other_address_is_refused(address):
 
     with pytest.raises(ValueError, match="neither the path of a folder nor"):
         open_address(address)
+
+
+def test_writes_to_a_bucket_go_on_while_python_exits(s3, script):
+    program = script("""
+        import atexit, threading
+        leaving, writing = threading.Event(), threading.Barrier(9)
+        atexit.register(lambda: (leaving.set(), [it.join() for it in writers]))  # It runs after the client's own.
+        from tenure._storage import open_address
+        storage = open_address("s3://bucket")
+        storage.write("first", b"")
+
+        def write(name):
+            writing.wait()
+            while not leaving.is_set():
+                storage.write(name, b"old")
+            storage.write(name, b"new")
+
+        writers = [threading.Thread(target=write, args=[str(it)], daemon=True) for it in range(8)]
+        for it in writers:
+            it.start()
+        writing.wait()
+        storage.write("last", b"")
+    """)
+    assert (program.succeed(), program.stderr) == ("", "")

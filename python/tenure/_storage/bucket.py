@@ -89,10 +89,18 @@ class _Inline(ThreadPoolExecutor):
         return future
 
 
+class _FileSystem(s3fs.S3FileSystem):  # type: ignore[misc]
+    @staticmethod
+    def close_session(*_: object) -> None:
+        """s3fs calls this from `atexit`, and would break the writes that a driver is still making."""
+
+
 @functools.cache
 def _file_system(pid: int) -> Any:
     """It has an event loop of its own, which leaves the program's use of fsspec as it is."""
     loop = asyncio.SelectorEventLoop()
     loop.set_default_executor(_Inline())
-    threading.Thread(target=loop.run_forever, name="tenure-s3", daemon=True).start()
-    return s3fs.S3FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)
+    s3 = _FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)
+    # The thread keeps it alive for good. If it were collected, it would complain of its open connections.
+    threading.Thread(target=lambda _: loop.run_forever(), args=[s3], name="tenure-s3", daemon=True).start()
+    return s3
