@@ -328,6 +328,7 @@ impl Placement {
                 self.give_up(key, cx);
             }
             self.rivals.by_runner.remove(&(dead.node, key.1));
+            self.rivals.changed.push_back(key.0);
             self.rivals.confined.remove(&key);
         }
     }
@@ -341,12 +342,13 @@ impl Placement {
             }
         }
         // Word that their descendants have ended may have been dropped.
-        let Rivals { all, by_runner, grants, .. } = &mut self.rivals;
+        let Rivals { all, by_runner, changed, grants, .. } = &mut self.rivals;
         by_runner.retain(|&(runner, attempt), &mut task| {
             let rival = all.get_mut(&(task, attempt)).expect("it is indexed");
             if rival.state == State::Counted && runner != cx.me.node {
                 let lease_ends = grants.get(&runner).map_or(cx.now, |grant| grant.ends);
                 rival.loss = Some(Loss { runner: cx.me, lease_ends, covers_children: true });
+                changed.push_back(task);
             }
             rival.loss.is_none()
         });

@@ -127,6 +127,15 @@ fn one_that_a_task_submits_fails_and_its_ancestors_are_told() {
 }
 
 #[test]
+fn so_it_does_if_each_attempt_waits_for_a_lease() {
+    for depth in [1, 3] {
+        let task = poison(0.0, Harm::Freeze(2 * LONG));
+        let task = Task { steps: [&[Step::WriteFile], &task.steps[..]].concat().into(), ..task };
+        Script::new(9, run_all([nested(task, depth)])).check(|report| failed_alone(report, depth));
+    }
+}
+
+#[test]
 fn so_it_does_on_a_busy_cluster() {
     for harm in HARMS {
         let mut tasks = vec![innocent(0.5); 120];

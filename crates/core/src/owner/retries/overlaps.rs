@@ -21,11 +21,14 @@ pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &m
     let Services { cx, placement, .. } = services;
     if !rule::may_race(task) && (placement.has_rivals(id) || task.run.as_ref().is_some_and(|it| it.was_sent))
     {
-        let attempts = &mut state.tasks.run(seq).attempts;
+        let Run { attempts, sent_at, .. } = state.tasks.run(seq);
         let before = attempts.clone();
         attempts.retain(|&mut (node, attempt)| placement.supersede(node, attempt, id, cx));
-        // The oldest has done the most work. Two confined attempts would each keep the other's children waiting.
-        attempts.truncate(1);
+        // Two confined attempts would each keep the other's children waiting, and the oldest has done the most work. The others
+        // first have time to fail, which would show that the task has stalled their nodes.
+        if cx.now - *sent_at >= LEASE {
+            attempts.truncate(1);
+        }
         let wanted = attempts.clone();
         placement.give_up_rivals(id, |attempt| wanted.iter().any(|&(_, it)| it == attempt), cx);
         if placement.has_remains(id) {
@@ -47,6 +50,8 @@ pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services
     let likeliest = run.attempts.iter().min_by_key(|&&(node, _)| services.cx.suspicion.is_suspect(node));
     run.phase = likeliest.map_or(Phase::Resting, |&(node, attempt)| Phase::Placed(node, attempt));
     run.held_back_in = Some(run.phase);
+    // This wait must not use up the time for which a suspected task keeps away from its ancestors' nodes.
+    run.strikes.iter_mut().for_each(|strikes| strikes.apart_until = None);
     true
 }
 
@@ -74,11 +79,10 @@ fn end_if_needless(state: &mut OwnerState, seq: TaskSeq, services: &mut Services
         Admission::Ordinary => run.longest_out >= LEASE.max(REPLACED_IF_LONGER_BY * age),
         // The earlier attempt's node is back, and that attempt may need what this one holds.
         Admission::NotYet => {
-            let (node, first) = run.attempts[0];
-            age >= LEASE
-                && first != attempt
-                && !cx.suspicion.is_suspect(node)
-                && placement.supersede(node, first, id, cx)
+            let is_back = |&(node, other): &(_, AttemptId)| {
+                other != attempt && !cx.suspicion.is_suspect(node) && placement.supersede(node, other, id, cx)
+            };
+            age >= LEASE && run.attempts.iter().any(is_back)
         }
         Admission::Confined => false,
     };
