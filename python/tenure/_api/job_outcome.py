@@ -4,6 +4,7 @@ import sys
 import traceback
 
 from tenure._native import Client
+from tenure._values.task_errors import without_arguments
 
 
 def note_shutdown(client: Client) -> None:
@@ -27,6 +28,4 @@ def _describe(error: BaseException | None) -> str | None:
         return None
     summary = "".join(traceback.format_exception_only(error)).strip().partition("\n")[0]
     text = f"{summary}\n\n{''.join(traceback.format_exception(error))}"
-    from tenure._values.task_errors import without_arguments  # It is slow to import.
-
     return without_arguments(text).encode("utf-8", "backslashreplace").decode()

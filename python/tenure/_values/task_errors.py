@@ -20,8 +20,6 @@ from collections import deque
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
-from tblib import Traceback
-
 from tenure._code import cache
 from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickle
 from tenure._values import classes, exception_values
@@ -175,6 +173,8 @@ def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | Non
         links.append(trace)
         trace = trace.tb_next
     with contextlib.suppress(Exception):
+        from tblib import Traceback  # It is slow to import, and most programs need none.
+
         frames: dict[str, Any] = Traceback(links[0]).to_dict()
         return frames
     return None
@@ -331,6 +331,8 @@ def _detached_traceback(frames: dict[str, Any] | None) -> types.TracebackType | 
     A suspended generator has no caller. Otherwise the exception would be in a cycle with its reader's stack,
     and every handle there would be held until the collector ran, which in an idle process is never.
     """
+    from tblib import Traceback  # It is slow to import, and most programs need none.
+
     maker = (Traceback.from_dict(it).as_traceback() for it in [frames])
     trace: types.TracebackType | None = next(maker)
     # Closing it may give it a caller again, as in Python 3.12. So it stays suspended while the frames live.

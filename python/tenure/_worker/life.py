@@ -16,6 +16,8 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any, NoReturn
 
+import tblib  # noqa: F401 (a task that fails may have left no memory or descriptor to import it with)
+
 from tenure._api import session, task_output
 from tenure._code.job_setup import Setup
 from tenure._connectors import joblib_hook, pool_worker, worker_exit
