@@ -36,8 +36,10 @@ Unless a row has a figure or a seed, its option was rejected by reasoning and wa
 - A driver's `GiveUp` was dropped at its own verdict, so old children ran beside the new attempt (632). It is now repeated until it is answered.
 - Asking a forgotten driver for a lease brought its verdict again every 4 s, so its tables never expired (635 and 1196).
 - A nested poison task took 7 or 8 nodes and not 4, because its confined parent's error was discarded. An error after a child's failure now counts.
-- Two confined attempts each kept the other's children waiting for ever (7 of 2,500 seeds with `--writers`). Only the oldest earlier attempt is now kept.
+- Two confined attempts each kept the other's children waiting for ever (7 of 2,500 seeds with `--writers`). Only the oldest earlier attempt is now kept, after 25 s. Doing that at once cost a poison task a fifth node.
 - A parent's children were given up only at its worker's exit, and got a new lease meanwhile. The model check found that, and 6,000 seeds had not.
+- A poison task's 10 s of keeping from its ancestors' nodes ran out while it waited for a lease, so its parent was blamed. They now begin after the wait.
+- New timings showed that one pause could have a node avoided as slow, by the tasks and downloads that it had held up. Those no longer count.
 - The ordinary random plans hardly test this, since most of their tasks have `backup=True`. `tenure-sim run --writers` has trees of long tasks that write.
 
 ## What it costs

@@ -97,6 +97,8 @@ pub(crate) struct Turn {
     pub id: AttemptId,
     pub job: JobId,
     pub function: FunctionId,
+    /// Its node fell silent while it was out.
+    pub met_silence: bool,
 }
 
 /// An attempt that is no longer outstanding.
@@ -214,7 +216,12 @@ impl Lanes {
             self.attempts.remove(&id)?;
         self.withheld.remove(&id);
         let lane = self.lanes.get_mut(&first).expect("a lane outlasts its attempts");
-        let turn = Turn { id, job: lane.template.job.id, function };
+        let turn = Turn {
+            id,
+            job: lane.template.job.id,
+            function,
+            met_silence: lane.abandoned == Some(Abandon::Silent),
+        };
         if lane.front == id {
             lane.front = follower.unwrap_or(id);
             // A follower's outcome overtakes one that its runner withholds.

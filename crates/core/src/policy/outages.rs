@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::membership::Suspicion;
 use crate::timing::PRESUME_LOST_AFTER;
@@ -95,6 +96,12 @@ impl Outages {
         self.open.remove(&node);
         self.log.entry(id).and_modify(|outage| outage.is_confirmed = true);
         id
+    }
+
+    /// Whether the node has come back from a silence within this long.
+    pub fn has_just_recovered(&self, node: NodeId, within: Duration, now: Time) -> bool {
+        let latest = self.log.values().rfind(|outage| outage.node == node);
+        latest.and_then(|outage| outage.recovered_at).is_some_and(|at| now - at < within)
     }
 
     pub fn on_recovered(&mut self, node: NodeId, now: Time) {

@@ -72,7 +72,8 @@ impl Stragglers {
         if is_sample && timing.is_none() {
             times.record_cold(watched.map_or(Duration::from_micros(ran_us.into()), |it| now - it.since));
         }
-        self.count(node, timing.unwrap_or(Timing::Unclear), fleet, now);
+        // A silence has counted against the node already, and does not show that it is slow.
+        self.count(node, timing.filter(|_| !turn.met_silence).unwrap_or(Timing::Unclear), fleet, now);
         let Some(loser) = self.backups.on_won(turn.id) else { return watched?.sent_backup() };
         self.on_lost_race(&loser, node, fleet, now);
         Some((loser.node, loser.id))

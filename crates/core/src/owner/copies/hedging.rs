@@ -50,6 +50,8 @@ pub(in crate::owner) fn on_crawling(
     // While every CPU is busy a wait costs nothing. And a node that has stopped is for suspicion to deal with.
     // If this node is the reader, its own requests may not be getting out, though it still hears the source.
     let is_answering = cx.suspicion.silence(source, cx.now) < 2 * PING_AFTER
+        // The report may be of the silence that has just ended.
+        && !placement.outages.has_just_recovered(source, PING_AFTER, cx.now)
         && (reader != cx.me.node || cx.suspicion.unproven(source, cx.now) < 2 * PING_AFTER);
     let is_laggard = (idle_cpus > 0 && is_answering) || placement.policy.is_shunned(source);
     if is_laggard {
