@@ -9,7 +9,7 @@ use tenure_codec::{
 use tenure_core::*;
 use tenure_link::greeting::{self, Purpose, Rebuff};
 use tenure_link::{PythonVersion, Versions, bulk, control};
-use tenure_node::wire::packets::{Fork, Report};
+use tenure_node::wire::packets::{Instruction, Report};
 
 use crate::{channel, framed, roster_record};
 use tenure_core::{JobId, NodeId, ResultId, Seq, TaskId, TaskSeq};
@@ -83,7 +83,7 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("bulk", vec![framed(&Some(request), &[]), framed(&bulk::Response::Chunk(1), b"bytes")]),
         ("requests", vec![channel(&requests())]),
         ("replies", vec![channel(&replies())]),
-        ("packets", vec![encode(&Fork(ProcessId(1))), encode(&ended)]),
+        ("packets", vec![encode(&Instruction::Fork(ProcessId(1))), encode(&ended)]),
         ("logs", vec![tenure_node::encode_record(&logged()).repeat(2)]),
         ("roster", vec![roster_record(&line).repeat(2), line]),
         ("etcd", vec![ETCD_ANSWER.to_vec()]),

@@ -5,14 +5,14 @@ use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
 
 use rustix::net::{SendFlags, send};
-use tenure_node::wire::packets::{self, Fork, Report};
+use tenure_node::wire::packets::{self, Instruction, Report};
 
 static ENDS: LazyLock<(OwnedFd, OwnedFd)> = LazyLock::new(|| packets::pair().unwrap());
 
 libfuzzer_sys::fuzz_target!(|packet: &[u8]| {
     let (sender, receiver) = &*ENDS;
     send(sender, packet, SendFlags::empty()).unwrap();
-    let _ = packets::receive::<Fork>(receiver);
+    let _ = packets::receive::<Instruction>(receiver);
     send(sender, packet, SendFlags::empty()).unwrap();
     let _ = packets::receive::<Report>(receiver);
 });

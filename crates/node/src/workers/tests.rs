@@ -65,7 +65,7 @@ impl Rig {
         let turns = poll_fn(|cx| {
             self.workers.gather(cx, &mut self.events);
             self.events.retain(|event| !matches!(event, Event::MemoryLow(_)));
-            if let Some(deadline) = self.workers.nursery.deadline() {
+            if let Some(deadline) = self.workers.nurseries.deadline() {
                 alarm.wake_by(deadline, cx);
             }
             if done(self) { Poll::Ready(()) } else { Poll::Pending }
