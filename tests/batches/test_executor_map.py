@@ -17,9 +17,13 @@ def test_quick_calls_share_tasks(cluster):
 
 def test_each_call_has_its_own_copies(script):
     source = """
-        import functools, itertools, tenure
+        import functools, itertools, numpy, tenure
 
-        BUFFER = []
+        BUFFER, ARRAY = [], numpy.zeros(1)
+
+        def fill(item):
+            ARRAY[:] = item
+            return ARRAY
 
         def add(own, item):
             own.append(item)
@@ -37,6 +41,7 @@ def test_each_call_has_its_own_copies(script):
             assert list(pool.map(add, itertools.repeat([]), range(3_000))) == expected
             assert list(pool.map(functools.partial(add, []), range(3_000))) == expected
             assert list(pool.map(list, refilled())) == expected
+            assert [list(it) for it in pool.map(fill, range(3_000))] == expected
     """
     script(source).succeed()
 

@@ -178,7 +178,12 @@ def _run_calls(
                 value = row()()
             else:
                 value = (_load_again(function) if is_copied else function)(*row)
-        return value if type(value) in _ATOMS else pool_worker.pack_result(value)
+        if type(value) in _ATOMS:
+            return value
+        packed = pool_worker.pack_result(value)
+        if stop - start > 1:  # The next call may write to the same arrays.
+            packed.detach_if_small(sys.maxsize)
+        return packed
 
     def call_or_fail(row: Any) -> object:
         try:
