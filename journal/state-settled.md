@@ -33,7 +33,7 @@ own program was not always the one that was run. Outcomes from before this page 
 | W256 | A wrapper that cannot be sent; a mock's new value | Raises; right | `wrapper_that_cannot`, `mocks_new_return` |
 | W311 | A held function assigns the script's global | Raises | `function_in_a_module_assigns` |
 | W153, Q1 | A change while a pool is open | Right. An `Executor(1)` raises. | `spread_ladder_in_one_executor`, `after_a_pool_has_begun` |
-| W22, Q2 | The script has a part of a module's object | Right. A view, or a member of a set, is still a copy. | `test_parts_of_modules`, `script_holds_a_part`, `part_of_an_imported_object` |
+| W22, Q2 | The script has a part of a module's object | Right in a task. **Open** in a pool, and for a view of an array or a member of a set. | `test_parts_of_modules`, `script_holds_a_part`, `part_of_an_imported_object` |
 | Q3, W330, W100 | A module's seeded generator | Limit | Limits, `common_random_numbers`, `graphs_that_draw` |
 | Q4 | A look in `sys.modules` | Right if the code names the module, or the program has assigned to it and the code uses `get`. Otherwise a limit. | `configuration_found_by_name`, `test_parts_of_modules`; Limits |
 | Q5 | A library's list is changed in place | Raises | `extra_holiday_in_pandas` |
@@ -72,6 +72,8 @@ own program was not always the one that was run. Outcomes from before this page 
 | New | Instances with one `__dict__` | **Open** | `instances_with_one_dict` |
 | R151, R8, R13 | A fork that a pool's call leaves; refused rebuilds | Right | `left_fork_finishes`, `added_a_cache_to_it`, `no_room_for_a_copy` |
 | R10, R14 | A result that cannot be made again alike | The rebuild raises, and `keep=True` avoids it | `encoded_traceback`, `divided_by_the_cores` |
+
+With these changes the 37 ordinary programs all pass. Of the state matrix's 314 runs, 2 are silently wrong, 184 raise and 128 are right. Both wrong ones are the limit about `__getstate__`.
 
 ## Plugins
 
@@ -115,6 +117,7 @@ which can only cause an error. Using it everywhere would catch subprocesses too,
 - **W259** is no limit, since loky sends no assignment and so agrees with one process. An earlier fix [broke two right programs](bugs/W259-late-import-that-runs-again.md). Having workers report their first import to the driver would
   make late imports wait for a paused driver, and was not built.
 - **W223's cache.** Comparing immutable results too would refuse "bump the rate, clear the cache, reprice".
+- **QuantLib's date during a late import.** A worker repeats the import with the date of its time, so a task's live curves are built again, and may raise for a missing fixing. Nothing was tried for the job's own modules.
 - **W15.** A placeholder with the right size would give root zeros to read.
 - **The size of the code.** The goal was 3,500 fewer lines in `_state` and `_code`, and they grew instead. What could be removed for an error, such as the copies of PyTorch's generator
   and the imports beside threads, came to a few hundred lines, and each would have refused programs that are right.
@@ -127,5 +130,6 @@ which can only cause an error. Using it everywhere would catch subprocesses too,
 | `W106-global`, `W106-attribute`, `W112-flag`, `W182-mark`, `extra_holiday_in_pandas` | Expected failures before. Each must raise, and be right with its remedy. |
 | `W223-removed`, `came_after_its_import[before tenure]`, `finds_its_data_in_an_odd_folder…[bracket]` | Expected failures before. Each must raise with its remedy in the text. |
 | `…only_tasks_import_has_the_settings_of_each_call` | Its assertion stays, and one process's answer is an expected failure beside it. |
+| `…several_processes[the script keeps the result of its own set-up]` | It pinned a limit. As `W106-result` it must raise, and be right with `setup`. |
 | `part_of_an_imported_object` | It pinned a limit, and must now equal one process. |
 | The `[undeclared]` cases | The `StateError` must end the program. 570 of 575 passed at once. The other five caught the error in their own helpers, which now raise it again. |

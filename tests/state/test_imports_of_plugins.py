@@ -1,5 +1,7 @@
 """A worker imports a registry's plugins though no task may use them. That must not cost the driver a row."""
 
+import resource
+
 import pytest
 
 REGISTRY = """
@@ -32,6 +34,12 @@ ADDS_A_ROW = """
     """
 
 
+def counts_writes(folder) -> bool:
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_oublock
+    (folder / "probe").write_text("data")
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock > before
+
+
 def start(site, plugin):
     site.write("home/job/registry.py", REGISTRY.format(folder=str(site.root)))
     site.write("home/job/plugin.py", plugin)
@@ -44,6 +52,8 @@ def start(site, plugin):
     [*(("function", it) for it in BEGINS), ("class", "a joined path"), ("decorator", "a joined path")],
 )
 def test_a_plugin_that_no_task_uses_does_not_begin_its_report_again(site, registers, begins):
+    if begins == "a computed path" and not counts_writes(site.root):
+        pytest.skip("the kernel does not count the writes to this file system")
     driver = start(site, f"import pyarrow, registry, subprocess\n{BEGINS[begins]}\n{REGISTERS[registers]}")
     assert driver.read() == ["error", True], driver.output()
     assert 'tenure.local("plugin.__import__")' in driver.output()

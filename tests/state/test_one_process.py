@@ -1745,19 +1745,6 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
 
 # Ray and loky give these same answers, which are not those of one process.
 LIMITS = {
-    "the script keeps the result of its own set-up": (
-        """
-        import mimetypes
-        TYPES = None
-        def types():
-            global TYPES
-            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
-            return TYPES
-        types()
-        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
-    """,
-        [None],
-    ),
     "a task leaves a setting in its worker": (
         """
         import decimal
@@ -1826,6 +1813,16 @@ STILL_DIFFERENT = {
         see(get(kind.remote(False)))
         set_up()
         see(get(kind.remote(True)))
+    """,
+    "W106-result": """
+        import mimetypes
+        TYPES = None
+        def types():
+            global TYPES
+            if TYPES is None: TYPES = mimetypes.add_type("text/csv", ".trades") or [".trades"]
+            return TYPES
+        types()
+        see(call(lambda: mimetypes.guess_type("a" + types()[0])[0]))
     """,
     "W112-again": """
         import decimal
@@ -2388,6 +2385,9 @@ REMEDIES = {
         )
         for it in ("attribute", "global")
     },
+    "test_a_known_difference_from_one_process_is_gone[W106-result]": edit(
+        "\ntypes()", "\ntenure.setup(types)", "mimetypes.types_map"
+    ),
     "test_a_known_difference_from_one_process_is_gone[W112-flag]": local("os.environ.IS_READY"),
     "test_a_task_sees_what_the_driver_changed_in_a_module": send("market.CURVE"),
     "test_a_key_that_no_task_uses_needs_no_new_worker": local("stats.STATS"),

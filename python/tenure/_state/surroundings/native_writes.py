@@ -109,8 +109,8 @@ class Observer:
         )
         others = _paths_among(it for each in namespaces for it in each.copy().values())
         joined = [f"{it}/{name}" for it in filter(os.path.isdir, own + others) for name in self.literals]
-        # The kernel's count shows any file that has been given data, so only an emptied one is wanted here.
-        return own + [it for it in others + joined[:_MOST_ARGUMENTS] if (_stamp_of(it) or (0, 1))[1] == 0]
+        # Another module's file that has data may be a feed, which some other program writes all the time.
+        return own + joined[:_MOST_ARGUMENTS] + [it for it in others if (_stamp_of(it) or (0, 1))[1] == 0]
 
 
 class _Observed(threading.local):
