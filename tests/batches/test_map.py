@@ -228,3 +228,43 @@ def test_every_item_has_the_state_of_the_call(script, project):
         "{(10, 1, 'a')} {(20, 2, 'b')} {(14, 3, 'c')} {(10, 1, 'a')}",
         "config.TABLE",
     ]
+
+
+def test_a_buffer_that_is_returned_or_yielded_again_raises(script):
+    source = """
+        import numpy, pytest, tenure
+
+        BUFFER = numpy.zeros(2)
+
+        @tenure.remote
+        def flows(index, is_copied):
+            BUFFER[:] = index
+            return {"flows": BUFFER.copy() if is_copied else BUFFER}
+
+        tenure.init(num_cpus=1)
+        with pytest.raises(tenure.exceptions.StateError, match="Return a copy"):
+            tenure.get(flows.map(range(20), is_copied=False, chunksize=10))
+        with pytest.raises(tenure.exceptions.StateError, match="Yield a copy"):
+            flows.map((BUFFER.fill(it) or BUFFER for it in range(20)), is_copied=True)
+        values = tenure.get(flows.map(range(20), is_copied=True, chunksize=10))
+        assert [it["flows"][0] for it in values] == list(range(20))
+    """
+    script(source).succeed()
+
+
+@pytest.mark.xfail(reason="The items of a part have one copy of it.", strict=True)
+def test_items_that_change_an_object_which_they_share_do_not_depend_on_the_parts(script):
+    source = """
+        import tenure
+
+        @tenure.remote
+        def bump(trade):
+            trade["curve"][0] += 1
+            return trade["curve"][0]
+
+        tenure.init(num_cpus=1)
+        curve = [0]
+        trades = [{"curve": curve} for _ in range(8)]
+        assert tenure.get(bump.map(trades, chunksize=2)) == tenure.get(bump.map(trades, chunksize=4))
+    """
+    script(source).succeed()

@@ -16,8 +16,10 @@ from tenure._functions import loaded
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
+from tenure._script_globals.watch import Watch
 from tenure._values import pickling
 from tenure._values.stand_ins import Loads
+from tenure.exceptions import StateError
 
 Column = Batch[Any] | Sequence[Any]
 
@@ -39,12 +41,25 @@ def read(iterables: Sequence[Iterable[Any]]) -> tuple[list[Column], int]:
     others = [at for at, it in enumerate(iterables) if type(it) not in sliceable]
     if len(others) == 1 or all(isinstance(it, Sized) for it in iterables):
         for at in others:
-            columns[at] = list(itertools.islice(iterables[at], length))
+            columns[at] = _draw(iterables[at], length)
     elif others:  # Some may be endless, so they are read in step.
-        rows = list(itertools.islice(zip(*(iterables[at] for at in others), strict=False), length))
+        rows = _draw(zip(*(iterables[at] for at in others), strict=False), length)
         for position, at in enumerate(others):
             columns[at] = [row[position] for row in rows]
     return columns, min(map(len, columns))
+
+
+def _draw(items: Iterable[Any], length: int | None) -> list[Any]:
+    """All the items are drawn before any is copied, so each would have the last state of a reused object."""
+    remaining = itertools.islice(items, length)
+    if isinstance(items, Sized):
+        return list(remaining)
+    drawn, first = list(itertools.islice(remaining, 1)), Watch(follows_code=False)
+    first.begin(*drawn)
+    drawn += remaining
+    if first.has_surely_changed():
+        raise StateError("An iterator that was given to map() changes what it has yielded. Yield a copy.")
+    return drawn
 
 
 def needed_cuts(column: Column) -> Iterable[int]:

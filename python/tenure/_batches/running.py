@@ -18,6 +18,7 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, nam
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._native import ObjectRef, is_disrupted, unpickle
 from tenure._script_globals.watch import Watch
+from tenure.exceptions import StateError
 
 
 def run_part(
@@ -79,9 +80,16 @@ class _Run:
         self._run(self._with_keywords(), 1)
         is_changed = watch.has_surely_changed()
         if not is_changed:
+            first_value = Watch(follows_code=False)
+            first_value.begin(self._values[0])
             self._run(self._with_keywords(), self._own)
             if is_changed := watch.has_surely_changed():
                 self._start_again(handles[1])
+            elif first_value.has_surely_changed():
+                raise StateError(
+                    f"A later item of {self._name}.map() has changed the value that item {self._items[0]} "
+                    "returned, as when each returns the same buffer. Return a copy."
+                )
         if is_changed:
             self._run(self._call_with_copies, self._own)
         seconds = time.perf_counter() - began
