@@ -59,10 +59,25 @@ The function has to be called, and must not run the saved items again.
 
 Half of what remains is the check of the caller's state that every `remote` call makes too.
 
+A second run, after batches were added and with a load average of 60, took 32.2 s, which misses the goal of 30. It was not repeated on a quiet machine.
+Turning the garbage collector off while the index is read may help, and has not been measured.
+
+## The main job
+
+| Run | Result |
+|---|---|
+| 200 s of work, with the driver killed at 28, 59 and 112 s | The right answer. 82,020 executions of 80,521 steps. 50 finished chains ran again, and the oldest had ended 2.8 s before its kill. |
+| The same, with the whole cluster killed at 50, 101 and 145 s | The right answer. 82,126 executions, 53 chains, 3.2 s. |
+| 60 s of work, without a run | 65.8, 70.6 and 70.1 s |
+| The same, with one | 70.9, 67.3 and 62.9 s |
+
+The tests of this subject shared the cores with the first two. In the last two, the noise is larger than the goal of 3%, so they show no cost and do not prove that goal.
+
 ## What failed
 
 - s3fs knows only Amazon's wording for a failed `If-None-Match`, and gave `EINVAL` for MinIO's. `create` now looks whether the file exists.
 - A driver's last writes to a bucket all failed, because Python shuts thread pools down before `atexit`, and aiobotocore uses the event loop's pool. The bucket has its own loop, whose executor runs calls inline.
+- s3fs also closes its connections from `atexit`, which under load broke a lease that was being written. The bucket now leaves them open.
 - A file that was cut short in a bucket gave an error for its range, which looked like an outage, and the load waited for five minutes. It now reads as short, and so as damaged.
 
 No test was removed or replaced.
