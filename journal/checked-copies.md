@@ -63,6 +63,7 @@ A result that is a small list takes 5.0 µs to pickle, and took 3.7 µs.
 - A first record of the keys in `put` values had a set of handles for each object. It doubled the time of a `put`, and would have grown with each one.
 - After a hook could not be repeated, a pool's next call found the class and went on with it listed twice. The worker is now retired.
 - A marker that the script had imported from a module became another object in an argument's default than in the function. Arguments now name the module's.
+- Importing QuantLib counted as a change, since its options always have a date. An `Executor(1)` then raised.
 - A hook that only named a method was taken to use that method's libraries, which refused an ordinary registry of steps.
 
 ## The known issues
@@ -101,4 +102,5 @@ A result that is a small list takes 5.0 µs to pickle, and took 3.7 µs.
 | `a_results_method_has_missed_its_change` | Two of its three errors are now the right value. |
 | "a result's method has the globals of the task that made it" | It pinned a wrong answer, and is now compared with one process. |
 | `a_reload_leaves_what_the_first_import_took` | Both cases raise. One is right with `send`. The other pinned the old command line, and gets the new one with two workers. |
+| `an_executor_does_not_pickle_its_globals_for_each_call` | It submits each call, since `map` now groups them and hid the open cost. |
 | Three tests of modules that the script makes | They expect `StateError`, and a stub needs `local`. |

@@ -184,9 +184,11 @@ def test_an_open_pool_follows_a_change_and_one_with_a_single_worker_raises(run, 
 
 def test_a_pools_only_worker_goes_on_once_the_change_is_undone(run):
     main = """
+        tenure.local("pandas")
         with tenure.Executor(1) as pool:
             calls = [pool.submit(os.getpid) for config.RATE in (2, 3, 2)]
-            import sklearn, sqlite3, pandas  # These set variables and filters, which is no change.
+            import QuantLib, sklearn, sqlite3, pandas  # These set variables and options, which is no change.
+            pandas.set_option("display.width", 200)
             assert calls[0].result() == calls[2].result() == pool.submit(os.getpid).result()
         assert calls[1].exception().variables == ["config.RATE"]
         """

@@ -315,7 +315,7 @@ def test_an_executor_does_not_pickle_its_globals_for_each_call(script):
         BOOK = [Trade()]
         def size(_): return len(BOOK)
         with tenure.Executor(1) as pool:
-            assert sum(pool.map(size, range(50))) == 50
+            assert sum(pool.submit(size, it).result() for it in range(50)) == 50
         import sys
         assert sys.pickles < 10
         """

@@ -5,7 +5,11 @@ from typing import NamedTuple
 from tenure import _state
 from tenure._state import surroundings
 from tenure._state.surroundings import inherited, moment
+from tenure._state.surroundings.options import without_defaults
 from tenure._values import script_reducers
+
+OPTIONS = "the options of "
+"""Starts the name of a library's options among the settings."""
 
 _INHERITED_OPTIONS = "locale", "scipy.special"
 """Importing a library often changes the other settings that a fork inherits."""
@@ -41,12 +45,14 @@ def current(kind: surroundings.Kind, last: CallersState | None, is_callback: boo
         is_same = snapshot is last.snapshot and reducers is last.reducers
         return last if is_same else last._replace(snapshot=snapshot, reducers=reducers)
     around = surroundings.current(kind)
+    chosen = without_defaults(around.now.options) | options
+    tables = {name: it for name, it in (around.tables or {}).items() if it}
     settings: dict[str, object] = {
         # A pool's own variables include those that libraries set as they are imported, which is no change.
         **{f"os.environ.{name.decode(errors='replace')}": it for name, it in of_a_task.now.variables.items()},
-        **{f"the options of {name}": it for name, it in (around.now.options | options).items()},
+        **{OPTIONS + name: it for name, it in chosen.items() if not _state.declarations.is_local(name)},
         "the working directory": around.now.place,
         "sys.argv": around.now.command_line,
-        "a library's values": (around.values, around.tables, around.registered),
+        "a library's values": (around.values, tables, around.registered),
     }
     return CallersState(snapshot, around, reducers, signs, settings)

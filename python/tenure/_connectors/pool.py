@@ -98,12 +98,7 @@ class Pool:
                 return
             assert self._inheritance is not None
             if (names := now.fixed_differences(last)) and self._kind == "fork of one":
-                raise StateError._about(
-                    f"The program has changed {' and '.join(names)} since this executor's first call. Its "
-                    "only worker cannot follow that. Make a new executor, give it several workers, or pass "
-                    "the value as an argument.",
-                    *(it for it in names if " " not in it),
-                )
+                raise _cannot_follow(names)
             around = now.surroundings
             if not names:  # Setting the rest again would undo what the initializer and the calls have set.
                 around = self._inheritance.surroundings._replace(history=around.history, pins=around.pins)
@@ -187,6 +182,18 @@ class Pool:
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         self.start = start if packed.detach_if_small(_INLINE_START_BYTES) else put(start)
         self._state, self._inheritance, self.workers = state, inheritance, workers
+
+
+def _cannot_follow(names: list[str]) -> StateError:
+    variables = [name for it in names if " " not in (name := it.removeprefix(callers_state.OPTIONS))]
+    text = (
+        f"The program has changed {' and '.join(names)} since this executor's first call. Its only worker "
+        "cannot follow that. Make a new executor, give it several workers, or pass the value as an argument."
+    )
+    if variables:
+        quoted = ", ".join(f'"{it}"' for it in variables)
+        text += f" If calls do not need the change, add tenure.local({quoted}) before the first call."
+    return StateError._about(text, *variables)
 
 
 def _end_group(group: int) -> None:

@@ -58,7 +58,8 @@ def replace(place: Held, holder: Any) -> None:
 def _functions_in(objects: reach.Objects) -> dict[str, list[object]]:
     found: dict[str, list[object]] = {}
     for it in objects.values():
-        if type(it) in (FunctionType, wrappers.Cached) and it.__module__ == "__main__":
+        # `in` would run a metaclass's `__eq__`.
+        if (type(it) is FunctionType or type(it) is wrappers.Cached) and it.__module__ == "__main__":
             found.setdefault(it.__qualname__, []).append(it)
     return found
 
