@@ -268,3 +268,25 @@ def test_items_that_change_an_object_which_they_share_do_not_depend_on_the_parts
         assert tenure.get(bump.map(trades, chunksize=2)) == tenure.get(bump.map(trades, chunksize=4))
     """
     script(source).succeed()
+
+
+def test_items_that_share_an_object_with_another_argument_raise(script):
+    source = """
+        import copy, pytest, tenure
+
+        @tenure.remote
+        def delta(quote, curve):
+            quote[0] += 1
+            bumped = sum(it[0] for it in curve)
+            quote[0] -= 1
+            return bumped
+
+        tenure.init(num_cpus=1)
+        curve = [[0] for _ in range(4)]
+        for call in (lambda: delta.map(curve, curve=curve), lambda: delta.map(curve, [curve] * 4)):
+            assert "share a list" in str(pytest.raises(tenure.exceptions.StateError, call).value)
+        together = tenure.remote(lambda pair: any(it is pair[0] for it in pair[1]))
+        assert tenure.get(together.map([(quote, curve) for quote in curve])) == [True] * 4
+        assert tenure.get(delta.map(curve, curve=copy.deepcopy(curve))) == [0] * 4
+    """
+    script(source).succeed()

@@ -215,3 +215,16 @@ def test_a_run_of_a_later_format_is_refused(night, monkeypatch):
     os.mkdir(night.address)
     Path(night.address, "launch-1").write_bytes(documents.encode("launch-1", {}))
     assert "has format 2, and this release of tenure reads formats up to 1" in night.fail()
+
+
+@pytest.mark.xfail(reason="A handle's value is not compared.", strict=True)
+def test_another_value_behind_a_plain_handle_does_not_get_the_saved_result(night):
+    night.write("""
+        init()
+        side = tenure.put(int(env("SIDE")))
+        print("area", tenure.get(tenure.checkpoint("area", square.remote, side)))
+    """)
+    night.succeed(SIDE="2")
+    later = night.start(SIDE="3")
+    later.exit_code()
+    assert "area 4" not in later.stdout

@@ -17,13 +17,14 @@ from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
 from tenure._script_globals.watch import Watch
-from tenure._values import pickling
+from tenure._values import pickling, reach
 from tenure._values.stand_ins import Loads
 from tenure.exceptions import StateError
 
 Column = Batch[Any] | Sequence[Any]
 
 _LATEST_CALLS = 4
+_SAMPLED_ITEMS = 64
 
 _INLINE_BYTES = 256
 """A piece that is no larger costs less among a task's arguments than as a result of its own."""
@@ -60,6 +61,21 @@ def _draw(items: Iterable[Any], length: int | None) -> list[Any]:
     if first.has_surely_changed():
         raise StateError("An iterator that was given to map() changes what it has yielded. Yield a copy.")
     return drawn
+
+
+def check_apart(table: list[Column], keywords: dict[str, Any]) -> None:
+    """Each iterable is copied apart from the other arguments, so a shared object would become two."""
+    samples = (it[:: len(it) // _SAMPLED_ITEMS + 1] for it in table if type(it) is list)
+    if not (groups := [found for it in samples if (found := reach.mutable_among(reach.objects_in(it)))]):
+        return
+    groups.append(reach.objects_in(keywords.values()))
+    for one, other in itertools.combinations(groups, 2):
+        for key in filter(other.__contains__, one):
+            raise StateError(
+                f"The items that were given to map() share a {type(one[key]).__name__} with another of its "
+                "arguments, and a call would get two copies of it. Put both inside each item, as in "
+                "f.map([(item, other) for item in items]), or pass a copy.deepcopy() of the other argument."
+            )
 
 
 def needed_cuts(column: Column) -> Iterable[int]:

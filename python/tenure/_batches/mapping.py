@@ -29,6 +29,7 @@ def submit_map(
     chunksize = _checked_size(chunksize, function._options)
     table, length = columns.read(iterables)
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
+    columns.check_apart(table, keywords)
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
     name = f"{function._options.name or function._function.name}.map"
     function = function.options(name=name)
