@@ -6,6 +6,7 @@ Tasks wait at gates, so each test shows an order or an outcome. `acceptance/acco
 import os
 import resource
 import time
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +64,32 @@ def test_a_task_yields_with_its_threads_and_subprocesses_and_loses_no_work(firm,
     trace.open("research")
     assert research.succeed() == "research\n"
     assert trace.count("research") == 1
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/autogroup"), reason="the kernel does not group sessions")
+def test_a_session_gives_way_as_a_whole_unless_the_higher_priority_is_in_it(firm, trace):
+    def niceness(note):
+        return int(Path(f"/proc/{note.pid}/autogroup").read_text().split()[-1])
+
+    firm.start()
+    firm.job(
+        """
+        def model():
+            with subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as solver:
+                note("solver", solver.pid)
+                hold("research")
+
+        tenure.get(tenure.remote(model).remote())
+        """,
+        account="research",
+    )
+    solver = trace.wait_for("solver")
+    firm.job(holding("production"), account="production")
+    eventually(lambda: niceness(solver) == 19, "the solver's session to give way")
+    assert niceness(trace.wait_for("production")) < 19
+    trace.open("production")
+    if os.geteuid() == 0:
+        eventually(lambda: niceness(solver) == 0, "it to be restored")
 
 
 def test_with_no_policy_any_priority_may_be_asked_for_and_an_equal_one_waits(firm, trace):

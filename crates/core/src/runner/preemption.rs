@@ -18,7 +18,7 @@ use super::slots::Slots;
 use super::worker::{State, Worker};
 use super::{Runner, caps, eviction};
 use crate::context::Context;
-use crate::{Effect, Precedence, Time};
+use crate::{Effect, Precedence, ProcessId, Time};
 
 /// A worker goes on yielding for this long after it was last starved, so that a stream of bursts costs no system calls.
 const RESTORE_AFTER: Duration = Duration::from_secs(1);
@@ -123,6 +123,13 @@ impl Runner {
         self.pool.preemption.is_permanent = true;
     }
 
+    pub fn preempting_workers(&self) -> Vec<ProcessId> {
+        let Some(starved) = self.pool.preemption.highest_starved else { return Vec::new() };
+        let outranks =
+            |it: &&Worker| slot_of(it, &self.slots).is_some_and(|slot| slot.class.precedence > starved);
+        self.pool.iter().filter(outranks).map(|worker| worker.id).collect()
+    }
+
     /// Each priority may need a worker for every CPU at a moment's notice, so the pool keeps that many.
     pub(super) fn count_priorities(&mut self, cx: &Context) {
         let priorities: BTreeSet<_> = self.pool.iter().map(|it| cx.accounts.priority_of(&it.job)).collect();
@@ -174,7 +181,7 @@ impl Runner {
     }
 
     /// The workers that must yield so that the rest fit, the lowest priority first.
-    fn choose_starved(&self) -> Vec<(crate::ProcessId, Precedence)> {
+    fn choose_starved(&self) -> Vec<(ProcessId, Precedence)> {
         let mut excess = self.pool.in_use.cpu.saturating_sub(self.pool.offer.cpu);
         if excess == 0 {
             return Vec::new();

@@ -1,35 +1,66 @@
 //! Has a pre-empted worker give way to the others, by the kernel's idle class of scheduling (`SCHED_IDLE`).
 //!
 //! Such a thread gets about 1% of a CPU that another worker wants, and loses it as soon as that one wakes. Unlike SIGSTOP,
-//! this interrupts no system call. It counts only within a session (`sched_autogroup`), and a node's workers are all in one.
+//! this interrupts no system call. It counts only within a session, and `sessions` does the rest.
 
-use std::fs;
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
+use std::{fs, mem};
 
 use rustc_hash::FxHashMap;
 use tenure_store::set_idle_class;
 
+use super::sessions::{NiceSessions, session_of};
 use super::usage;
 use crate::wire::WORKER_NICENESS;
 
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct Yielding {
-    /// To the thread that does the same to the workers' subprocesses. Finding those would take too long for the node's own.
-    orders: Option<mpsc::Sender<(u32, bool)>>,
+    /// To the thread that sees to subprocesses and sessions, which would take too long for the node's own.
+    orders: Option<mpsc::Sender<Order>>,
+    /// The workers that were last seen to pre-empt others, and when.
+    preempting: (Vec<u32>, Option<Instant>),
+}
+
+enum Order {
+    Set {
+        worker: u32,
+        yields: bool,
+    },
+    /// The sessions of these workers must not give way.
+    Favour(Vec<u32>),
 }
 
 impl Yielding {
     pub fn set(&mut self, worker: u32, yields: bool) {
         set_threads(worker, yields);
+        self.send(Order::Set { worker, yields });
+    }
+
+    /// Call it on every turn. `preempting` gives the workers that others are yielding to.
+    pub fn review(&mut self, preempting: impl FnOnce() -> Vec<u32>) {
+        if self.orders.is_none() || self.preempting.1.is_some_and(|at| at.elapsed() < REVIEW_EVERY) {
+            return;
+        }
+        let workers = preempting();
+        if !workers.is_empty()
+            && mem::replace(&mut self.preempting, (workers.clone(), Some(Instant::now()))).0 != workers
+        {
+            self.send(Order::Favour(workers));
+        }
+    }
+
+    fn send(&mut self, order: Order) {
         let orders = self.orders.get_or_insert_with(|| {
             let (orders, taken) = mpsc::channel();
-            let _ =
-                thread::Builder::new().name("tenure-yielding".into()).spawn(move || set_subprocesses(&taken));
+            let _ = thread::Builder::new().name("tenure-yielding".into()).spawn(move || serve(&taken));
             orders
         });
         // The thread could not be started. The next order tries again.
-        if orders.send((worker, yields)).is_err() {
+        if orders.send(order).is_err() {
             self.orders = None;
         }
     }
@@ -44,12 +75,50 @@ pub fn can_undo_yielding() -> bool {
     trial.is_ok_and(|trial| trial.join().unwrap_or(false))
 }
 
-fn set_subprocesses(orders: &mpsc::Receiver<(u32, bool)>) {
-    while let Ok(first) = orders.recv() {
-        let latest: FxHashMap<_, _> = [first].into_iter().chain(orders.try_iter()).collect();
-        for (worker, subprocesses) in usage::subprocesses(&latest.keys().copied().collect::<Vec<_>>()) {
-            subprocesses.iter().for_each(|process| set_threads(process.pid(), latest[&worker]));
+fn serve(orders: &mpsc::Receiver<Order>) {
+    // Each yielding worker, with its subprocesses.
+    let mut yielding = FxHashMap::<u32, Vec<u32>>::default();
+    let (mut favoured, mut nice, mut pause) = (Vec::new(), NiceSessions::default(), Duration::MAX);
+    loop {
+        let first = match orders.recv_timeout(pause) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            order => order.ok(),
+        };
+        let mut changes = FxHashMap::default();
+        for order in first.into_iter().chain(orders.try_iter()) {
+            match order {
+                Order::Set { worker, yields } => _ = changes.insert(worker, yields),
+                Order::Favour(workers) => {
+                    favoured = workers.into_iter().chain([std::process::id()]).map(session_of).collect()
+                }
+            }
         }
+        set_subprocesses(&changes, &mut yielding);
+        yielding.retain(|worker, _| fs::exists(format!("/proc/{worker}")).unwrap_or(false));
+        let processes =
+            yielding.iter().flat_map(|(worker, subprocesses)| subprocesses.iter().chain([worker]));
+        let sessions = processes.filter_map(|&pid| Some((session_of(pid)?, pid)));
+        let wanted =
+            sessions.filter(|(session, _)| !favoured.is_empty() && !favoured.contains(&Some(*session)));
+        // No order comes when a yielding worker dies.
+        pause = match nice.settle(&wanted.collect()) {
+            true if yielding.is_empty() => Duration::MAX,
+            true => 10 * REVIEW_EVERY,
+            false => REVIEW_EVERY,
+        };
+    }
+}
+
+fn set_subprocesses(changes: &FxHashMap<u32, bool>, yielding: &mut FxHashMap<u32, Vec<u32>>) {
+    if changes.is_empty() {
+        return;
+    }
+    for (worker, subprocesses) in usage::subprocesses(&changes.keys().copied().collect::<Vec<_>>()) {
+        subprocesses.iter().for_each(|process| set_threads(process.pid(), changes[&worker]));
+        yielding.remove(&worker);
+        yielding.extend(
+            changes[&worker].then(|| (worker, subprocesses.iter().map(usage::Process::pid).collect())),
+        );
     }
 }
 
