@@ -1,0 +1,75 @@
+"""A program reuses one object for many calls, or names a part of a module's. It has one process's answer, and no error."""
+
+import pytest
+
+from support.marks import REPRODUCTION
+
+pytestmark = REPRODUCTION
+
+MARKET = """
+import numpy as np
+CURVES = {"usd": np.ones(3)}
+def total(): return int(CURVES["usd"].sum())
+"""
+
+PRELUDE = """
+import market, tenure
+tenure.init(num_cpus=2)
+USD, LONG_END, ROW = market.CURVES["usd"], market.CURVES["usd"][2:], {}
+
+def bump_curve():
+    USD[2] += 1
+    return market.total()
+
+def bump_slice():
+    LONG_END[0] += 1
+    return market.total()
+
+def fill(number):
+    ROW["number"] = number
+    return ROW
+
+def scenarios():
+    yield {"number": 0}
+    yield from map(fill, range(30))
+
+def add_up(rows):
+    return sum(row["number"] for row in rows)
+
+def in_a_pool(use, workers=2):
+    with tenure.Executor(workers) as pool:
+        return use(pool)
+
+def import_between_calls(pool):
+    first = pool.submit(abs, 1).result()
+    import QuantLib
+    return first + pool.submit(abs, 2).result()
+"""
+
+PROGRAMS = {
+    "a pool bumps a part of a module": ("in_a_pool(lambda pool: pool.submit(bump_curve).result())", 4),
+    "a task bumps a slice of a module's array": ("tenure.get(tenure.remote(bump_slice).remote())", 4),
+    "a pool's map returns one row again": (
+        "in_a_pool(lambda pool: add_up(pool.map(fill, range(3000))))",
+        sum(range(3000)),
+    ),
+    "a batch is given one row again, after another": (
+        "add_up(tenure.get(tenure.remote(lambda row: dict(row)).map(scenarios())))",
+        sum(range(30)),
+    ),
+    "a pool of one outlasts an import": ("in_a_pool(import_between_calls, 1)", 3),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_one_process_agrees_when(script, tmp_path, name):
+    expression, expected = PROGRAMS[name]
+    (tmp_path / "market.py").write_text(MARKET)
+    assert int(script(f"{PRELUDE}print({expression})").succeed(within_s=90)) == expected
+
+
+OPEN_CASES = {
+    "test_one_process_agrees_when[a pool bumps a part of a module]": "Q2",
+    "test_one_process_agrees_when[a task bumps a slice of a module's array]": "Q2",
+    "test_one_process_agrees_when[a batch is given one row again, after another]": "Only the first is watched",
+}
