@@ -62,11 +62,13 @@ class _HandleFuture(Future[T]):
         return error
 
     def __del__(self) -> None:
-        with contextlib.suppress(Exception):  # The interpreter may be ending.
+        try:
             is_unread = not self._is_read and isinstance(self._exception, _FAILURES)
             if is_unread and next(_warnings) < _MOST_WARNINGS:
                 text = f"tenure: warning: a task failed, and nobody read its future. {self._exception}"
                 print(text, file=sys.stderr)
+        except Exception:  # The interpreter may be ending, and have cleared this module's globals.
+            pass
 
 
 class _TaskHandleFuture(_HandleFuture[T], waiting.TaskFuture[T]):
