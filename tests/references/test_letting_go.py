@@ -197,6 +197,7 @@ def test_what_a_program_or_a_rebuild_can_reach_outlasts_the_workers_of_its_group
         def keep(handles):
             market.KEPT += handles
 
+        tenure.local("market.KEPT")
         os.environ["DESK"] = "rates"  # So its worker is in a group.
         tenure.get(keep.remote([tenure.put(bytes(1 << 20))]))
         report("kept")
