@@ -40,6 +40,8 @@ Unless a row has a figure or a seed, its option was rejected by reasoning and wa
 - A parent's children were given up only at its worker's exit, and got a new lease meanwhile. The model check found that, and 6,000 seeds had not.
 - A poison task's 10 s of keeping from its ancestors' nodes ran out while it waited for a lease, so its parent was blamed. They now begin after the wait.
 - New timings showed that one pause could have a node avoided as slow, by the tasks and downloads that it had held up. Those no longer count.
+- A confined attempt that lost was killed at once, which left short a file that it had created and the winner had skipped. It now has time to finish.
+- On real machines, 2 of 3,200 files were reopened by a second attempt's leaves just after the top task had been read. A confined attempt that was void, and not yet given up, had been sent `EndConfinement`. Three more paths could free a losing attempt's descendants, and are closed too: while the winner was being secured, while its outcome was withheld, and when the loser had ended just before it.
 - The ordinary random plans hardly test this, since most of their tasks have `backup=True`. `tenure-sim run --writers` has trees of long tasks that write.
 
 ## What it costs
@@ -54,6 +56,9 @@ These are the bounds that `crates/sim/tests/cases/overlaps.rs` asserts, in simul
 | Its node is cut off for 10 s, and rejoins. | Not measured | 10 to 12 s |
 | Its node is paused for 3 s, or its driver for 15 s. | The first attempt counts | The first attempt counts |
 
+The main job with a paused node (`bench.py nightly --fault pause`, four nodes of one CPU, seeds 1 to 3) took 7.5, 8.5 and 11.2 s, against
+8.1, 7.7 and 12.6 s for the release. The machine was heavily loaded, so that shows only that it does not wait for a lease.
+
 - A node that is killed while there is no head costs a writer the whole lease, and so does one whose connection to a remote head ends with a reset.
 - A driver that is silent for 25 s loses its running tasks, with no head too. An `Executor(1)`'s first call is never confined.
 - A task that freezes its nodes fails three leases later than before: after 83 s on real processes.
@@ -65,9 +70,9 @@ These are the bounds that `crates/sim/tests/cases/overlaps.rs` asserts, in simul
 
 | Test | What it pinned | Now |
 |---|---|---|
-| Simulator: `a_repeat_that_hangs_delays_its_result_only_for_a_while` | A third run, within 28 s. | `..._does_not_delay_its_result`: within 4 s, and the repeat is killed. |
+| Simulator: `a_repeat_that_hangs_delays_its_result_only_for_a_while` | A third run, within 28 s. | `..._does_not_delay_its_result`: within 4 s, and the repeat is killed once it has had time to finish. |
 | Simulator: `a_holder_whose_owner_is_further_behind_than_the_slack_never_sees_the_gap` | A refusal after a silence of 50 s. | The refusal after 20 s. After 50 s the lease has killed the holder first. |
-| Simulator: the oracle | | New rule `OneAttemptAtATime`. New exemptions `LeaseEnded`, `AttemptGivenUp`, `AncestorGivenUp`, `ChildLeftRunning` and `TaskAwaitsLease`. A verdict of silence is fair at once on a node with no driver behind a firewall, which no plan had before. |
+| Simulator: the oracle | | New rule `OneAttemptAtATime`. New exemptions `LeaseEnded`, `AttemptGivenUp`, `AncestorGivenUp`, `ChildLeftRunning` and `TaskAwaitsLease`. A verdict of silence is fair at once on a node with no driver behind a firewall, which no plan had before. A task that has run confined may keep from its ancestors' nodes for a lease longer. |
 | `test_poison_tasks.py`: six cases with SIGSTOP | An error within 80 s. | The same checks, within 80 s and three leases. |
 | `test_cuts_and_verdicts.py`: `..._was_running_when_its_node_was_cut_off_...`, `..._whose_native_code_...`, `..._whose_subprocess_...` | The old attempt reopens the file, and then completes it. | The file is never touched again. |
 | The same file: `test_a_repeat_that_hangs_...`, and the two of the next task of a chain | Two attempts have the file open. | The second starts during the pause and tries to empty the file. It is whole for the reader, which runs once. |

@@ -17,7 +17,9 @@ use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
 use crate::timing::{HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
-use crate::{AttemptId, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time};
+use crate::{
+    AttemptId, Cancellation, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time,
+};
 
 type Key = (TaskId, AttemptId);
 
@@ -62,8 +64,12 @@ struct Rival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Outstanding,
-    /// Its outcome has not counted since then. It is probably a follower that is about to be handed back, which is not worth a worker.
-    Void(Time),
+    /// Its outcome does not count, but it has until then to end by itself.
+    Void {
+        due: Time,
+        /// It may be waiting for a child that will never be freed, so its children are cancelled sooner.
+        children_due: Time,
+    },
     /// Only its descendants are left, and its owner may yet accept its outputs.
     Ended,
     /// The same, but they are the program's own, since the attempt has counted. Only an ancestor's end gives them up.
@@ -156,12 +162,30 @@ impl Placement {
             match rival.state {
                 State::Outstanding if is_wanted(key.1) => {}
                 State::Outstanding if !self.has_lease_ended(rival, cx) => {
-                    self.void(rival.runner, key.1);
-                    self.rivals.enter(rival.runner, key).state = State::Void(cx.now);
+                    // It is probably a follower that is about to be handed back, which is not worth a worker.
+                    self.let_end_by(cx.now + HICCUP, rival.runner, key, cx.now);
                 }
                 State::Outstanding | State::Ended => self.give_up(key, cx),
                 State::Counted => self.rivals.enter(rival.runner, key).is_repeated = true,
-                State::Void(_) | State::GivenUp(_) => {}
+                State::Void { .. } | State::GivenUp(_) => {}
+            }
+        }
+    }
+
+    /// The outstanding attempt will not count, and its descendants stay as confined as they are.
+    pub fn let_end_by(&mut self, due: Time, runner: NodeId, key: Key, now: Time) {
+        self.void(runner, key.1);
+        self.rivals.confined.remove(&key);
+        if let Rival { state: state @ State::Outstanding, .. } = self.rivals.enter(runner, key) {
+            *state = State::Void { due, children_due: now + LEASE };
+        }
+    }
+
+    /// Another attempt's outputs are being accepted, so the descendants of those that have ended would only do its work again.
+    pub fn give_up_ended_besides(&mut self, (task, winner): Key, cx: &mut Context) {
+        for (key, rival) in self.rivals.of(task) {
+            if rival.state == State::Ended && key.1 != winner {
+                self.give_up(key, cx);
             }
         }
     }
@@ -289,7 +313,7 @@ impl Placement {
         };
         if !rival.has_children {
             self.rivals.remove(key);
-        } else if matches!(rival.state, State::Outstanding | State::Void(_)) {
+        } else if matches!(rival.state, State::Outstanding | State::Void { .. }) {
             // An exception is no fault, so the tasks that were submitted before it run at least once.
             let has_raised = rival.state == State::Outstanding
                 && matches!(outcome, Outcome::Raised { is_provisional: false, .. });
@@ -301,8 +325,11 @@ impl Placement {
 
     pub fn on_all_ended(&mut self, runner: NodeId, attempt: AttemptId) {
         self.rivals.unanswered.remove(&(runner, attempt));
-        if let Some(&task) = self.rivals.by_runner.get(&(runner, attempt)) {
-            self.rivals.remove((task, attempt));
+        let Some(&task) = self.rivals.by_runner.get(&(runner, attempt)) else { return };
+        match self.rivals.enter(runner, (task, attempt)) {
+            // Its outcome is withheld, and may yet count.
+            rival @ Rival { state: State::Outstanding, .. } => rival.has_children = false,
+            _ => self.rivals.remove((task, attempt)),
         }
     }
 
@@ -444,7 +471,13 @@ impl Placement {
         let is_over =
             self.has_lease_ended(rival, cx) || rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level));
         match rival.state {
-            State::Void(since) if cx.now - since >= HICCUP => return self.give_up(key, cx),
+            State::Void { due, .. } if due <= cx.now => return self.give_up(key, cx),
+            State::Void { due, children_due } if children_due <= cx.now && !is_over => {
+                let order = ChildOrder::Cancel(Cancellation { force: true, recursive: true });
+                self.rivals.enter(rival.runner, key).state =
+                    State::Void { due, children_due: cx.now + LEASE };
+                return cx.send(rival.runner, Message::ToChildren { attempt: key.1, order });
+            }
             _ if !is_over => return,
             State::GivenUp(_) => {}
             _ => return self.give_up(key, cx),

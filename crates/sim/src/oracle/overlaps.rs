@@ -21,6 +21,11 @@ fn run_of((call, number): Link) -> Run {
     call.attempts.borrow().runs[number]
 }
 
+/// Whether another run's outcome has reached the owner.
+fn may_have_lost((call, number): Link) -> bool {
+    call.attempts.borrow().runs.iter().enumerate().any(|(other, run)| other != number && run.was_heard)
+}
+
 fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
     Some((call, call.attempts.borrow().runs.iter().rposition(|run| run.worker == worker)?))
 }
@@ -40,6 +45,18 @@ impl Oracle {
         let ours = line(call, worker);
         if ours.iter().all(|(call, _)| call.runs.get() == 1) || run_of(ours[0]).is_confined {
             return Ok(());
+        }
+        for &(ancestor, number) in &ours[1..] {
+            let (run, was_read) =
+                (run_of((ancestor, number)), ancestor.runs_when_read.get() > Some(number as u32));
+            ensure!(
+                !(run.is_confined && was_read && !run.was_heard)
+                    || ancestor.task.backup == BackupRule::IfLate,
+                OneAttemptAtATime,
+                ancestor.id.first_output(),
+                "it has been read, and {worker:?} starts {:?} for a confined run that has lost",
+                call.id
+            );
         }
         for (&other, &task) in self.running.iter().filter(|(other, _)| **other != worker) {
             let theirs = line(self.call_of(task).expect("it is running"), other);
@@ -106,7 +123,9 @@ impl Oracle {
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
     pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
+        // The winner's children, or a rebuild, may be waiting for this attempt.
+        let has_lost = call.attempts.borrow().runs.iter().any(|run| run.is_confined && run.was_heard);
+        has_lost || self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
     }
 
     /// A follower's attempt does not count if its leader's does not.
@@ -129,6 +148,7 @@ impl Oracle {
                 run.has_finished && self.history.has_had_mishap && !self.has_counted(ancestor, number);
             is_stopped
                 || run.is_confined
+                    && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))
                 || may_be_discarded
                 || self.history.is_dead(owner) && !self.has_counted(ancestor, number)
                 || !run.has_finished && self.may_have_lost_lease(ancestor, run.worker.node, env)
@@ -152,6 +172,8 @@ impl Oracle {
             was_silent(node, env.ago(within))
                 || self.history.stopped.get(&node) > Some(&env.ago(2 * LEASE + within))
         };
-        (must_run_alone && is_any_silent) || self.lessors(call).iter().skip(1).any(is_lessor_silent)
+        let is_needless = self.ancestor_runs(call).any(|it| run_of(it).is_confined && may_have_lost(it));
+        (must_run_alone && (is_any_silent || is_needless))
+            || self.lessors(call).iter().skip(1).any(is_lessor_silent)
     }
 }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, VERDICT_AFTER};
+use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, LEASE, VERDICT_AFTER};
 use tenure_core::{
     INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, ResultKind, TaskId, Time, UNIT,
 };
@@ -440,6 +440,9 @@ impl Oracle {
         let strikes = self.count_strikes(call, machines, env);
         let may_wait_longer = strikes > 1 && self.has_alternative(call, node, machines, env);
         let kept_for = KEPT_APART_FOR + if may_wait_longer { EXPECTED_BACK_FOR } else { Duration::ZERO };
+        // That time begins only after any wait for a lease.
+        let was_confined = call.attempts.borrow().runs.iter().any(|run| run.is_confined);
+        let kept_for = kept_for + if was_confined { LEASE } else { Duration::ZERO };
         family.any(|it| it.id.owner.node == node && !crate::is_driver(it.id.owner))
             && strikes > 0
             && struck_at.fold(self.waits.ready_since[&call.id], Time::max) > env.ago(kept_for + WAIT_LIMIT)

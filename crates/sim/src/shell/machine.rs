@@ -361,7 +361,15 @@ impl Machines {
         for process in machine.processes.keys().copied().collect::<Vec<_>>() {
             machine
                 .with_process(process, env, oracle, |process, scene| process.die(Death::WithNode, scene))?;
-            oracle.history.mourned(OwnerId { node, process }, env.now());
+            let id = OwnerId { node, process };
+            oracle.history.mourned(id, env.now());
+            // The kernel has killed it on the node's behalf, and the node has yet to hear of that.
+            if oracle.history.life(id).is_inherited
+                && !machine.inherited.contains(&id)
+                && !oracle.history.is_dead(id)
+            {
+                machine.inherited.push(id);
+            }
         }
         machine.inherited.iter().for_each(|&owner| oracle.lost_inherited_with_node(owner, env.now()));
         self.all[node.0 as usize - 1] = State::Stopped(machine.slot, manner);

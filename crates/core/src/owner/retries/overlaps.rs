@@ -8,6 +8,7 @@
 use super::rule::{self, Admission, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Run, followers, repeats, starting};
+use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::timing::LEASE;
 use crate::{AttemptId, TaskId, TaskSeq};
@@ -51,7 +52,7 @@ pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services
     run.phase = likeliest.map_or(Phase::Resting, |&(node, attempt)| Phase::Placed(node, attempt));
     run.held_back_in = Some(run.phase);
     // This wait must not use up the time for which a suspected task keeps away from its ancestors' nodes.
-    run.strikes.iter_mut().for_each(|strikes| strikes.apart_until = None);
+    run.strikes.iter_mut().filter(|it| it.has_own()).for_each(|strikes| strikes.apart_until = None);
     true
 }
 
@@ -98,8 +99,24 @@ pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
     run.confined.last().is_some_and(|&latest| latest > attempt)
 }
 
-/// A confined attempt that is still out is killed. An ordinary one may finish, since it may be in the middle of its files,
-/// unless it keeps the children of the attempt that has counted from writing theirs.
+/// An attempt's outputs are being accepted, which may take a while. From now on no other attempt's descendants are freed, or
+/// they would reopen the finished task's files. A confined attempt may finish, since it may be filling a file that it created.
+pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, services: &mut Services) {
+    let (task, Services { cx, placement, .. }) = (winner.task, services);
+    placement.give_up_ended_besides((task, winner.id), cx);
+    if state.tasks.run(task.seq).confined.is_empty() {
+        return;
+    }
+    let due = cx.now + repeats::patience(state, task.seq, &placement.policy);
+    let Run { attempts, confined, .. } = state.tasks.run(task.seq);
+    for &(node, attempt) in attempts.iter().filter(|(_, it)| confined.contains(it)) {
+        placement.let_end_by(due, node, (task, attempt), cx.now);
+    }
+    confined.clear();
+}
+
+/// If the run has failed, a confined attempt that is still out is killed. An ordinary one may finish, since it may be in the
+/// middle of its files, unless it keeps the children of the attempt that has counted from writing theirs.
 pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, placement, .. }: &mut Services) {
     placement.on_run_ended(task);
     for &(node, attempt) in &run.attempts {
@@ -109,6 +126,6 @@ pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, pla
         }
     }
     if placement.has_confined(task) {
-        placement.give_up_rivals(task, |_| false, cx);
+        run.attempts.iter().for_each(|&(_, attempt)| placement.give_up((task, attempt), cx));
     }
 }

@@ -44,6 +44,8 @@ pub(in crate::owner) fn on_ended(
         state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(state, seq, ended.id, &outcome);
         state.tasks.run(seq).is_unconfinable |= matches!(outcome, Outcome::Unconfinable { .. });
+    } else if ended.is_void {
+        services.placement.give_up((ended.task, ended.id), &mut services.cx);
     } else {
         services.placement.on_run_ended(ended.task);
     }
@@ -62,6 +64,7 @@ pub(in crate::owner) fn on_ended(
             if is_unwanted {
                 disregard(state, runner, ended, &outcome, services);
             } else {
+                overlaps::on_accepting(state, ended, services);
                 let is_rebuild = state.tasks.run(seq).is_rebuild;
                 if !is_rebuild {
                     state.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);

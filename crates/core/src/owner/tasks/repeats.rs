@@ -88,6 +88,6 @@ fn is_rebuild(state: &OwnerState, seq: TaskSeq) -> bool {
     state.tasks.get(seq).and_then(|task| task.run.as_ref()).is_some_and(|run| run.is_rebuild)
 }
 
-fn patience(state: &OwnerState, seq: TaskSeq, policy: &Scheduler) -> Duration {
+pub(in crate::owner) fn patience(state: &OwnerState, seq: TaskSeq, policy: &Scheduler) -> Duration {
     START_ALLOWANCE + state.tasks.get(seq).map_or(Duration::ZERO, |task| policy.far_too_long(&task.template))
 }
