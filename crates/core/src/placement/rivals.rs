@@ -17,9 +17,7 @@ use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
 use crate::timing::{HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
-use crate::{
-    AttemptId, Cancellation, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time,
-};
+use crate::{AttemptId, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time};
 
 type Key = (TaskId, AttemptId);
 
@@ -67,7 +65,7 @@ enum State {
     /// Its outcome does not count, but it has until then to end by itself.
     Void {
         due: Time,
-        /// It may be waiting for a child that will never be freed, so its children are cancelled sooner.
+        /// It may be waiting for a child that will never be freed, so such children are cancelled again and again.
         children_due: Time,
     },
     /// Only its descendants are left, and its owner may yet accept its outputs.
@@ -177,7 +175,7 @@ impl Placement {
         self.void(runner, key.1);
         self.rivals.confined.remove(&key);
         if let Rival { state: state @ State::Outstanding, .. } = self.rivals.enter(runner, key) {
-            *state = State::Void { due, children_due: now + LEASE };
+            *state = State::Void { due, children_due: now };
         }
     }
 
@@ -289,6 +287,13 @@ impl Placement {
                 self.rivals.confined.remove(&key);
                 cx.send(runner, Message::ToChildren { attempt: key.1, order: ChildOrder::EndConfinement });
             }
+        }
+    }
+
+    /// Passes that order on to the task's confined attempts.
+    pub fn cancel_unconfinable_descendants(&self, task: TaskId, cx: &mut Context) {
+        for (&(_, attempt), &runner) in self.rivals.confined.range(of_task(task)) {
+            cx.send(runner, Message::ToChildren { attempt, order: ChildOrder::CancelUnconfinable });
         }
     }
 
@@ -473,9 +478,9 @@ impl Placement {
         match rival.state {
             State::Void { due, .. } if due <= cx.now => return self.give_up(key, cx),
             State::Void { due, children_due } if children_due <= cx.now && !is_over => {
-                let order = ChildOrder::Cancel(Cancellation { force: true, recursive: true });
+                let order = ChildOrder::CancelUnconfinable;
                 self.rivals.enter(rival.runner, key).state =
-                    State::Void { due, children_due: cx.now + LEASE };
+                    State::Void { due, children_due: cx.now + PING_AFTER };
                 return cx.send(rival.runner, Message::ToChildren { attempt: key.1, order });
             }
             _ if !is_over => return,

@@ -250,6 +250,8 @@ pub enum ChildOrder {
     Cancel(Cancellation),
     /// Nothing is left of the attempts that it might have overlapped, so they may run as ordinary tasks.
     EndConfinement,
+    /// They will never be freed, so those that wait for that are cancelled. The others may finish.
+    CancelUnconfinable,
     /// No order can follow, since every ancestor has finished.
     Forget,
 }

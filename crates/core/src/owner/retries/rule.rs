@@ -107,7 +107,7 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
 }
 
 /// A worker that keeps state for later calls would stay confined for those.
-fn may_be_confined(task: &Task) -> bool {
+pub(in crate::owner) fn may_be_confined(task: &Task) -> bool {
     !task.run.as_ref().is_some_and(|run| run.is_unconfinable)
         && !task.template.group.is_some_and(|group| group.is_stateful)
 }
