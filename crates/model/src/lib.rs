@@ -1,5 +1,5 @@
 //! An exhaustive check of the holding protocol: nothing is freed while it is held, and everything is freed
-//! in the end.
+//! in the end. It also checks that two attempts of a task never write its file at once.
 //!
 //! Whole, real [`Node`](tenure_core::Node)s run a small program, and stateright visits every order of their
 //! messages, ticks, verdicts and faults. Only the processes, the links and the head are stand-ins.
@@ -70,7 +70,7 @@ impl Model for Check {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         if world.broken_assertion.is_none() {
-            actions.extend(world.progress().chain(world.faults()));
+            actions.extend(world.next_actions().into_iter().chain(world.faults()));
         }
     }
 

@@ -21,6 +21,9 @@ pub struct Process {
     pub turnstile: u64,
     /// It has been killed or retired, and its node is yet to see it exit.
     pub is_doomed: bool,
+    /// The task whose file it has open. An ordinary attempt empties that as it begins, and has it until it ends.
+    pub writing: Option<char>,
+    pub is_confined: bool,
     next_seq: u64,
 }
 
@@ -34,7 +37,16 @@ pub enum Move {
 impl Process {
     pub fn worker(id: OwnerId) -> Self {
         let (threads, assignments) = Default::default();
-        Self { id, threads, assignments, turnstile: 0, is_doomed: false, next_seq: 0 }
+        Self {
+            id,
+            threads,
+            assignments,
+            turnstile: 0,
+            is_doomed: false,
+            writing: None,
+            is_confined: false,
+            next_seq: 0,
+        }
     }
 
     pub fn driver(id: OwnerId, ops: &'static [Op]) -> Self {
@@ -42,7 +54,12 @@ impl Process {
     }
 
     pub fn doom(&mut self) {
-        *self = Self { is_doomed: true, turnstile: self.turnstile, ..Self::worker(self.id) };
+        *self = Self {
+            is_doomed: true,
+            turnstile: self.turnstile,
+            writing: self.writing,
+            ..Self::worker(self.id)
+        };
     }
 
     pub fn moves(&self) -> impl Iterator<Item = Move> {
@@ -53,6 +70,12 @@ impl Process {
         runnable.map(|thread| Move::Run { thread }).chain(claim)
     }
 
+    pub fn trips_filter(&self, step: Move) -> bool {
+        let Move::Run { thread } = step else { return false };
+        self.is_confined
+            && matches!(self.threads[thread], Thread { phase: Phase::Ready, ops: [Op::Write, ..], .. })
+    }
+
     /// Returns what it says to its node.
     pub fn make(&mut self, step: Move, scenario: &Scenario) -> Vec<Request> {
         let Move::Run { thread: index } = step else { return self.claim(scenario) };
@@ -61,6 +84,7 @@ impl Process {
             let runs_on = self.threads[index].runs_on();
             requests.extend(self.advance(index, scenario));
             if !runs_on || self.threads.get(index).is_none_or(|it| it.id != id || it.phase != Phase::Ready) {
+                self.writing.take_if(|_| self.threads.iter().all(|it| it.role == Role::Background));
                 return requests;
             }
         }
@@ -92,7 +116,8 @@ impl Process {
     }
 
     fn claim(&mut self, scenario: &Scenario) -> Vec<Request> {
-        let Assignment { turn, template, args, inputs, .. } = self.assignments.pop_front().expect("it can");
+        let Assignment { turn, template, args, inputs, is_confined, .. } =
+            self.assignments.pop_front().expect("it can");
         assert_eq!(std::mem::replace(&mut self.turnstile, turn + 1), turn, "turns are claimed in order");
         let (mut arrivals, names): (Vec<Handle>, _) =
             postcard::from_bytes(&args).expect("`perform` wrote it");
@@ -100,6 +125,8 @@ impl Process {
             let Argument::View(view) = input else { unreachable!("no two tasks need the same resources") };
             arrivals.extend(read(&view));
         }
+        self.is_confined |= is_confined;
+        self.writing = scenario.file_of(template).filter(|_| !is_confined);
         let role = Role::Task { turn, loaded_names: false };
         let mut thread = Thread { names, ..Thread::new(self.unused_id(), role, scenario.ops(template)) };
         let hold = (!arrivals.is_empty()).then(|| thread.hold(arrivals, Cover::Attempt, false));
@@ -176,6 +203,7 @@ impl Process {
                 self.threads.push(Thread { handles, ..Thread::new(self.unused_id(), Role::Background, ops) });
                 Vec::new()
             }
+            Op::Write => Vec::new(),
             Op::Return(names) => self.threads.remove(index).finish(names),
         }
     }

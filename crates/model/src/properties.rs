@@ -1,7 +1,8 @@
 //! What must be true in every state, and the sights that show that a scenario tests what it is meant to.
 //!
 //! The promises are invariants 1 and 2 of `docs/design/references.md`, and that nothing leaks. They speak of the
-//! processes that are alive: not killed, and not on a node that has crashed or been declared dead.
+//! processes that are alive: not killed, and not on a node that has crashed or been declared dead. Those about files,
+//! from `docs/design/attempts.md`, speak of every process.
 
 use stateright::Property;
 use tenure_core::{Cause, Cover, Message, Outcome, OwnerId, ProcessId, ResultId};
@@ -25,7 +26,17 @@ pub fn promises() -> Vec<Property<Check>> {
         }),
         Property::always("no gap is seen", |_, world| threads(world).all(|(_, it)| !sees_gap(world, it))),
         Property::always("every program ends, and everything is freed", |_, world: &World| {
-            world.progress().next().is_some() || world.machines.iter().all(is_empty)
+            !world.next_actions().is_empty() || world.is_at_rest()
+        }),
+        Property::always("no two attempts write one file at once", |_, world: &World| {
+            !world.has_two_writers()
+        }),
+        Property::always("every file is whole once the driver has its value", |_, world: &World| {
+            let has_finished = |it: &Process| it.id.process == ProcessId::DRIVER && it.threads.is_empty();
+            world.short_files.is_empty() || !world.all_processes().any(has_finished)
+        }),
+        Property::always("a confined worker gets no ordinary attempt", |_, world: &World| {
+            world.all_processes().all(|it| !it.is_confined || it.assignments.iter().all(|it| it.is_confined))
         }),
     ]
 }
@@ -43,6 +54,8 @@ pub enum Sight {
     OwnerLost,
     Rejoined,
     TwoAttempts,
+    ConfinedAttempt,
+    LeaseEnds,
 }
 
 impl Sight {
@@ -55,6 +68,8 @@ impl Sight {
             Self::VoidAttempt | Self::DriverRefused => &[Trouble::Worker, Trouble::Haste],
             Self::Rejoined => &[Trouble::Silence],
             Self::TwoAttempts => &[Trouble::Suspicion],
+            Self::ConfinedAttempt => &[Trouble::Cut],
+            Self::LeaseEnds => &[Trouble::Stall],
         }
     }
 
@@ -107,6 +122,20 @@ impl Sight {
                     processes(world).any(|(machine, process)| is_back(machine) && !process.threads.is_empty())
                 })
             }
+            Self::ConfinedAttempt => {
+                Property::sometimes("a confined attempt runs beside another", |_, world: &World| {
+                    let is_busy =
+                        |it: &&Process| it.id.process != ProcessId::DRIVER && !it.threads.is_empty();
+                    [true, false]
+                        .iter()
+                        .all(|&kind| world.all_processes().filter(is_busy).any(|it| it.is_confined == kind))
+                })
+            }
+            Self::LeaseEnds => {
+                Property::sometimes("a task runs again after the kernel's kill", |_, world: &World| {
+                    world.has_stalled_past_its_timer() && world.all_processes().any(|it| it.writing.is_some())
+                })
+            }
             Self::TwoAttempts => Property::sometimes("one task runs on two nodes at once", |_, world| {
                 let tasks: Vec<_> =
                     processes(world).flat_map(|(_, it)| &it.assignments).map(|it| it.task).collect();
@@ -136,11 +165,6 @@ fn sees_gap(world: &World, thread: &Thread) -> bool {
         Phase::Refused(Cover::Value(outer)) => home(world, outer.owner).is_some(),
         _ => false,
     }
-}
-
-fn is_empty(machine: &Machine) -> bool {
-    machine.processes.iter().all(|process| process.threads.is_empty())
-        && machine.snapshot.node.leftovers().is_empty()
 }
 
 /// The machine of an owner that is alive.

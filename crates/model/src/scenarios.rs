@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tenure_core::{FunctionId, Job, JobId, Moment, NodeId, Profile, Resources, Template, TemplateId, UNIT};
 
-use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit};
+use self::Op::{Detach, Drop, Get, Load, Put, Return, Submit, Write};
 use crate::head::{self, DRIVER_SEAT};
 use crate::properties::Sight::{self, *};
 
@@ -25,6 +25,8 @@ pub enum Op {
     Drop(&'static str),
     /// Gives these handles to a new thread, which may outlive the task.
     Detach(&'static str, &'static [Op]),
+    /// Writes to the task's own file, which ends a confined attempt.
+    Write,
     Return(&'static str),
 }
 
@@ -49,6 +51,8 @@ pub struct Scenario {
     tasks: &'static [Task],
     /// The first seat may come to suspect the second, as one of the faults.
     suspicion: Option<(char, char)>,
+    /// Ticks come at once, and so do pings unless another message is ahead. That leaves far fewer states.
+    pub(crate) is_hurried: bool,
     pub(crate) sights: &'static [Sight],
 }
 
@@ -56,12 +60,21 @@ const fn task(name: char, seats: &'static str, carries: &'static str, ops: &'sta
     Task { name, seats, carries, inputs: "", names: "", ops }
 }
 
-const THREE: Scenario =
-    Scenario { name: "", seats: "abc", driver: &[], tasks: &[], suspicion: None, sights: &[] };
+const THREE: Scenario = Scenario {
+    name: "",
+    seats: "abc",
+    driver: &[],
+    tasks: &[],
+    suspicion: None,
+    is_hurried: false,
+    sights: &[],
+};
+const HURRIED: Scenario = Scenario { driver: &[Submit('f'), Get('f')], is_hurried: true, ..THREE };
 const LEND_X: &[Op] = &[Put('x', ""), Submit('f')];
+const AWAIT_G: &[Op] = &[Submit('g'), Get('g')];
 const KEEP_X: &[Op] = &[Detach("x", &[Get('x')])];
 
-pub static SCENARIOS: [Scenario; 11] = [
+pub static SCENARIOS: [Scenario; 15] = [
     // a -> b -> c in arguments. The middle borrower is the only cover that c has.
     Scenario {
         name: "arguments",
@@ -183,6 +196,32 @@ pub static SCENARIOS: [Scenario; 11] = [
         sights: &[OutlivesSlack],
         ..THREE
     },
+    // The rest are about attempts that must not overlap. This task can spoil nothing, so its own may.
+    Scenario { name: "no-file", tasks: &[task('f', "bc", "", &[])], sights: &[ConfinedAttempt], ..HURRIED },
+    Scenario {
+        name: "file",
+        tasks: &[task('f', "bc", "", &[Write])],
+        sights: &[ConfinedAttempt, LeaseEnds],
+        ..HURRIED
+    },
+    // The child's node is in reach while its parent's is not.
+    Scenario {
+        name: "childs-file",
+        seats: "abcd",
+        tasks: &[task('f', "bc", "", AWAIT_G), task('g', "d", "", &[Write])],
+        sights: &[ConfinedAttempt, LeaseEnds],
+        ..HURRIED
+    },
+    Scenario {
+        name: "grandchilds-file",
+        seats: "abcd",
+        tasks: &[
+            task('f', "b", "", AWAIT_G),
+            task('g', "c", "", &[Submit('h'), Get('h')]),
+            task('h', "d", "", &[Write]),
+        ],
+        ..HURRIED
+    },
 ];
 
 impl Scenario {
@@ -192,6 +231,10 @@ impl Scenario {
 
     pub(crate) fn ops(&self, template: TemplateId) -> &'static [Op] {
         self.task(char::from(template.0 as u8)).ops
+    }
+
+    pub(crate) fn file_of(&self, template: TemplateId) -> Option<char> {
+        self.ops(template).contains(&Write).then_some(char::from(template.0 as u8))
     }
 
     /// A task is tied to its seats by a resource of its own.

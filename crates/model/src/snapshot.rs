@@ -4,11 +4,12 @@
 //! long as the process, and the core runs once for each snapshot and input.
 //!
 //! The clock stands still, so that no two states differ only by when things happened. A tick needs no
-//! time to pass, and the one way for it to pass is a leap of the whole slack.
+//! time to pass, which it does only in a leap of the whole slack, or in the fixed steps of an outage.
 
 use std::hash::{Hash, Hasher};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{LazyLock, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -21,9 +22,9 @@ static SNAPSHOTS: LazyLock<Mutex<FxHashMap<u128, &'static Snapshot>>> = LazyLock
 
 pub struct Snapshot {
     pub node: Node,
-    now: Time,
+    pub now: Time,
     fingerprint: u128,
-    after_events: RwLock<FxHashMap<Event, &'static Step>>,
+    after_events: RwLock<FxHashMap<(Duration, Option<Event>), &'static Step>>,
     after_tick: OnceLock<Option<&'static Step>>,
     after_leap: OnceLock<Option<&'static Step>>,
 }
@@ -39,11 +40,17 @@ impl Snapshot {
     }
 
     pub fn handle(&self, event: Event) -> &'static Step {
-        if let Some(step) = self.after_events.read().get(&event) {
+        self.advance(Duration::ZERO, Some(event))
+    }
+
+    /// The clock moves on, and the event comes before the next poll.
+    pub fn advance(&self, by: Duration, event: Option<Event>) -> &'static Step {
+        let (input, now) = ((by, event), self.now + by);
+        if let Some(step) = self.after_events.read().get(&input) {
             return step;
         }
-        let step = self.step(self.now, |node| node.handle(self.now, event.clone()));
-        self.after_events.write().entry(event).or_insert(step)
+        let step = self.step(now, |node| input.1.iter().for_each(|event| node.handle(now, event.clone())));
+        self.after_events.write().entry(input).or_insert(step)
     }
 
     /// `None` if a tick would change nothing.

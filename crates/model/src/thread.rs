@@ -50,10 +50,10 @@ impl Thread {
         Self { id, role, ops, handles: Vec::new(), names: Vec::new(), phase: Phase::Ready }
     }
 
-    /// Whether nothing can come between its next step and the one after. No other node can tell that a `Put`
-    /// or a `Detach` has happened, and a thread that is not a task lets go as soon as it can.
+    /// Whether nothing can come between its next step and the one after. No other node can tell that a `Put`,
+    /// a `Detach` or a `Write` has happened, and a thread that is not a task lets go as soon as it can.
     pub fn runs_on(&self) -> bool {
-        let is_private = matches!(self.ops, [Op::Put(..) | Op::Detach(..), ..]);
+        let is_private = matches!(self.ops, [Op::Put(..) | Op::Detach(..) | Op::Write, ..]);
         self.role == Role::Background || (self.phase == Phase::Ready && is_private)
     }
 
