@@ -60,6 +60,7 @@ def test_cancel_stops_the_grandchild_of_an_earlier_try(site, first_try):
     driver = site.start(f"""{MARKS}
         @tenure.remote
         def leaf():
+            (FOLDER / "pid").write_text(str(os.getpid()))
             try:
                 is_first("begun")
                 wait_for("never")
@@ -81,8 +82,9 @@ def test_cancel_stops_the_grandchild_of_an_earlier_try(site, first_try):
 
         ref = root.remote()
         wait_for("retried")
+        was_killed = not os.path.exists("/proc/" + (FOLDER / "pid").read_text())
         tenure.cancel(ref)
-        report(wait_for("stopped", 10))
+        report(was_killed if {first_try == "crashes"} else wait_for("stopped", 10))
         """)
     assert driver.read()
 

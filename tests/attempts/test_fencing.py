@@ -1,4 +1,4 @@
-"""An attempt that a worker has taken waits for a lease before it can harm a finished task's file (W70, K5)."""
+"""An attempt that is out of reach cannot harm a finished task's file, and a paused driver loses no work."""
 
 import fcntl
 import os
@@ -198,13 +198,12 @@ def a_driver_is_paused_for_long_as_its_task_appends():
     stage.cluster.head.kill()
     driver.machine.pause()
     flag("go on").touch()
-    time.sleep(45)  # The task is killed after 25 s, or later on a loaded machine.
+    time.sleep(45)  # The task ends well within its lease, and its outcome waits for the driver.
     driver.machine.resume()
     outcome.result(60)
     assert (sizes := [flag(it).stat().st_size for it in ("rows", "runs")]) == [50, 1], sizes
 
 
-@pytest.mark.xfail(reason="W70", strict=True)
 def test_a_task_that_appends_runs_once_through_a_long_pause_of_its_driver(sandboxed):
     sandboxed(a_driver_is_paused_for_long_as_its_task_appends)
 
@@ -234,8 +233,3 @@ def a_driver_is_silent_with_no_head(fate):
 @pytest.mark.parametrize("fate", ["dead", "paused"])
 def test_a_task_that_waits_for_a_driver_on_which_no_verdict_comes_gives_up_its_cpus(sandboxed, fate):
     sandboxed(a_driver_is_silent_with_no_head, fate)
-
-
-EXPECTED_ERRORS = {
-    "test_a_task_that_appends_runs_once_through_a_long_pause_of_its_driver": "AssertionError at test_fencing.py",
-}

@@ -145,10 +145,10 @@ def submit_steadily(is_submitting):
 
 
 def read_a_steady_parent(is_submitting):
-    return tenure.get(submit(submit_steadily, is_submitting))
+    return tenure.get(submit(submit_steadily, is_submitting, max_retries=0))
 
 
-def a_driver_is_paused_for_long_with_no_head(is_submitting):
+def a_driver_is_paused_for_long_with_no_head(is_submitting, pause_s, runs):
     stage = Stage(0)
     stage.add_node()
     driver = stage.add_driver()
@@ -156,18 +156,21 @@ def a_driver_is_paused_for_long_with_no_head(is_submitting):
     wait_until(flag("held").exists, 30, "the task")
     stage.cluster.head.kill()
     driver.machine.pause()
-    time.sleep(30)
+    time.sleep(pause_s)
     flag("go on").touch()
     driver.machine.resume()
     outcome.result(30)
-    assert flag("runs").stat().st_size == 1, "the task ran again"
+    assert (count := flag("runs").stat().st_size) == runs, f"the task ran {count} times"
 
 
 @pytest.mark.parametrize(
     "is_submitting", [pytest.param(True, id="submits"), pytest.param(False, id="control")]
 )
-def test_a_task_is_not_killed_for_submitting_while_its_driver_is_away(sandboxed, is_submitting):
-    sandboxed(a_driver_is_paused_for_long_with_no_head, is_submitting)
+@pytest.mark.parametrize(("pause_s", "runs"), [(20, 1), (30, 2)])
+def test_a_task_runs_on_while_its_driver_is_away_until_its_lease_ends(
+    sandboxed, is_submitting, pause_s, runs
+):
+    sandboxed(a_driver_is_paused_for_long_with_no_head, is_submitting, pause_s, runs)
 
 
 def collect_rows(held_on, is_submitting):

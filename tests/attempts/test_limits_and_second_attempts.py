@@ -7,7 +7,7 @@ from support.scenes.overlapping import overlapping as overlapping
 
 pytestmark = REPRODUCTION
 
-# The first attempt has 14 s of work left when the second raises. That outlasts the wait for a repeat, which is 10 s.
+# The first attempt has 14 s of work left when the second fails.
 LONG_FIRST_ATTEMPT = """
         result = night.remote()
         await_both_nodes()
@@ -33,15 +33,13 @@ def test_a_pause_leaves_no_half_of_a_file_of_a_task_that_cleans_up_after_excepti
         def night():
             rows = SIGNS / "rows"
             with open(SIGNS / "lock", "a") as lock:
-                with contextlib.suppress(BlockingIOError):
+                if not (SIGNS / "attempt1").exists():
                     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                begin()
+                attempt = begin()
                 until("both_answer")
-                try:
-                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                except BlockingIOError:
-                    (SIGNS / "raised").touch()
-                    raise
+                if attempt == 2:  # It is confined, and ends at the next line.
+                    (SIGNS / "raised").touch(exist_ok=False)
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 if not rows.exists():
                     try:
                         with open(rows, "w") as file:
@@ -69,7 +67,7 @@ def test_a_pause_does_not_cut_short_a_child_that_has_forbidden_backups(overlappi
             try:
                 (SIGNS / "scratch").mkdir()
             except FileExistsError:
-                (SIGNS / "raised").touch()
+                open(SIGNS / "raised", "a").close()
                 raise
             until("finish")
             (SIGNS / "scratch").rmdir()

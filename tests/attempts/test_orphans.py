@@ -24,13 +24,6 @@ ROOT = """
 """
 
 
-@pytest.fixture
-def start(site):
-    site.add_nodes(1, resources={"root": 1})
-    site.add_nodes(1, cpus=4, resources={"work": 10, "leaf": 1})
-    return lambda tasks, then: site.start(f"{MARKS}{tasks}{ROOT}{then}")
-
-
 @pytest.mark.parametrize("reader", ["after_the_job", "within_the_job"])
 def test_the_grandchild_of_a_task_on_a_silent_node_leaves_a_finished_file_whole(site, reader):
     """The head is paused, so the job ends before any verdict."""
@@ -72,17 +65,19 @@ def test_the_grandchild_of_a_task_on_a_silent_node_leaves_a_finished_file_whole(
 
 
 @pytest.mark.parametrize("how", ["has_it_open", "is_between_parts"])
-def test_a_grandchild_of_a_crashed_task_finishes_the_file_that_it_has_emptied(start, how):
-    driver = start(
-        f"""
+def test_a_grandchild_of_a_crashed_task_is_dead_before_the_next_try_writes_its_file(site, how):
+    site.add_nodes(1, resources={"root": 1})
+    site.add_nodes(1, cpus=4, resources={"work": 10})
+    driver = site.start(f"""{MARKS}
         import ctypes
 
         def go_on():
-            is_first("begun")
-            wait_for("orphaned")
-            time.sleep(1)
+            if not (FOLDER / "begun").exists():
+                (FOLDER / "pid").write_text(str(os.getpid()))
+                is_first("begun")
+                wait_for("finished")
 
-        @tenure.remote(resources={{"leaf": 1}})
+        @tenure.remote(resources={{"work": 1}})
         def leaf():
             if {how == "has_it_open"}:
                 with open(ctypes.CDLL(None).creat(bytes(FOLDER / "part"), 0o600), "w") as part:
@@ -96,54 +91,45 @@ def test_a_grandchild_of_a_crashed_task_finishes_the_file_that_it_has_emptied(st
 
         @tenure.remote(resources={{"work": 1}})
         def region():
-            try:
-                tenure.get(leaf.remote())
-            finally:
-                is_first("orphaned")
-        """,
-        """
+            tenure.get(leaf.remote())
+
+        def root():
+            if is_first("tried"):
+                child = region.remote()
+                wait_for("begun")
+                os._exit(1)
+            has_overlapped = os.path.exists("/proc/" + (FOLDER / "pid").read_text())
+            tenure.get(region.remote())
+            return has_overlapped
+
         (FOLDER / "part").write_text("whole")
-        tenure.get(root.remote())
-        wait_for("orphaned")
-        """,
-    )
+        report(run(root, resources={{"root": 1}}, timeout=60))
+        is_first("finished")
+        time.sleep(1)
+        """)
+    assert driver.read() is False
     driver.finish()
     assert (driver.folder / "part").read_text() == "whole"
 
 
-@pytest.mark.alone
-def test_an_orphan_removes_no_file_and_an_earlier_tasks_thread_finishes_its_own(site):
+def test_an_orphan_removes_no_file(site):
     site.add_nodes(1, resources={"root": 1})
     site.add_nodes(1, resources={"work": 1})
     driver = site.start(f"""{MARKS}
-        import threading
-
-        def write_slowly():
-            with open(FOLDER / "report", "w") as file:
-                file.write("first half, ")
-                file.flush()
-                is_first("writing")
-                wait_for("cleaned")
-                time.sleep(3)  # An orphan that has not ended is killed sooner.
-                file.write("second half")
-            is_first("written")
-
         @tenure.remote(resources={{"work": 1}})
         def region():
             try:
                 is_first("begun")
                 wait_for("never")
             finally:
-                is_first("cleaned")
                 os.remove(FOLDER / "finished")
         {ROOT}
         (FOLDER / "finished").write_text("whole")
-        run(lambda: threading.Thread(target=write_slowly).start(), resources={{"work": 1}})
-        wait_for("writing")
+        worker = run(lambda: os.getpid(), resources={{"work": 1}})
         tenure.get(root.remote())
-        report([wait_for("written", 30), (FOLDER / "finished").exists()])
+        report([os.path.exists(f"/proc/{{worker}}"), (FOLDER / "finished").exists()])
         """)
-    assert driver.read() == [True, True]
+    assert driver.read() == [False, True]
 
 
 def time_out_behind_a_cut():
@@ -242,14 +228,3 @@ def test_a_task_whose_worker_is_replaced_does_not_fail_on_an_old_child_that_keep
     wait_for(driver, "locked")
     worker.suspend()
     assert driver.read() == 5, driver.output()[-400:]
-
-
-OPEN_CASES = {
-    "test_the_grandchild_of_a_task_on_a_silent_node_leaves_a_finished_file_whole[within_the_job]": "R175",
-    "test_a_task_whose_worker_is_replaced_does_not_fail_on_an_old_child_that_keeps_its_lock": "R181",
-}
-
-
-EXPECTED_ERRORS = {
-    "test_a_task_whose_worker_is_replaced_does_not_fail_on_an_old_child_that_keeps_its_lock": "BlockingIOError",
-}

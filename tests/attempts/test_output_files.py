@@ -159,31 +159,25 @@ def test_a_next_try_that_skips_a_file_which_is_there_finds_no_part_of_one(pair, 
     @tenure.remote
     def export():
         if not (folder / "export").exists():
-            try:
-                with tenure.output(folder / "export") as draft, open(draft, "wb", buffering=0) as file:
-                    file.write(b"wh")
-                    if trace.note("begun") == 1:
-                        if fault == "worker_is_killed":
-                            os.kill(os.getpid(), signal.SIGKILL)
-                        trace.stop_at("never")
-                    file.write(b"ole")
-            finally:
-                trace.note("cleaned")
+            with tenure.output(folder / "export") as draft, open(draft, "wb", buffering=0) as file:
+                file.write(b"wh")
+                if trace.note("begun") == 1:
+                    if fault == "worker_is_killed":
+                        os.kill(os.getpid(), signal.SIGKILL)
+                    trace.stop_at("never")
+                file.write(b"ole")
         return (folder / "export").read_text()
 
     @tenure.remote
     def parent():
-        if fault == "parent_crashes":
-            if trace.note("tried") == 1:
-                _child = export.remote()
-                trace.wait_for("never")
-                os._exit(1)
-            trace.wait_for("cleaned")
+        if fault == "parent_crashes" and trace.note("tried") == 1:
+            _child = export.remote()
+            trace.wait_for("never")
+            os._exit(1)
         return tenure.get(export.remote())
 
     assert tenure.get(parent.remote(), timeout=80) == "whole"
-    if fault == "parent_crashes":
-        assert names_in(folder) == ["export"], "an interrupted attempt removes its draft"
+    assert sorted(it.read_text() for it in folder.iterdir()) == ["wh", "whole"], "a kill leaves the draft"
 
 
 def test_an_attempt_that_wakes_after_its_task_has_finished_leaves_the_file_whole(cluster, folder, trace):

@@ -44,8 +44,3 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
     )
     outcome = program.succeed().strip()
     assert outcome == "paths"
-
-
-OPEN_CASES = {
-    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[polls]": "R112",
-}

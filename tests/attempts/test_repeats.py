@@ -160,25 +160,18 @@ def bring_back_a_late_attempt(site, handle):
 
 
 @pytest.mark.parametrize("handle", ["{}", "nested.remote(lambda: {})"], ids=["driver", "nested"])
-def test_a_late_attempt_that_opens_its_file_in_python_leaves_it_whole(site, handle):
-    driver = bring_back_a_late_attempt(site, handle.format("task.remote(1)"))
-    time.sleep(1.5)  # for it to come to its file
+@pytest.mark.parametrize("is_native", [False, True], ids=["python", "native"])
+def test_an_attempt_whose_node_comes_back_after_its_task_has_returned_leaves_the_file_whole(
+    site, handle, is_native
+):
+    driver = bring_back_a_late_attempt(site, handle.format(f"task.remote(1, is_native={is_native})"))
+    assert not site.watch(lambda: rows_of(driver) != 300, 3)
     driver.go_on()
     driver.finish()
     assert rows_of(driver) == 300
 
 
-@pytest.mark.parametrize("handle", ["{}", "nested.remote(lambda: {})"], ids=["driver", "nested"])
-def test_an_attempt_that_comes_back_after_its_task_has_returned_finishes_before_the_job_ends(site, handle):
-    """It opens its file as native code would, since Python's own `open` would be its end."""
-    driver = bring_back_a_late_attempt(site, handle.format("task.remote(1, is_native=True)"))
-    eventually(lambda: 20 < rows_of(driver) < 300, "the first run to open the file")
-    driver.go_on()
-    driver.finish()
-    assert rows_of(driver) == 300
-
-
-def test_so_does_a_rebuild_that_proves_needless(site):
+def test_a_rebuild_that_proves_needless_finishes_before_the_job_ends(site):
     script = """
     tenure.wait([handle := task.remote()], fetch_local=False)
     report("written")

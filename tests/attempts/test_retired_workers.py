@@ -277,6 +277,32 @@ def test_cancels_do_not_each_leave_a_process_with_all_that_it_holds(cluster, tra
     assert max(left()) <= 2
 
 
+@pytest.mark.parametrize("left", ["name", "thread", "process"])
+def test_a_node_keeps_few_cancelled_workers_for_what_their_earlier_tasks_have_left(cluster, trace, left):
+    cluster.start(cpus=1)
+    cache, most = [], 12 + 1
+
+    @tenure.remote
+    def leave():
+        cache.append(tenure.put(os.getpid()))
+        if left == "name":
+            pickle.dumps(cache[-1])
+        elif left == "thread":
+            threading.Thread(target=threading.Event().wait).start()
+        else:
+            cache.append(subprocess.Popen(["sleep", "600"]))
+        return os.getpid()
+
+    workers = []
+    for _ in range(most + 4):
+        workers.append(get(leave.remote()))
+        cancel_once_running(tenure.remote(lambda: trace.stop_at("gate")), trace)
+    get(process_id.remote())
+    assert workers == [note.pid for note in trace.notes("gate")]
+    eventually(lambda: not any(map(is_running, workers[:-most])), "the oldest workers to go")
+    assert all(map(is_running, workers[-most:]))
+
+
 @pytest.mark.parametrize("also", ["daemon_thread", "control"])
 def test_cancels_of_other_tasks_do_not_break_an_executor(add, cluster, trace, also):
     """The workers that they leave crowd the node, which then retires any pool's worker that is idle."""
@@ -423,8 +449,3 @@ def test_a_wrongly_started_head_costs_no_value_although_new_nodes_join_it(cluste
     restart(right)
     time.sleep(6)
     assert is_readable(lent)
-
-
-OPEN_CASES = {
-    "test_cancels_do_not_each_leave_a_process_with_all_that_it_holds[name]": "R18",
-}

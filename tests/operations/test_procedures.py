@@ -18,7 +18,7 @@ from support import GLANCE_S, KIB, MIB, PATIENCE_S
 from support.marks import REPRODUCTION
 from support.processes import Program
 from support.remedies import local
-from support.tasks import finish, gated, get, is_readable, lend, make, noise
+from support.tasks import digest, finish, gated, get, is_readable, lend, make, noise
 from support.trace import eventually
 
 pytestmark = REPRODUCTION
@@ -237,24 +237,28 @@ def test_a_node_that_stops_leaves_the_file_of_a_task_whole(cluster, trace, scrip
     assert report.read_text() == "first\nsecond\n"
 
 
-@pytest.mark.parametrize("is_to_all", [True, False], ids=["every_process", "control"])
-def test_a_node_in_a_container_drains_when_a_shutdown_signals_every_process(cluster, trace, is_to_all):
+@pytest.mark.parametrize("signalled", ["every_process", "all_but_the_worker", "control"])
+def test_a_node_in_a_container_drains_when_a_shutdown_signals_it(cluster, trace, signalled):
     """The container's first process passes its own signal on. The node takes that for a second, and stops."""
     container = cluster.add_node(prefix=["unshare", "--pid", "--fork", "--mount-proc"])
     cluster.connect()
-    running = gated.remote(trace, "gate", 7)
+    finish(made := make.options(keep=False).remote(trace, 0))
+    running = gated.options(max_retries=0).remote(trace, "gate", 7)
     trace.wait_for("gate")
     cluster.start(1)
     [first] = container.process.children()
     [node] = first.children()
-    # The worker is left out. It would die, and its task's second run would hide whether the node had drained.
-    for process in [node, *node.children()] if is_to_all else []:
+    others = [node, *node.children(recursive=signalled == "every_process")]
+    for process in [] if signalled == "control" else others:
         process.terminate()
     time.sleep(0.05)
     first.terminate()
     time.sleep(GLANCE_S)
     trace.open("gate")
-    assert (get(running), trace.count("gate")) == (7, 1)
+    assert (get(running), trace.count("gate")) == (7, 2 if signalled == "every_process" else 1)
+    # Only a drain hands the value over, so that it is not made again.
+    container.process.wait(PATIENCE_S)
+    assert (digest(get(made)), trace.count("make")) == (digest(noise(0)), 1)
 
 
 @pytest.mark.parametrize("is_to_all", [True, False], ids=["every_process", "control"])

@@ -1,4 +1,4 @@
-"""A cluster on which two attempts of one task overlap."""
+"""A cluster on which two attempts of one task overlap. The second is confined, unless the task has asked for backups."""
 
 import textwrap
 
@@ -18,10 +18,10 @@ def until(name):
         time.sleep(0.02)
 
 def begin():
-    (SIGNS / os.environ["ACCEPTANCE_NODE"]).touch()
+    open(SIGNS / os.environ["ACCEPTANCE_NODE"], "a").close()
     for attempt in itertools.count(1):
         with contextlib.suppress(FileExistsError):
-            (SIGNS / f"attempt{attempt}").mkdir()
+            (SIGNS / f"attempt{attempt}").touch(exist_ok=False)
             return attempt
 
 def await_both_nodes():
