@@ -141,5 +141,4 @@ def test_a_calls_exit_keeps_its_code(script, way):
 
 OPEN_CASES = {
     "test_results_are_not_all_doubted_for_a_folder_that_the_drivers_import_added_too[dot]": "R21",
-    "test_a_late_attempt_with_a_log_submits_no_child_that_empties_a_finished_file[w]": "R23?",
 }
