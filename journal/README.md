@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [bounded-steps](bounded-steps.md) | Bound the work of each turn, so that a busy node is not declared dead. |
 | [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
+| [confined-attempts](confined-attempts.md) | The kernel ends an attempt at its lease, and confines one that overlaps. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |

@@ -95,7 +95,10 @@ def test_the_child_of_a_confined_attempt_is_confined_too(cluster, trace, folder)
     eventually(lambda: not is_running(child.pid), "the child's end")
     assert not tenure.wait(handles, timeout=2)[0]
     assert trace.count("ordinary") == 1, "the child ran again without the filter"
-    finish_ordinarily(trace, handles, first, folder)
+    first.resume()
+    trace.open("ordinary")
+    get(handles)  # Either parent may finish, since the child is set free once the first has ended.
+    assert (trace.count("child"), (folder / "file").read_bytes()) == (1, FINISHED)
 
 
 # It starts a node on which `seccomp` fails, as it does in some sandboxes.

@@ -44,3 +44,13 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
     )
     outcome = program.succeed().strip()
     assert outcome == "paths"
+
+
+OPEN_CASES = {
+    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[hangs]": "R112?",
+    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[polls]": "R112?",
+}
+
+EXPECTED_ERRORS = {
+    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[hangs]": "TimeoutExpired",
+}

@@ -681,7 +681,6 @@ def driver_loses_power_with_most_nodes():
         wait_until(lambda: not os.path.exists(f"/proc/{worker}"), 30, "the end of the dead driver's worker")
 
 
-@pytest.mark.xfail(reason="K12", strict=False)
 def test_a_driver_that_loses_power_with_most_nodes_leaves_no_worker(sandboxed):
     sandboxed(driver_loses_power_with_most_nodes)
 
@@ -1161,7 +1160,6 @@ def test_a_threads_short_read_does_not_time_out_because_its_task_keeps_the_only_
 EXPECTED_ERRORS = {
     "test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole": "for the file to be whole",
     "test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker": "for the end of the dead driver's worker",
-    "test_a_driver_that_loses_power_with_most_nodes_leaves_no_worker": "for the end of the dead driver's worker",
     "test_a_firewall_that_rejects_round_the_head_and_a_driver_repeats_no_work": "of its tasks ran again",
     "test_a_repeat_that_polls_under_a_lock_does_not_keep_the_result_back": "GetTimeoutError",
 }

@@ -1,0 +1,72 @@
+# The kernel ends an attempt at its lease, and confines one that overlaps
+
+[Leases](leases.md) keep two ordinary attempts of a task apart. This page has the kernel's part: the filter, the timer and the checks of both.
+They replace an audit hook and a look at each worker's open files, which guessed which writes were safe and could not see native code.
+
+## The filter
+
+It is a list of allowed system calls, compiled by `seccompiler`, and put on every thread. It goes on after the function is loaded, and before its arguments
+are unpickled, since that runs the user's code too.
+
+| Option | Outcome |
+|---|---|
+| Kill at any other call | Not built. A filter cannot read a path, so `tenure.output` could not be allowed without allowing every rename. |
+| A supervisor, through seccomp's notifications | Not built. It needs Linux 5.5 and another thread, and the crate does not offer it. |
+| Trap, and let a handler of `SIGSYS` look at the path | Chosen. The handler repeats an approved call with a sixth argument that the filter knows. If the signal is blocked, the kernel kills, which is the safe error. |
+
+The handler approves calls on drafts, `/dev/null` and named semaphores, and the runtime's own writes to its cache of the job's code. It answers a `mkdir` of an existing folder itself.
+Descriptors that were already open are barred by number, and the runtime's own are known by inode. A shared writable mapping refuses the whole attempt.
+
+What the first version got wrong, found by running libraries under it:
+
+- `rustix` asks `prctl` for the page size, so the first large `put` ended the worker.
+- Importing joblib, and so scikit-learn, links and removes a named semaphore.
+
+NumPy, pandas with Parquet, SciPy, Polars, Numba, QuantLib, threads and `asyncio` ran under it, all but NumPy imported late. `pwd.getpwuid` opens a socket to `nscd`, so its task waits.
+The list for aarch64 has not been run. A file that a confined attempt creates with `O_EXCL`, or appends to, is only as safe as after a crash.
+
+## The timer
+
+A `CLOCK_BOOTTIME` timer kills the fork server, whose lifelines kill the workers' groups. Only that process can set its own timer, so the node holds back a worker's next task
+until the fork server has confirmed one that is early enough. A `timerfd` could be shared with the node, but cannot send a signal. A fork server that does not answer for 10 s is killed with its
+workers, which uses no retry. The cost of that round trip was not measured.
+
+## The model
+
+`crates/model` now has cuts and stalls that outlast a lease. Its new properties are that no two attempts write one file at once, that every file is whole once the driver has its value, and that a confined worker gets no ordinary attempt.
+
+With ticks and pings in every order, one task under a stall had passed 1.4 million states at depth 17. Delivering those at once, in the new scenarios only, leaves 5,969.
+
+**It found an overlap** after 10.6 million states of `--faults stall childs-file`. A node woke, answered a sweep before its killed worker had exited, and then granted that worker's child a lease.
+The core now revokes such leases at once. That search has not been run to its end since, and nor has `make model-check`. The model has one outage at a time, and did not show a later bug that needs two.
+
+## A load that its owner has not confirmed (K13, R24)
+
+`pickle.loads` could raise `OwnerLostError`. But it is documented to return a handle whose read raises, and `acceptance/chaos_client.py` calls it with no handler, so that client would crash.
+Returning a dead handle is [L6](bugs/L6-names-of-silent-owners.md) again, in which a pause costs an answer for good. No runtime can keep the value, so both are now stated limits. The simulator's cases still show the loss.
+
+## Idle workers after cancels (R18)
+
+A name no longer keeps a worker if the interrupted task itself pickled it. A node keeps 12 workers, and one for each CPU, for earlier tasks' names, threads and processes, and kills the oldest beyond that.
+
+## Replaced tests
+
+| Test | It pinned | Now |
+|---|---|---|
+| `…_grandchild_of_a_crashed_task_finishes_the_file_that_it_has_emptied` | An orphan finishes its file. | It is dead before the retry begins, and the retry's file is whole. |
+| `test_an_orphan_removes_no_file_and_an_earlier_tasks_thread_finishes_its_own` | Both. | No file is removed, and the worker is dead. |
+| `test_an_earlier_tasks_thread_outlives_an_orphan_that_has_no_file` | The thread lives. | It dies, and the worker's result can still be read. |
+| `test_a_child_that_removes_its_partial_output_…[crashes]`, `test_a_backup_that_loses_its_race_…` in `tests/state` | Expected failures. | Each requires the stated limit exactly. |
+| `test_a_next_try_that_skips_a_file_…[parent_crashes]` | The orphan removes its draft. | The file is whole, and exactly one draft is left. |
+| `test_cancel_stops_the_grandchild_of_an_earlier_try[crashes]` | Its `finally` runs. | It is dead before the retry begins. |
+| `test_a_task_is_not_killed_for_submitting_while_its_driver_is_away` | One run through 30 s. | One through 20 s, and exactly two through 30 s, with `max_retries=0`. |
+| `test_an_attempt_that_comes_back_after_its_task_has_returned_…`, and its twin for Python's `open` | The file is emptied and refilled. | It is never short. |
+| The fixture `overlapping`, and the two `test_a_pause_…` | Marks made with `mkdir` and `touch`. | Marks that a confined attempt can make, so that the attempts still overlap. The assertions are unchanged. |
+| `test_a_node_in_a_container_drains_…` | The worker was spared. | A third case signals it too. All three require a value to be handed over. |
+
+The cases of `tests/membership` are listed with [leases](leases.md).
+
+Closed: W70, R175, R23, R180, R181, R18, K12, and W9 for repeats. Stated limits: R176, W9 for backups, K13 and R24.
+**R112 is open, and wider.** A first attempt that hangs used to be stopped once a second had raised, and now is not. Three cases that passed are expected failures.
+
+Not done: the oracle's `BothCopiesLost` and `a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too` are as loose as [the review](review-of-replaced-tests.md) found them.
