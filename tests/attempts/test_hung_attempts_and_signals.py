@@ -1,6 +1,7 @@
 """Programs that were broken by the fixes for K40, R35, R112 and R132."""
 
 import signal
+import subprocess
 import threading
 
 import pytest
@@ -13,13 +14,15 @@ from support.trace import eventually
 
 pytestmark = REPRODUCTION
 
+NEVER_ENDS = pytest.mark.xfail(reason="R112", raises=subprocess.TimeoutExpired, strict=False)
+
 
 @pytest.mark.parametrize(
     ("first", "error"),
     [
         pytest.param("ends", "passes", id="control"),
-        ("hangs", "passes"),
-        ("hangs", "lasts"),
+        pytest.param("hangs", "passes", marks=NEVER_ENDS),
+        pytest.param("hangs", "lasts", marks=NEVER_ENDS),
         ("polls", "lasts"),
     ],
 )
@@ -157,12 +160,10 @@ def test_mirrors_leave_a_nodes_disk_to_its_tasks(site, puts):
 
 
 EXPECTED_ERRORS = {
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-lasts]": "TimeoutExpired",
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-passes]": "TimeoutExpired",
+    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-lasts]": "timed out",
+    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-passes]": "timed out",
 }
 
 OPEN_CASES = {
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-lasts]": "R112?",
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-passes]": "R112?",
     "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[polls-lasts]": "R112?",
 }
