@@ -25,6 +25,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
+| [features-on-machines](features-on-machines.md) | Leases, checkpoints, history, accounts and batches on real machines under faults. |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [review-of-leases-and-checked-copies](review-of-leases-and-checked-copies.md) | The same for leases and checked copies, and what new programs found. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
