@@ -84,7 +84,7 @@ def test_a_pool_of_one_worker_counts_a_call_once_although_it_runs_again(overlapp
 
 @pytest.mark.parametrize("case", [pytest.param("waits", id="control"), "raises"])
 def test_a_task_succeeds_although_its_second_attempt_meets_the_firsts_lock(overlapping, case):
-    """The guide says that it runs once more if one of two attempts raises. It fails for good instead."""
+    """The second attempt is confined, and ends where it asks for the lock."""
     program, _ = overlapping(
         """
         import fcntl
@@ -92,15 +92,13 @@ def test_a_task_succeeds_although_its_second_attempt_meets_the_firsts_lock(overl
         @tenure.remote
         def save():
             with open(SIGNS / "store", "a") as store:
-                with contextlib.suppress(BlockingIOError):
+                if not (SIGNS / "attempt1").exists():
                     fcntl.flock(store, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 if begin() == 2:
                     until("both_answer")
-                try:  # HDF5 and DuckDB do not wait for a file's lock either.
-                    fcntl.flock(store, fcntl.LOCK_EX | (fcntl.LOCK_NB if CASE == "raises" else 0))
-                except BlockingIOError:
-                    (SIGNS / "raised").touch()
-                    raise
+                    (SIGNS / "raised").touch(exist_ok=False)
+                # HDF5 and DuckDB do not wait for a file's lock either.
+                fcntl.flock(store, fcntl.LOCK_EX | (fcntl.LOCK_NB if CASE == "raises" else 0))
                 until("finish")
             return "saved"
 
