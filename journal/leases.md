@@ -64,7 +64,21 @@ The main job with a paused node (`bench.py nightly --fault pause`, four nodes of
 - A task that freezes its nodes fails three leases later than before: after 83 s on real processes.
 - A long task that writes only at its end may lose one whole run to its confinement. That is avoided only if its first attempt had run ten times as long as the wait.
 - With `backup=True`, no result is held back for another attempt any more, even after a silence. Such a task should write through `tenure.output`.
-- While a parent's lease is stale, each answer visits the submitter's attempts on that runner. A sweep that names attempts visits every ended parent on its node.
+- While a parent's lease is stale, each answer visits the submitter's attempts on that runner. A sweep that names attempts visits every ended parent on its node, and an order to cancel visits every child of its attempt.
+
+## New seeds that fail
+
+Of 12,000 new seeds, 10 fail. There were 6,000 with `--writers` and 4,000 plain ones from 7700000, and 2,000 with `--doubts` from 7800000.
+
+| Seeds | Rule | Cause |
+|---|---|---|
+| 7703582 and 7704178, `--writers` | `OneAttemptAtATime` | From their timing, a nested parent had returned without waiting for its child, and its submitter was then silent for 50 s. The child is let run, since it may be wanted, and so may rewrite a finished file. |
+| 7705239, `--writers` | `OneAttemptAtATime` | A child that had finished confined is rebuilt as an ordinary task, while its parent's first attempt is still out. |
+| 7701534 and 7704693, `--writers` | `Progress`, of the head's verdicts | Not examined. |
+| 7701029 and 7703841; 7702887; 7702913 | `Reclaimed`; `NoFalseDeath`; `RunsWithOneValue`, for a task that never ran | Not examined. |
+| 7800679, `--doubts` | `NoStarvation` | Not examined. |
+
+Seed 265 with `--accounts` also fails, with a `NodeCrashedError` for an innocent task. It has not been examined.
 
 ## Tests that were replaced
 
