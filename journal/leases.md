@@ -86,7 +86,7 @@ Seed 265 with `--accounts` also fails, with a `NodeCrashedError` for an innocent
 |---|---|---|
 | Simulator: `a_repeat_that_hangs_delays_its_result_only_for_a_while` | A third run, within 28 s. | `..._does_not_delay_its_result`: within 4 s, and the repeat is killed once it has had time to finish. |
 | Simulator: `a_holder_whose_owner_is_further_behind_than_the_slack_never_sees_the_gap` | A refusal after a silence of 50 s. | The refusal after 20 s. After 50 s the lease has killed the holder first. |
-| Simulator: the oracle | | New rule `OneAttemptAtATime`. New exemptions `LeaseEnded`, `AttemptGivenUp`, `AncestorGivenUp`, `ChildLeftRunning` and `TaskAwaitsLease`. A verdict of silence is fair at once on a node with no driver behind a firewall, which no plan had before. A task that has run confined may keep from its ancestors' nodes for a lease longer. |
+| Simulator: the oracle | | New rule `OneAttemptAtATime`. New exemptions `LeaseEnded`, `AttemptGivenUp`, `AncestorGivenUp`, `ChildLeftRunning` and `TaskAwaitsLease`. A verdict of silence is fair at once on a node with no driver behind a firewall, which no plan had before. A task that has run confined may keep from its ancestors' nodes for a lease longer. A worker that starts before its node has heard of the timer may be killed with the rest. |
 | `test_poison_tasks.py`: six cases with SIGSTOP | An error within 80 s. | The same checks, within 80 s and three leases. |
 | `test_cuts_and_verdicts.py`: `..._was_running_when_its_node_was_cut_off_...`, `..._whose_native_code_...`, `..._whose_subprocess_...` | The old attempt reopens the file, and then completes it. | The file is never touched again. |
 | The same file: `test_a_repeat_that_hangs_...`, and the two of the next task of a chain | Two attempts have the file open. | The second starts during the pause and tries to empty the file. It is whole for the reader, which runs once. |

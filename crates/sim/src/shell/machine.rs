@@ -52,7 +52,7 @@ pub struct Machine {
     alarm: Alarm,
     kill_timer: Alarm,
     is_kill_timer_set: bool,
-    /// When that last went off.
+    /// When that last went off, or the core was told so. It then kills every worker, also one that it has started since.
     pub all_killed_at: Option<Time>,
     answers: VecDeque<Event>,
     /// It has had events since its last poll, so it may have decided things that have not happened yet.
@@ -120,6 +120,9 @@ impl Machine {
             story.event(env.agenda.now(), self.id, &event);
         }
         self.is_stirred = true;
+        if event == Event::AllKilled {
+            self.all_killed_at = Some(env.now());
+        }
         self.was_short_of_memory |= matches!(event, Event::MemoryLow(_));
         self.give(NodeInput::Event(event), env);
         self.alarm.hasten(env.now() + env.pace.poll, &mut env.agenda, Action::Poll(self.id));

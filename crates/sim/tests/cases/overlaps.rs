@@ -208,3 +208,9 @@ fn a_long_task_that_writes_at_its_end_loses_little_to_its_confinement() {
         .at(FAULT_AT + 300.0, pause(1, 60))
         .check(|report| ends_after_the_fault(report, 924.0..927.0));
 }
+
+#[test]
+fn a_crashed_task_waits_for_a_grandchild_that_is_out_of_reach() {
+    job(Task { max_retries: Some(1), ..ancestor(true) }, [pause(4, 60), Fault::CrashWorker(1)])
+        .check(|report| ends_after_the_fault(report, 24.0..26.0));
+}
