@@ -62,7 +62,8 @@ impl Runner {
         let idle = self.pool.iter().filter(|it| matches!(it.state, State::Suspended | State::Retiring));
         let stays =
             |it: &&Worker| !it.is_stateful() && (it.keeps_name() || it.declined == Some(Declined::Staying));
-        let staying: Vec<_> = idle.filter(stays).map(|it| it.id).collect();
+        // A provisional error must cost no worker its threads.
+        let staying: Vec<_> = idle.filter(|it| !it.has_had_doubts).filter(stays).map(|it| it.id).collect();
         for &process in &staying[..staying.len().saturating_sub(most)] {
             cx.signal(Signal::Kill(process, KillReason::Stopped));
         }

@@ -52,7 +52,7 @@ pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services
     run.phase = likeliest.map_or(Phase::Resting, |&(node, attempt)| Phase::Placed(node, attempt));
     run.held_back_in = Some(run.phase);
     // This wait must not use up the time for which a suspected task keeps away from its ancestors' nodes.
-    run.strikes.iter_mut().filter(|it| it.has_own()).for_each(|strikes| strikes.apart_until = None);
+    run.strikes.iter_mut().for_each(|strikes| strikes.apart_until = None);
     true
 }
 
