@@ -67,6 +67,6 @@ A name no longer keeps a worker if the interrupted task itself pickled it. A nod
 The cases of `tests/membership` are listed with [leases](leases.md).
 
 Closed: W70, R175, R23, R180, R181, R18, K12, and W9 for repeats. Stated limits: R176, W9 for backups, K13 and R24.
-**R112 is open, and wider.** A first attempt that hangs used to be stopped once a second had raised, and now is not. Three cases that passed are expected failures.
+R112 is still open. Once the fixture made attempts overlap again, three cases showed that a first attempt which hangs was no longer stopped. It now is, if no confined attempt can replace it.
 
 Not done: the oracle's `BothCopiesLost` and `a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too` are as loose as [the review](review-of-replaced-tests.md) found them.

@@ -1,7 +1,6 @@
 """Programs that were broken by the fixes for K40, R35, R112 and R132."""
 
 import signal
-import subprocess
 import threading
 
 import pytest
@@ -14,15 +13,13 @@ from support.trace import eventually
 
 pytestmark = REPRODUCTION
 
-NEVER_ENDS = pytest.mark.xfail(reason="R112", raises=subprocess.TimeoutExpired, strict=False)
-
 
 @pytest.mark.parametrize(
     ("first", "error"),
     [
         pytest.param("ends", "passes", id="control"),
-        pytest.param("hangs", "passes", marks=NEVER_ENDS),
-        pytest.param("hangs", "lasts", marks=NEVER_ENDS),
+        ("hangs", "passes"),
+        ("hangs", "lasts"),
         ("polls", "lasts"),
     ],
 )
@@ -158,11 +155,6 @@ def test_mirrors_leave_a_nodes_disk_to_its_tasks(site, puts):
     driver.go_on()
     assert driver.read() == 100_000_000, driver.output()[-400:]
 
-
-EXPECTED_ERRORS = {
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-lasts]": "timed out",
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[hangs-passes]": "timed out",
-}
 
 OPEN_CASES = {
     "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[polls-lasts]": "R112?",

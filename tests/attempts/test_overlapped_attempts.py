@@ -1,7 +1,5 @@
 """What becomes of a task's first attempt, once its second has raised (R112)."""
 
-import subprocess
-
 import pytest
 
 from support.marks import REPRODUCTION
@@ -9,10 +7,8 @@ from support.scenes.overlapping import overlapping as overlapping
 
 pytestmark = REPRODUCTION
 
-NEVER_ENDS = pytest.mark.xfail(reason="R112", raises=subprocess.TimeoutExpired, strict=False)
 
-
-@pytest.mark.parametrize("first", [pytest.param("hangs", marks=NEVER_ENDS), "polls", "works"])
+@pytest.mark.parametrize("first", ["hangs", "polls", "works"])
 def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(overlapping, first):
     """A first attempt that polls for ever looks like one that works, which alone can remove its scratch folder."""
     program, _ = overlapping(
@@ -52,8 +48,4 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
 
 OPEN_CASES = {
     "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[polls]": "R112?",
-}
-
-EXPECTED_ERRORS = {
-    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[hangs]": "timed out",
 }

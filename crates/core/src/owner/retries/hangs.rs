@@ -32,7 +32,9 @@ pub(in crate::owner) fn on_stalled(
     let growth = LIMIT_GROWTH.saturating_pow(stalled_on.len() as u32);
     let limit = STALL_PATIENCE.saturating_mul(growth).max(placement.policy.far_too_long(&template));
     stalled_on.insert(runner);
-    if Duration::from_millis(for_ms.into()) >= limit && placement.policy.can_replace(&template, &stalled_on) {
+    // It may await an answer that was lost while its node was silent, and no confined attempt can finish in its place.
+    let can_replace = run.is_unconfinable || placement.policy.can_replace(&template, &stalled_on);
+    if Duration::from_millis(for_ms.into()) >= limit && can_replace {
         run.constrain().stalled_on = stalled_on;
         placement.policy.on_stalled(runner, cx.now);
         cx.send(runner, Message::Stop { attempt, how: Stop::IfStalled { for_ms } });
