@@ -47,7 +47,8 @@ Returning a dead handle is [L6](bugs/L6-names-of-silent-owners.md) again, in whi
 
 ## Idle workers after cancels (R18)
 
-A name no longer keeps a worker if the interrupted task itself pickled it. A node keeps 12 workers, and one for each CPU, for earlier tasks' names, threads and processes, and kills the oldest beyond that.
+A name no longer keeps a worker if the interrupted task itself pickled it. What earlier tasks have left still keeps it, without limit.
+Killing the oldest beyond 12 was tried and undone: in the simulator's `five_hundred_tasks_that_give_up…` it killed threads that were still at work.
 
 ## Replaced tests
 
@@ -66,7 +67,7 @@ A name no longer keeps a worker if the interrupted task itself pickled it. A nod
 
 The cases of `tests/membership` are listed with [leases](leases.md).
 
-Closed: W70, R175, R23, R180, R181, R18, K12, and W9 for repeats. Stated limits: R176, W9 for backups, K13 and R24.
+Closed: W70, R175, R23, R180, R181, K12, and W9 for repeats. Stated limits: R176, W9 for backups, K13 and R24.
 R112 is still open. Once the fixture made attempts overlap again, three cases showed that a first attempt which hangs was no longer stopped. It now is, if no confined attempt can replace it.
 
 Not done: the oracle's `BothCopiesLost` and `a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too` are as loose as [the review](review-of-replaced-tests.md) found them.

@@ -8,11 +8,10 @@ use super::Runner;
 use super::slot::Slot;
 use super::worker::{Declined, State, Worker};
 use crate::context::Context;
-use crate::signal::{KillReason, Signal};
 use crate::{Blob, Ending, ProcessId, UNIT};
 
-/// Besides one for each CPU, this many stay for their results, and as many again for what their earlier tasks have left.
-/// A job whose every task is disrupted would otherwise keep a process for each.
+/// Besides one for each CPU, this many stay for their results. A job whose every task is disrupted would otherwise keep
+/// a process for each handle that it holds.
 const SPARE_OWNERS: usize = 12;
 
 impl Runner {
@@ -47,25 +46,12 @@ impl Runner {
     /// inherits their tables.
     pub fn retire_declined(&mut self, in_use: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         let most = SPARE_OWNERS + self.pool.offer.cpu.div_ceil(UNIT) as usize;
-        self.limit_staying(most, cx);
         let idle = self.pool.iter().filter(|it| it.state == State::Suspended && it.declined.is_some());
         let (mut owners, unneeded): (Vec<_>, Vec<_>) =
             idle.filter(|it| !it.keeps_name()).map(|it| it.id).partition(|&process| in_use(process));
         owners.truncate(owners.len().saturating_sub(most));
         for process in unneeded.into_iter().chain(owners) {
             self.retire(process, cx);
-        }
-    }
-
-    /// A thread, a process or a name may keep a worker for ever. The oldest go as they would in a forced cancel.
-    fn limit_staying(&self, most: usize, cx: &mut Context) {
-        let idle = self.pool.iter().filter(|it| matches!(it.state, State::Suspended | State::Retiring));
-        let stays =
-            |it: &&Worker| !it.is_stateful() && (it.keeps_name() || it.declined == Some(Declined::Staying));
-        // A provisional error must cost no worker its threads.
-        let staying: Vec<_> = idle.filter(|it| !it.has_had_doubts).filter(stays).map(|it| it.id).collect();
-        for &process in &staying[..staying.len().saturating_sub(most)] {
-            cx.signal(Signal::Kill(process, KillReason::Stopped));
         }
     }
 }
@@ -80,10 +66,6 @@ impl Worker {
     /// A task that was interrupted has returned no name to anybody, and its handles end with it.
     pub(super) fn settle_names(&mut self, ending: &Ending) {
         self.has_named |= std::mem::take(&mut self.is_naming) && *ending != Ending::Abandoned;
-    }
-
-    pub(super) fn note_stay(&mut self) {
-        self.declined = self.declined.map(|why| why.max(Declined::Staying));
     }
 
     /// It may have the only handle behind a name, which no fault has given it cause to drop.
