@@ -42,6 +42,7 @@ pub(crate) enum Overnight {
 }
 
 #[derive(Debug, Args, Serialize)]
+#[group(skip)]
 pub(crate) struct Submit {
     /// What to call the job [default: the script's name]
     #[arg(long, env = "TENURE_JOB_NAME")]
@@ -58,6 +59,7 @@ pub(crate) struct Submit {
 }
 
 #[derive(Debug, Args, Serialize)]
+#[group(skip)]
 pub(crate) struct Runs {
     /// A run, or a folder or s3://bucket/prefix with runs up to three levels below it [default: the history's]
     #[arg(value_name = "RUNS")]
