@@ -64,6 +64,9 @@ What the ordered tables cost in tasks a second and in memory was not measured.
 
 ## What is still one step
 
+Three scans that repeated were bounded later. A full store now keeps its second copies in an index, the review of mirrors takes one at each step,
+and a silent lender has only its unanswered loans visited. None of those has a test with a large table, and the index's cost was not measured.
+
 The guarantees list these. One was tried in a test and left: suspending a worker's table visits all its unfinished tasks. Waking them
 in steps would let a task that still sleeps, and so holds nothing, be started. The head has no table that grows with results.
 
