@@ -2134,7 +2134,7 @@ def test_parents_that_fill_a_modules_caches_do_not_each_need_a_new_worker(site):
         import memo
         def parent(trade):
             memo.PRICER.rate = 5
-            return memo.PRICER.price(trade) and run(lambda: memo.PRICER.price(trade))
+            return memo.PRICER.price(trade) and tenure.get(tenure.remote(lambda: memo.PRICER.price(trade)).remote())
         rates, workers = zip(*(run(parent, trade) for trade in range(10)))
         report([rates, len(set(workers)) <= 3])
         """)
