@@ -41,8 +41,9 @@ The rows that answer wrongly went from 44 to 14. That is not all mending: parts 
   Power loss and pauses of over 25 s ran only before the final mend. The other features gave no wrong answer and no loss there.
 - [A review](review-of-leases-and-checked-copies.md) of the replaced tests found three regressions and three silent errors in `f.map`. The regressions are mended.
   `f.map` now raises for the usual forms of the three, but it checks only samples, so the parts' sizes can still decide a value.
-- **Not checked independently:** the last two commits of replaced tests in `tests/attempts`, and the oracle's change in ee96c924. The reviewer found its exemptions `has_lost` and `is_needless`
-  looser than the design. `BothCopiesLost` and `a_withheld_output_is_not_used…` are still as loose as [the earlier review](review-of-replaced-tests.md) found them.
+- A second reader checked the last replaced tests, by reading. Three tests are weaker, and are not mended. `two_attempts_within_reach` no longer has its node return before the verdict.
+  In `a_pause_leaves_no_half…[retries]` nothing raises any more. R112's `[polls]` case is no longer strict. That reader also found that fc554c4c can stop a sound task that sleeps, after a pause.
+  The oracle's exemptions `has_lost` and `is_needless` are looser than the design. `BothCopiesLost` and `a_withheld_output_is_not_used…` are still as loose as [the earlier review](review-of-replaced-tests.md) found them.
 - The routing of `per_worker` is not in the simulator. In one trial with it, 7 of 600 seeds failed for waits of 5 to 21 s, and were not traced.
 - The filter has never been compiled for aarch64.
 - Two dashboard tests failed once because a head and a browser driver vanished as they started. A whole run of CI was being stopped at that moment. The cause is not known.

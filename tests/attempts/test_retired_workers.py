@@ -300,7 +300,8 @@ def test_a_node_keeps_few_cancelled_workers_for_what_their_earlier_tasks_have_le
     get(process_id.remote())
     assert workers == [note.pid for note in trace.notes("gate")]
     allow_time_for(lambda: sum(map(is_running, workers)) <= most, seconds=10)
-    assert sum(map(is_running, workers)) <= most
+    assert not any(map(is_running, workers[:-most]))
+    assert all(map(is_running, workers[-most:]))
 
 
 @pytest.mark.parametrize("also", ["daemon_thread", "control"])
