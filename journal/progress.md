@@ -4,7 +4,7 @@
 
 | Issue | Landed | Left |
 |---|---|---|
-| 56, state | The checked rule. Checks on copies of the script's objects. Open pools follow changes. [One table](state-settled.md) settles the cases, and the 11 limits were shown on Ray and loky. | Eleven rows still answer wrongly, among them a narrower R41, which is a regression. **`python/tenure` has 30,400 lines, or 25,800 without the new features' packages, for a goal of 16,000.** Two attempts to delete both made it longer. |
+| 56, state | The checked rule. Checks on copies of the script's objects. Open pools follow changes. [One table](state-settled.md) settles the cases, and the 11 limits were shown on Ray and loky. | Twelve rows still answer wrongly. Two are regressions: a narrower R41, and a small process id in a function's attribute. **`python/tenure` has 30,400 lines, or 25,800 without the new features' packages, for a goal of 16,000.** Two attempts to delete both made it longer. |
 | 57, faults | All five rules. [Leases](leases.md), [the filter and the timer](confined-attempts.md). | A child that outlives its parent can still rewrite a file after a cut of 50 s. Ten of 12,000 new seeds fail. Some steps are unbounded: the guarantees list five kinds, and leases add three. R112 and R18 are narrowed. K13 and R24 became limits. The model's search was not repeated after its mend. |
 | 58, structure | Every Python module is in a package. Three seams. | **The packages import each other in cycles**, by about 25 imports. The `WorkerKey` seam. The folders in `owner/`. CI takes over 20 minutes, and has not run on 2 cores. |
 | 59, overnight | [Checkpoints](checkpoints.md) on folders and S3 (MinIO from conda-forge), `submit`, `wait`, `logs -f`, and the history. | The bound of 3% is unproven. A million names took 24.7 s, and 32.2 s under load. A resume cannot compare the value behind a plain handle. |
@@ -25,7 +25,7 @@ Issues 62 to 65 are not begun.
 The main job, empty tasks and latency are in [the figures](../docs/performance.md). That comparison is with c2763174, and does not separate the changes from each other.
 Each feature's figures are on its own page. They come from four cores of a busy machine, so repeat them on a quiet one with `acceptance/accounts.py`, `batches.py`, `overnight.py` and `operators.py`.
 
-The rows that answer wrongly went from 44 to 14. That is not all mending: parts of Q3, Q4, Q9, W106, W182, W155, R176, W9, K13 and R24 became stated limits.
+The rows that answer wrongly went from 44 to 15. That is not all mending: parts of Q3, Q4, Q9, W106, W182, W155, R176, W9, K13 and R24 became stated limits.
 
 ## Regressions that are kept
 

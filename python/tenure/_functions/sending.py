@@ -32,8 +32,8 @@ from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
-_LEAST_PROCESS_ID = 1000
-"""A smaller number may well be a count that equals the process's id by chance."""
+_LEAST_PROCESS_ID = 300
+"""Linux never reuses a smaller id. In a container, a count may well equal one of those by chance."""
 
 numbers = itertools.count()
 
