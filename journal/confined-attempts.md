@@ -23,7 +23,7 @@ What the first version got wrong, found by running libraries under it:
 - Importing joblib, and so scikit-learn, links and removes a named semaphore.
 
 NumPy, pandas with Parquet, SciPy, Polars, Numba, QuantLib, threads and `asyncio` ran under it, all but NumPy imported late. `pwd.getpwuid` opens a socket to `nscd`, so its task waits.
-The list for aarch64 has not been run. A file that a confined attempt creates with `O_EXCL`, or appends to, is only as safe as after a crash.
+The filter compiles for aarch64 with no warning from Clippy, and the two numbers that it spells out match the kernel's headers. Each call that is allowed only on x86-64 has its newer form in the common list. It has not been run there. A file that a confined attempt creates with `O_EXCL`, or appends to, is only as safe as after a crash.
 
 ## The timer
 
@@ -70,4 +70,12 @@ The cases of `tests/membership` are listed with [leases](leases.md).
 Closed: W70, R175, R23, R180, R181, K12, and W9 for repeats. Stated limits: R176, W9 for backups, K13 and R24.
 R112 is still open. Once the fixture made attempts overlap again, three cases showed that a first attempt which hangs was no longer stopped. It now is, if no confined attempt can replace it.
 
-Not done: the oracle's `BothCopiesLost` and `a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too` are as loose as [the review](review-of-replaced-tests.md) found them.
+Not done: the oracle's `BothCopiesLost` is as loose as [the review](review-of-replaced-tests.md) found it.
+
+Three tests that reviewers had found weaker than their originals were replaced again. All pass with no change to the system.
+
+| Test | What it had lost | What it requires now |
+|---|---|---|
+| `two_attempts_within_reach…` | The second attempt was killed before it gave its sign, so the node stayed paused until its lease had ended. | The node resumes once the second attempt has tried to truncate the file. The first attempt gives the result, the file is whole, and no other attempt has rewritten it. |
+| `a_pause_leaves_no_half…` | The kernel ended the second attempt, so nothing raised and `retry_exceptions` played no part. | The original program, with a lock that is tested before it is taken. The second attempt raises an `OSError` in one case, and is killed in another. |
+| `a_withheld_output_is_not_used_if_that_third_driver…` | Half of the timings could have no repeat, for any reason. | The original 12 timings each need exactly one repeat. One without passes only if its replay shows the driver receiving the outcome before its own verdict. |

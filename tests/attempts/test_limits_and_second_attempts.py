@@ -23,23 +23,32 @@ OPTIONS = [pytest.param("", id="control"), pytest.param("retry_exceptions=[OSErr
 
 
 @pytest.mark.parametrize("options", OPTIONS)
-def test_a_pause_leaves_no_half_of_a_file_of_a_task_that_cleans_up_after_exceptions(overlapping, options):
+@pytest.mark.parametrize("second_attempt", ["raises", "is_killed"])
+def test_a_pause_leaves_no_half_of_a_file_of_a_task_that_cleans_up_after_exceptions(
+    overlapping, options, second_attempt
+):
     """It is safe to retry after any `Exception`, but a `KeyboardInterrupt` is not one."""
     program, _ = overlapping(
         f"""
-        import fcntl
+        def take(lock):
+            os.lockf(lock.fileno(), os.F_TEST, 0)  # A confined attempt may test a lock, and is killed if it takes one.
+            os.lockf(lock.fileno(), os.F_TLOCK, 0)
 
         @tenure.remote(num_cpus=1, {options})
         def night():
             rows = SIGNS / "rows"
             with open(SIGNS / "lock", "a") as lock:
-                if not (SIGNS / "attempt1").exists():
-                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                attempt = begin()
+                with contextlib.suppress(PermissionError):
+                    take(lock)
+                begin()
                 until("both_answer")
-                if attempt == 2:  # It is confined, and ends at the next line.
-                    (SIGNS / "raised").touch(exist_ok=False)
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                try:
+                    take(lock)
+                except PermissionError:
+                    open(SIGNS / "raised", "a").close()
+                    if CASE == "is_killed":
+                        os.lockf(lock.fileno(), os.F_TLOCK, 0)
+                    raise
                 if not rows.exists():
                     try:
                         with open(rows, "w") as file:
@@ -51,7 +60,7 @@ def test_a_pause_leaves_no_half_of_a_file_of_a_task_that_cleans_up_after_excepti
                         raise
                 return sum(map(int, rows.read_text().split()))
         {LONG_FIRST_ATTEMPT}""",
-        "",
+        second_attempt,
     )
     total = program.succeed().strip()
     assert total == "10"

@@ -362,21 +362,30 @@ def test_two_attempts_within_reach_do_not_append_to_one_file(site):
         @tenure.remote
         def write():
             is_first = not (FOLDER / "first").exists()
+            if not is_first:
+                with open(FOLDER / "second_pid", "a") as file: print(os.getpid(), file=file)
             (FOLDER / "rows").write_text("head ")
             (FOLDER / ("first" if is_first else "second")).touch()
-            wait_for("second", 60) if is_first else wait_for("appended", 10)
+            wait_for("resumed", 60) if is_first else wait_for("appended", 10)
             with open(FOLDER / "rows", "a") as file: file.write("row ")
             (FOLDER / "appended").touch()
+            return is_first
 
-        tenure.get(write.remote(), timeout=80)
+        report(tenure.get(write.remote(), timeout=80))
         report((FOLDER / "rows").read_text())
         """)
     wait_until((driver.folder / "first").exists, 60, "the first attempt")
     site.add_nodes()
     node.pause()
-    wait_until((driver.folder / "second").exists, 60, "the second attempt")
+    pids, second = driver.folder / "second_pid", driver.folder / "second"
+    wait_until(lambda: pids.exists() and pids.read_text(), 60, "the second attempt")
+    pid = int(pids.read_text().split()[0])
+    wait_until(lambda: second.exists() or not is_running(pid), 60, "the second attempt to open the file")
     node.resume()
+    (driver.folder / "resumed").touch()
+    assert driver.read() is True, f"the first attempt did not finish the task\n{driver.output()}"
     assert driver.read() == "head row ", driver.output()
+    assert not second.exists()
 
 
 def test_a_rebuilds_child_has_no_time_limit_though_the_owner_had_no_room_for_a_copy(site):

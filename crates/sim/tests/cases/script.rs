@@ -53,10 +53,14 @@ impl Script {
         self
     }
 
-    pub fn check(mut self, assert: impl Fn(&Report)) {
+    pub fn check(self, assert: impl Fn(&Report)) {
+        self.in_each_timing(|plan| assert(&passes(plan)));
+    }
+
+    pub fn in_each_timing(mut self, check: impl Fn(&Plan)) {
         for seed in 0..std::env::var("TENURE_TIMINGS").map_or(TIMINGS, |count| count.parse().unwrap()) {
             self.0.seed = seed;
-            assert(&passes(&self.0));
+            check(&self.0);
         }
     }
 

@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tenure_sim::Exemption;
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Part, Pick, Place, Slot, Step, Task};
+use tenure_sim::{Exemption, Report, replay};
 
 use crate::script::*;
 
@@ -506,15 +506,24 @@ fn a_task_that_has_returned_a_third_drivers_handle_outlasts_its_drivers_verdict(
 fn a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too() {
     for silent_from in [10.0, 30.0] {
         let script = returning_a_third_drivers_handle(Silence::Cut, 100.0);
-        script.silence(Silence::Stall, 4, silent_from, 35.0).check_until_seen(
-            "task: run again",
-            1,
-            |report| {
-                saw(report, "task: run again", ..=1);
-                saw(report, "error: freed", ..1);
-            },
-        );
+        script.silence(Silence::Stall, 4, silent_from, 35.0).in_each_timing(|plan| {
+            let report = passes(plan);
+            if report.coverage.total("task: run again") > 0
+                || !reads_outcome_before_own_verdict(&replay(plan))
+            {
+                saw(&report, "task: run again", 1..=1);
+            }
+            saw(&report, "error: freed", ..1);
+        });
     }
+}
+
+/// Whether the task's driver, which is node 1, received the outcome itself before it gave up its first incarnation.
+fn reads_outcome_before_own_verdict(report: &Report) -> bool {
+    let drivers = report.story.all().filter(|line| line.contains(" node 1 "));
+    let mut first_life =
+        drivers.take_while(|line| !line.contains("-> Forget(Incarnation { node: NodeId(1),"));
+    first_life.any(|line| line.contains("<- 2/0 Ended { attempt: AttemptId(1), outcome: Returned"))
 }
 
 /// What is left of K20.
