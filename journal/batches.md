@@ -43,7 +43,7 @@ Without splitting, the first three rows would have a part of at least 400 slow i
   So the part watches those arguments, and gives each item a copy only once it has seen a change.
 - **A handle among the items** is an input of the task, and its failure fails the task. So a part has only one handle in each column. Reading them with `get` in the task would allow larger parts, but would block a worker for each part.
 - **`timeout` and `retry_exceptions`** are about tasks, so with them each item is a task.
-- **Not solved:** an object that two items share, and that the function changes. Finding it would mean watching every item, and changing one's own item is common and harmless. The page says so.
+- **Objects that items or values share** are in [items kept apart](items-apart.md).
 
 ## Speed
 

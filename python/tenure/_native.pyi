@@ -1,4 +1,4 @@
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
@@ -13,11 +13,13 @@ __all__ = [
     "Client",
     "Code",
     "Completions",
+    "Drain",
     "FolderWatch",
     "Graph",
     "Newborn",
     "ObjectRef",
     "Parts",
+    "Sharing",
     "Template",
     "Worker",
     "__version__",
@@ -101,6 +103,25 @@ class Parts:
     def sizes(self) -> list[tuple[int, int]]: ...
     def changed_tags(self) -> list[int]: ...
     def only(self, tags: Sequence[int]) -> Parts: ...
+
+@final
+class Drain:
+    def __new__(cls, list: list[Any], start: int, stop: int) -> Drain: ...
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> Any: ...
+
+@final
+class Sharing:
+    def __new__(cls, kind_of: Callable[[type], int], copy: Callable[[Any], object]) -> Sharing: ...
+    def may_change(self, value: object) -> bool: ...
+    def run_for(
+        self,
+        seconds: float,
+        function: Callable[..., object],
+        columns: Sequence[tuple[Iterator[object], bool]],
+        values: list[Any],
+        should_stop: Callable[[], bool] | None,
+    ) -> bool: ...
 
 @final
 class Graph:

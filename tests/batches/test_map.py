@@ -230,44 +230,102 @@ def test_every_item_has_the_state_of_the_call(script, project):
     ]
 
 
-def test_a_buffer_that_is_returned_or_yielded_again_raises(script):
+def test_a_buffer_that_is_returned_or_yielded_again_is_taken_as_it_was(script):
     source = """
-        import numpy, pytest, tenure
+        import dataclasses, weakref, numpy, pandas, pytest, tenure
 
-        BUFFER = numpy.zeros(2)
+        @dataclasses.dataclass
+        class Box:
+            content: object
 
-        @tenure.remote
-        def flows(index, is_copied):
-            BUFFER[:] = index
-            return {"flows": BUFFER.copy() if is_copied else BUFFER}
+        ARRAY, LIST, FRAME = numpy.zeros(2), [0], pandas.DataFrame({"a": [0]})
+        TUPLE = (LIST,)
+
+        def weakly_held(index, boxes=weakref.WeakSet()):
+            for box in boxes:
+                box.content = index
+            boxes.add(box := Tagged(index))
+            return box
+
+        class Tagged(Box):
+            __hash__ = object.__hash__
+
+        WAYS = [
+            (lambda _: {"flows": ARRAY}, lambda it: it["flows"][0]),
+            (lambda _: numpy.broadcast_to(ARRAY[:1], 3), lambda it: it[0]),
+            (lambda _: Box(LIST), lambda it: it.content[0]),
+            (lambda _: [TUPLE], lambda it: it[0][0][0]),
+            (lambda _: FRAME, lambda it: it.a[0]),
+            (lambda index, kept=[]: kept.insert(0, index) or (lambda: kept[0]), lambda it: it()),
+            (weakly_held, lambda it: it.content),
+        ]
+
+        def reused(index, way):
+            ARRAY[:] = LIST[0] = FRAME.loc[0, "a"] = index % 3
+            return WAYS[way][0](index % 3) if index else None
 
         tenure.init(num_cpus=1)
-        with pytest.raises(tenure.exceptions.StateError, match="Return a copy"):
-            tenure.get(flows.map(range(20), is_copied=False, chunksize=10))
+        for way, (_, read) in enumerate(WAYS):
+            returned = tenure.get(tenure.remote(reused).map(range(8), way=way, chunksize=8))
+            yielded = tenure.remote(read).map(reused(it, way) for it in range(1, 8))
+            assert [*map(read, returned[1:])] == tenure.get(yielded) == [1, 2, 0, 1, 2, 0, 1], way
+
+        large = numpy.zeros(2**22)
         with pytest.raises(tenure.exceptions.StateError, match="Yield a copy"):
-            flows.map((BUFFER.fill(it) or BUFFER for it in range(20)), is_copied=True)
-        values = tenure.get(flows.map(range(20), is_copied=True, chunksize=10))
-        assert [it["flows"][0] for it in values] == list(range(20))
+            tenure.remote(len).map(large.fill(it) or large for it in range(12))
     """
     script(source).succeed()
 
 
-@pytest.mark.xfail(reason="The items of a part have one copy of it.", strict=True)
 def test_items_that_change_an_object_which_they_share_do_not_depend_on_the_parts(script):
     source = """
-        import tenure
+        import dataclasses, operator, random, numpy, tenure
+
+        @dataclasses.dataclass
+        class Trade:
+            curve: list
+            same_curve: list
+            generator: object
 
         @tenure.remote
         def bump(trade):
-            trade["curve"][0] += 1
-            return trade["curve"][0]
+            trade.curve[0] += 1
+            return trade.same_curve[0], trade.generator and trade.generator.random(), type(trade) is Trade
 
         tenure.init(num_cpus=1)
-        curve = [0]
-        trades = [{"curve": curve} for _ in range(8)]
-        assert tenure.get(bump.map(trades, chunksize=2)) == tenure.get(bump.map(trades, chunksize=4))
+        curve, same, lists = [0], tenure.remote(lambda it: it), tenure.remote(lambda _: curve)
+        for generator in None, random.Random(1):
+            trades = [Trade(curve, curve, generator) for _ in range(7)] * 2
+            expected = tenure.get([bump.remote(it) for it in trades])
+            for size in 1, 2, 5, 14:
+                for items in trades, iter(trades), numpy.array(trades), same.map(trades, chunksize=14):
+                    assert tenure.get(bump.map(items, chunksize=size)) == expected
+                assert tenure.get(lists.map(range(14), chunksize=size).reduce(operator.iadd)) == [0] * 14
+
+        def add_in_a_buffer(left, right, buffer=[0]):
+            buffer[0] = left[0] + right[0]
+            return buffer
+
+        for size in 1, 3, 16:
+            batch = same.map([[it] for it in range(16)], chunksize=size)
+            assert tenure.get(batch.reduce(add_in_a_buffer)) == [120]
     """
     script(source).succeed()
+
+
+def test_a_change_to_a_fixed_argument_is_seen_even_if_a_later_item_would_undo_it(local):
+    @tenure.remote
+    def shifted(shift, market, curve):
+        if shift == "flip":
+            curve.resize(curve.shape[::-1])
+        elif shift is not None:
+            market["shift"] = shift
+        return market["shift"], len(curve)
+
+    fixed = {"market": {"shift": 0}, "curve": np.zeros((2, 3))}
+    for shifts in [None, 1, None, 0], [None, "flip", None, "flip"]:
+        expected = tenure.get([shifted.remote(it, **fixed) for it in shifts])
+        assert tenure.get(shifted.map(shifts, chunksize=4, **fixed)) == expected
 
 
 def test_items_that_share_an_object_with_another_argument_raise(script):
@@ -283,7 +341,8 @@ def test_items_that_share_an_object_with_another_argument_raise(script):
 
         tenure.init(num_cpus=1)
         curve = [[0] for _ in range(4)]
-        for call in (lambda: delta.map(curve, curve=curve), lambda: delta.map(curve, [curve] * 4)):
+        one_among_many = [curve[0] if it == 777 else [0] for it in range(5_000)]
+        for call in (lambda: delta.map(one_among_many, curve=curve), lambda: delta.map(curve, [curve] * 4)):
             assert "share a list" in str(pytest.raises(tenure.exceptions.StateError, call).value)
         together = tenure.remote(lambda pair: any(it is pair[0] for it in pair[1]))
         assert tenure.get(together.map([(quote, curve) for quote in curve])) == [True] * 4

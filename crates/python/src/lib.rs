@@ -57,6 +57,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("DRAFT_PREFIX", worker::DRAFT_PREFIX)?;
     module.add("LEAVES_COMMANDS", tenure_node::wire::LEAVES_COMMANDS)?;
     module.add_class::<value::Buffer>()?;
+    module.add_class::<value::Drain>()?;
+    module.add_class::<value::Sharing>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;

@@ -6,31 +6,37 @@ import itertools
 import sys
 import weakref
 from collections import deque
-from collections.abc import Iterable, Sequence, Sized
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from typing import Any, TypeVar
 
 from tenure._api import session
+from tenure._batches import copies
 from tenure._batches.batch import Batch
 from tenure._batches.plan import Source
 from tenure._functions import loaded
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
-from tenure._script_globals.watch import Watch
-from tenure._values import pickling, reach
+from tenure._values import builtin_values, pickling, reach
 from tenure._values.stand_ins import Loads
 from tenure.exceptions import StateError
 
+T = TypeVar("T")
 Column = Batch[Any] | Sequence[Any]
 
 _LATEST_CALLS = 4
-_SAMPLED_ITEMS = 64
+
+_MOST_SNAPSHOT_BYTES = 256 << 20
+"""Each snapshot has its own copy of what the items share. Past this, only their checksums are kept."""
+
+_CONTAINERS = {bytes, deque, dict, frozenset, list, set, str, tuple, *builtin_values.VIEWS}
+"""Iterating over one of these runs none of the program's code."""
 
 _INLINE_BYTES = 256
 """A piece that is no larger costs less among a task's arguments than as a result of its own."""
 
 
-def read(iterables: Sequence[Iterable[Any]]) -> tuple[list[Column], int]:
+def read(iterables: Sequence[Iterable[Any]], snapshots: "Snapshots") -> tuple[list[Column], int]:
     """Also returns the length, which is that of the shortest, as for the built-in `map`."""
     if not iterables:
         raise TypeError("map() needs at least one iterable. Give the fixed arguments by keyword.")
@@ -40,36 +46,75 @@ def read(iterables: Sequence[Iterable[Any]]) -> tuple[list[Column], int]:
     length = min((len(it) for it in iterables if isinstance(it, Sized)), default=None)
     columns: list[Any] = list(iterables)
     others = [at for at, it in enumerate(iterables) if type(it) not in sliceable]
-    if len(others) == 1 or all(isinstance(it, Sized) for it in iterables):
+    if all(type(iterables[at]) in _CONTAINERS for at in others):
         for at in others:
-            columns[at] = _draw(iterables[at], length)
-    elif others:  # Some may be endless, so they are read in step.
-        rows = _draw(zip(*(iterables[at] for at in others), strict=False), length)
+            columns[at] = list(itertools.islice(iterables[at], length))
+    elif len(others) == 1:
+        columns[others[0]] = list(itertools.islice(snapshots.taking(others[0], iterables[others[0]]), length))
+    else:  # Some may be endless, so they are read in step.
+        in_step = zip(*(snapshots.taking(at, iterables[at]) for at in others), strict=False)
+        rows = list(itertools.islice(in_step, length))
         for position, at in enumerate(others):
             columns[at] = [row[position] for row in rows]
     return columns, min(map(len, columns))
 
 
-def _draw(items: Iterable[Any], length: int | None) -> list[Any]:
-    """All the items are drawn before any is copied, so each would have the last state of a reused object."""
-    remaining = itertools.islice(items, length)
-    if isinstance(items, Sized):
-        return list(remaining)
-    drawn, first = list(itertools.islice(remaining, 1)), Watch(follows_code=False)
-    first.begin(*drawn)
-    drawn += remaining
-    if first.has_surely_changed():
-        raise StateError("An iterator that was given to map() changes what it has yielded. Yield a copy.")
-    return drawn
+class Snapshots:
+    """The mutable items as they were yielded, since an iterator may go on to change them."""
+
+    def __init__(self) -> None:
+        self._copier, self._size = copies.Copier(), 0
+        self._taken: list[tuple[int, int, str, pickling.Pickled | None]] = []
+
+    def taking(self, column: int, items: Iterable[Any]) -> Iterator[Any]:
+        may_change = copies.sharing().may_change
+        for index, item in enumerate(items):
+            if may_change(item):
+                pickled = _pickled_with(self._copier.dump, item, range(index, index + 1))
+                self._size += len(pickled[0])
+                kept = pickled if self._size <= _MOST_SNAPSHOT_BYTES else None
+                self._taken.append((column, index, _fingerprint(pickled), kept))
+            yield item
+
+    def restored(self, table: list[Column]) -> list[Column]:
+        """An item that is unchanged stays itself, so what it shares with others is still stored once."""
+        columns: list[Any] = table.copy()
+        for at, index, fingerprint, pickled in self._taken:
+            if index >= len(table[at]) or _fingerprint(self._copier.dump(table[at][index])) == fingerprint:
+                continue
+            if pickled is None:
+                raise StateError(
+                    f"An iterator that was given to map() changed item {index} after yielding it, and its "
+                    f"items are too large to keep as they were ({self._size:,} bytes). Yield a copy."
+                )
+            if columns[at] is table[at]:
+                columns[at] = columns[at].copy()
+            columns[at][index] = self._copier.load(pickled)
+        self._taken.clear()
+        return columns
+
+
+def _fingerprint(pickled: pickling.Pickled) -> str:
+    data, buffers, handles = pickled
+    return " ".join([*map(checksum, (data, *map(bytes, buffers))), *(it.binary().hex() for it in handles)])
+
+
+def _pickled_with(dump: Callable[[Any], T], items: object, span: range) -> T:
+    try:
+        return dump(items)
+    except (TypeError, AttributeError, ValueError) as error:
+        error.add_note(f"It was raised while items {span.start} to {span[-1]} were pickled for map().")
+        raise
 
 
 def check_apart(table: list[Column], keywords: dict[str, Any]) -> None:
     """Each iterable is copied apart from the other arguments, so a shared object would become two."""
-    samples = (it[:: len(it) // _SAMPLED_ITEMS + 1] for it in table if type(it) is list)
-    if not (groups := [found for it in samples if (found := reach.mutable_among(reach.objects_in(it)))]):
+    may_change, lists = copies.sharing().may_change, [it for it in table if type(it) is list]
+    fixed = reach.mutable_among(reach.objects_in(keywords.values())) if lists else {}
+    if not fixed and len(lists) < 2:
         return
-    groups.append(reach.objects_in(keywords.values()))
-    for one, other in itertools.combinations(groups, 2):
+    groups = [reach.mutable_among(reach.objects_in(filter(may_change, it))) for it in lists]
+    for one, other in itertools.combinations([*groups, fixed], 2):
         for key in filter(other.__contains__, one):
             raise StateError(
                 f"The items that were given to map() share a {type(one[key]).__name__} with another of its "
@@ -147,11 +192,7 @@ class Packer:
         if type(items[0]) is ObjectRef:
             self.handles.add(items[0])
             return "one value", items[0]
-        try:
-            pickled, is_plain = self._pickle(items)
-        except (TypeError, AttributeError, ValueError) as error:
-            error.add_note(f"It was raised while items {span.start} to {span[-1]} were pickled for map().")
-            raise
+        pickled, is_plain = _pickled_with(self._pickle, items, span)
         data, buffers, handles = pickled
         # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of
         # functions and classes, which must come before the task starts.
@@ -171,9 +212,8 @@ class Packer:
         return pickled, not met and not pickled[2]
 
     def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:
-        client, (data, buffers, handles) = session.client(), pickled
-        contents = map(checksum, (data, *map(bytes, buffers)))
-        key = client.session_key, *contents, *(it.binary() for it in handles)
+        client = session.client()
+        key = client.session_key, _fingerprint(pickled)
         stored = _stored.get(key) or _stored.setdefault(key, _Stored(client.put(value)))
         if not self.stored and not loaded.is_worker:
             _latest.keep(self.stored)

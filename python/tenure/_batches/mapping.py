@@ -27,9 +27,11 @@ def submit_map(
     chunksize: int | None,
 ) -> Batch[Any]:
     chunksize = _checked_size(chunksize, function._options)
-    table, length = columns.read(iterables)
+    snapshots = columns.Snapshots()
+    originals, length = columns.read(iterables, snapshots)
+    table = snapshots.restored(originals)
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
-    columns.check_apart(table, keywords)
+    columns.check_apart(originals, keywords)
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
     name = f"{function._options.name or function._function.name}.map"
     function = function.options(name=name)
@@ -40,7 +42,7 @@ def submit_map(
 
     client, arguments = session.client(), list(keywords.values())
     # If the caller's state has changed while the items were pickled, the loop takes another turn.
-    for frozen in function._freeze(client, arguments, [it for it in table if type(it) is list]):
+    for frozen in function._freeze(client, arguments, [it for it in originals if type(it) is list]):
         packer = columns.Packer()
         packed = frozen.sending.submit(packer.arguments, table, spans)
         arguments += *packer.handles, *packer.definitions.values()

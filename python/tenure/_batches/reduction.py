@@ -11,9 +11,11 @@ from typing import Any
 
 from tenure._api import session
 from tenure._api.remote import RemoteFunction
+from tenure._batches import copies
 from tenure._batches.harness import Harness
 from tenure._batches.parts import Part, checked
-from tenure._native import ObjectRef
+from tenure._batches.splitting import CHECK_EVERY_S
+from tenure._native import Drain, ObjectRef, Sharing
 
 Combine = Callable[[Any, Any], Any]
 
@@ -42,29 +44,43 @@ def submit_tree(
 
 
 def _reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
-    values, size = checked(part), 1
+    values, size, sharing = checked(part), 1, copies.sharing()
     left: list[Block] = []
     right: list[Block] = []
     while values:
         if start // size % 2:
-            left.append((start, size, values[0]))
-            start, values = start + size, values[1:]
+            left.append((start, size, values.pop(0)))
+            start += size
         if len(values) % 2:
-            right.append((start + (len(values) - 1) * size, size, values[-1]))
-        values, size = [combine(a, b) for a, b in zip(values[::2], values[1::2], strict=False)], 2 * size
+            right.append((start + (len(values) - 1) * size, size, values.pop()))
+        values, size = _in_pairs(sharing, combine, values), 2 * size
     return left + right[::-1]
 
 
+def _in_pairs(sharing: Sharing, combine: Combine, values: list[Any]) -> list[Any]:
+    """The function may change its operands, as `operator.iadd` does, or return one buffer each time."""
+    operands, combined = (Drain(values, 0, len(values)), True), list[Any]()
+    while 2 * len(combined) < len(values):
+        sharing.run_for(CHECK_EVERY_S, combine, [operands, operands], combined, None)
+    return combined
+
+
 def _merge(combine: Combine, is_root: bool, *ranges: list[Block]) -> Any:
-    stack: list[Block] = []
+    sharing, spans, values = copies.sharing(), list[tuple[int, int]](), list[Any]()
+
+    def combine_last_two() -> None:
+        values.extend(_in_pairs(sharing, combine, [values.pop(-2), values.pop()]))
+
     for blocks in ranges:
-        for start, size, value in blocks:
-            while stack and stack[-1][1] == size and start // size % 2:
-                start, size, value = start - size, 2 * size, combine(stack.pop()[2], value)
-            stack.append((start, size, value))
+        while blocks:
+            start, size = blocks[0][:2]
+            values.append(blocks.pop(0)[2])
+            while spans and spans[-1][1] == size and start // size % 2:
+                combine_last_two()
+                start, size = spans.pop()[0], 2 * size
+            spans.append((start, size))
     if not is_root:
-        return stack
-    value = stack.pop()[2]
-    while stack:
-        value = combine(stack.pop()[2], value)
-    return value
+        return [(*span, value) for span, value in zip(spans, values, strict=True)]
+    while len(values) > 1:
+        combine_last_two()
+    return values[0]

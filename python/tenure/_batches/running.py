@@ -1,24 +1,28 @@
 """Runs one part's items in a worker.
 
-Each item must get what a task of its own would get, or its value would depend on the size of its part. So if
-an item changes an argument that the items share, such as a random generator, each is given a fresh copy.
+Each item must get what a task of its own would get, or its value would depend on the size of its part. So it
+shares no object with another item, and nor does its value (`copies`). The fixed arguments are checked after
+each item. Once one has changed, as a random generator does, each later item is given a fresh copy.
 """
 
 import functools
 import itertools
 import marshal
+import operator
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from tenure import _per_worker
 from tenure._api import session
-from tenure._batches import sizes, splitting
+from tenure._batches import copies, sizes, splitting
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
-from tenure._native import ObjectRef, is_disrupted, unpickle
+from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
 from tenure._script_globals.watch import Watch
-from tenure.exceptions import StateError
+from tenure._values import private_memory, reach
+
+_layout_of = operator.attrgetter("shape", "strides", "dtype")
 
 
 def run_part(
@@ -57,7 +61,7 @@ class _Run:
         self._given = given | {key: it.value for key, it in self._built.items()}
         self._has_failures = any(type(it) is int and given[at][1] for at, it in enumerate(sources))
         self._function = functools.partial(_unless_failed, function) if self._has_failures else function
-        self._values: list[Any] = []
+        self._sharing, self._values = copies.sharing(), list[Any]()
         self._own = len(self._items)
         """How many of the items, from the first on, this task is to run itself."""
         self._children: list[ObjectRef[Part]] = []
@@ -66,7 +70,7 @@ class _Run:
     def one_item(self) -> Part:
         began = time.perf_counter()
         try:
-            sizes.run_for(0, self._with_keywords(), self._rows(1), self._values)
+            self._values.append(self._with_keywords()(*[next(it) for it, _ in self._columns()]))
         except Exception as error:
             name_item(error, self._name, self._items[0])
             raise
@@ -74,24 +78,14 @@ class _Run:
 
     def all_items(self, handles: Handles) -> Part:
         began, self._handles = time.perf_counter(), handles
-        watch = Watch(follows_code=False)
-        watch.begin(*(self._given[it] for it in self._shared_keys()))
-        # Most functions that change an argument do so at once, and then no item has to run twice.
-        self._run(self._with_keywords(), 1)
-        is_changed = watch.has_surely_changed()
-        if not is_changed:
-            first_value = Watch(follows_code=False)
-            first_value.begin(self._values[0])
-            self._run(self._with_keywords(), self._own)
-            if is_changed := watch.has_surely_changed():
-                self._start_again(handles[1])
-            elif first_value.has_surely_changed():
-                raise StateError(
-                    f"A later item of {self._name}.map() has changed the value that item {self._items[0]} "
-                    "returned, as when each returns the same buffer. Return a copy."
-                )
-        if is_changed:
-            self._run(self._call_with_copies, self._own)
+        shared = [*filter(self._sharing.may_change, map(self._given.get, self._shared_keys()))]
+        # Only native code that ignores their flag can write to read-only arrays, so one look at them will do.
+        views = [*filter(private_memory.is_view_of_the_store, reach.objects_in(shared).values())]
+        (contents := Watch()).begin(*views)
+        self._run(self._with_keywords(), _watch(shared, views) if shared else None)
+        if contents.has_surely_changed():
+            self._start_again(handles[1])
+        self._run(self._call_with_copies, None)
         seconds = time.perf_counter() - began
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
@@ -100,7 +94,7 @@ class _Run:
         return self._result(seconds)
 
     def _start_again(self, by_position: dict[int, ObjectRef[Any]]) -> None:
-        """Even the first value may refer to what has changed, and each call may have changed its own item."""
+        """Each call has been given its own item to keep, so the items are loaded again."""
         self._values.clear()
         for at, source in enumerate(self._sources):
             if source != "one value":
@@ -117,33 +111,36 @@ class _Run:
     def _result(self, seconds: float) -> Part:
         return self._values, self._has_failures and Failure in map(type, self._values), Timing(seconds)
 
-    def _run(self, call: Callable[..., object], count: int) -> None:
-        """Until so many items have their values, or the rest have been handed to children."""
-        values, rows = self._values, self._rows(count)
+    def _run(self, call: Callable[..., object], should_stop: Callable[[], bool] | None) -> None:
+        """Until all the items have their values, or the rest have been handed to children."""
+        values, columns = self._values, self._columns()
         checked_at, done_by_then = time.perf_counter(), len(values)
-        while len(values) < min(count, self._own):
+        while len(values) < self._own:
             try:
-                sizes.run_for(splitting.CHECK_EVERY_S, call, rows, values)
+                if self._sharing.run_for(splitting.CHECK_EVERY_S, call, columns, values, should_stop):
+                    return
             except Exception as error:
                 name_item(error, self._name, self._items[len(values)])
                 if isinstance(error, ERRORS_OF_THE_TASK) or is_disrupted():
                     raise
                 values.append(Failure.of(error))
-                self._has_failures = True
+                self._has_failures, columns = True, self._columns()
+                if should_stop is not None and should_stop():
+                    return
             elapsed_s = time.perf_counter() - checked_at
             if self._fixed.code is not None and elapsed_s >= splitting.CHECK_EVERY_S:
                 left_s = (self._own - len(values)) * elapsed_s / (len(values) - done_by_then)
                 build_s = sum(it.seconds for it in self._built.values())
                 if splitting.is_worthwhile(self._client, left_s, elapsed_s, build_s):
                     self._split(left_s)
-                    rows = self._rows(count)
+                    columns = self._columns()
                 checked_at, done_by_then = time.perf_counter(), len(values)
 
-    def _rows(self, count: int) -> Iterator[tuple[Any, ...]]:
-        """The positional arguments of the items that have no value yet, among the first `count`."""
+    def _columns(self) -> list[tuple[Iterator[object], bool]]:
+        """The positional arguments of the items that have no value yet."""
         skipped = self._items.start - self._first
-        span = range(skipped + len(self._values), skipped + min(count, self._own))
-        return zip(*(_column(it, self._given[at], span) for at, it in enumerate(self._sources)), strict=True)
+        span = range(skipped + len(self._values), skipped + self._own)
+        return [_column(it, self._given[at], span) for at, it in enumerate(self._sources)]
 
     def _with_keywords(self) -> Callable[..., object]:
         keywords = {key: it for key, it in self._given.items() if type(key) is str}
@@ -173,12 +170,22 @@ class _Run:
         self._own = own.stop - self._items.start
 
 
-def _column(source: Source, argument: Any, span: range) -> Iterable[object]:
+def _column(source: Source, argument: Any, span: range) -> tuple[Iterator[object], bool]:
+    """Also says whether its items may share objects that are not watched."""
     if source == "one value":
-        return itertools.repeat(argument, len(span))
+        return itertools.repeat(argument, len(span)), False
     values, offset = (argument[0], source) if isinstance(source, int) else (argument, 0)
-    items: Iterable[object] = values[offset + span.start : offset + span.stop]
-    return items
+    start, stop = offset + span.start, offset + span.stop
+    if type(values) is list:
+        return Drain(values, start, stop), True
+    return iter(values[start:stop]), type(values) is not range and values.dtype.hasobject
+
+
+def _watch(shared: list[object], views: list[object]) -> Callable[[], bool]:
+    """Returns what tells whether those values have changed, apart from the contents of the views in them."""
+    (watch := Watch()).begin(*shared, apart_from=views)
+    layouts = [*map(_layout_of, views)]
+    return lambda: watch.has_surely_changed() or layouts != [*map(_layout_of, views)]
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:

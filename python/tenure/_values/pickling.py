@@ -99,6 +99,13 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _trials(self) -> "_Trials":
         return _Trials()
 
+    def forget_objects(self) -> None:
+        """Its next pickle is then complete in itself."""
+        # `clear_memo` would keep the table as large as it has ever been, and wipe all of it each time.
+        self.memo: dict[int, Any] = {}
+        for name in "_circles", "_columns", "_trials", "wants_private_memory":
+            self.__dict__.pop(name, None)
+
     def can_travel(self, attribute: object) -> bool:
         return self._trials.can_travel(attribute)
 

@@ -7,9 +7,11 @@ mod decode;
 mod encode;
 mod hashing;
 pub mod plain;
+mod sharing;
 mod source;
 
 pub use self::decode::{decode, handle_at, mentions_in, unpickle};
 pub use self::encode::{Encoded, Pickled};
 pub use self::hashing::{digest, digest_array, digest_pickle, hash_pieces};
+pub use self::sharing::{Drain, Sharing};
 pub use self::source::{Buffer, Source};
