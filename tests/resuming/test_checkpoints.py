@@ -217,12 +217,51 @@ def test_a_run_of_a_later_format_is_refused(night, monkeypatch):
     assert "has format 2, and this release of tenure reads formats up to 1" in night.fail()
 
 
-@pytest.mark.xfail(reason="A handle's value is not compared.", strict=True)
-def test_another_value_behind_a_plain_handle_does_not_get_the_saved_result(night):
+BEHIND_A_HANDLE = {
+    "put": ("tenure.put(n)", "square.remote, side"),
+    "task": ("tenure.remote(abs).remote(-n)", "square.remote, side"),
+    "variable": ("[tenure.put(0), tenure.put(n)]", "lambda: square.remote(side[1])"),
+    "nested": ("tenure.put([tenure.put(n)])", "lambda: square.remote(tenure.get(side)[0])"),
+    "batch": ("tenure.remote(abs).map([7] * 500 + [n])", "lambda: square.remote(side[500])"),
+    "per_worker": ("tenure.per_worker(lambda: n)", "square.remote, side"),
+    "checkpoint": ("tenure.checkpoint(f'side {n}', tenure.put, n)", "square.remote, side"),
+}
+
+
+@pytest.mark.parametrize("kind", BEHIND_A_HANDLE)
+def test_another_value_behind_a_plain_handle_does_not_get_the_saved_result(night, kind):
+    side, call = BEHIND_A_HANDLE[kind]
+    night.write(f"""
+        init()
+        n = int(env("SIDE"))
+        side = {side}
+        area = tenure.checkpoint("area", {call})
+
+        def follow(area):
+            print("computing")
+            return square.remote(area)
+
+        print("answer", tenure.get(tenure.checkpoint("later", follow, area)))
+    """)
+    night.succeed(SIDE="2")
+    same = night.start(SIDE="2")
+    assert same.exit_code() == 0
+    assert "answer 16" in same.stdout and "computing" not in same.stdout
+    other = night.start(SIDE="3")
+    assert other.exit_code() == 1
+    assert "answer" not in other.stdout
+    assert "The checkpoint 'area' was saved with other inputs: handles in" in other.stderr
+
+
+@pytest.mark.xfail(reason="A variable is read again only when it has another object.", strict=True)
+def test_a_variable_that_was_changed_in_place_does_not_get_the_saved_result(night):
     night.write("""
         init()
-        side = tenure.put(int(env("SIDE")))
-        print("area", tenure.get(tenure.checkpoint("area", square.remote, side)))
+        sides = [1]
+        follow = lambda: square.remote(sides[0])
+        tenure.get(tenure.checkpoint("first", follow))
+        sides[0] = int(env("SIDE"))
+        print("area", tenure.get(tenure.checkpoint("area", follow)))
     """)
     night.succeed(SIDE="2")
     later = night.start(SIDE="3")

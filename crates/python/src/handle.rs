@@ -102,6 +102,10 @@ impl ObjectRef {
         self.is_recipe.store(true, Ordering::Relaxed);
     }
 
+    fn _is_recipe(&self) -> bool {
+        self.is_recipe()
+    }
+
     fn _check_usable(&self) -> PyResult<()> {
         self.mention().map(drop)
     }

@@ -20,8 +20,15 @@ from types import FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any
 
 from tenure._api.remote import RemoteFunction
-from tenure._native import checksum
+from tenure._api.results import get
+from tenure._batches.batch import Batch
+from tenure._native import ObjectRef, checksum
+from tenure._per_worker.recipe import Recipe
 from tenure._state import modules
+
+Handle = ObjectRef[Any] | Batch[Any]
+Mark = str | ObjectRef[str]
+"""What stands for the values behind some handles. See `handles`."""
 
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _OF_ONE_PROCESS = (
@@ -53,6 +60,7 @@ class Digester:
         self.definitions: list[Any] = []
         """The job's own functions, classes and modules that it has met. They count only by their names."""
         self.generators: list[Any] = []
+        self.handles: list[Handle] = []
         self._root, self._reads_generators = root, reads_generators
         self._known: dict[int, tuple[object, object]] = {}
         self._resources = 0
@@ -100,6 +108,7 @@ class Digester:
         if kind is RemoteFunction:
             return ["remote", value._function.function]
         if str(kind.__module__).partition(".")[0] == "tenure":
+            self._note_handle(value)
             return ["tenure"]  # Each launch has its own handles.
         if issubclass(kind, _OF_ONE_PROCESS):
             self._resources += 1
@@ -109,6 +118,14 @@ class Digester:
             if not self._reads_generators:
                 return ["generator"]
         return self._reduction(value)
+
+    def _note_handle(self, value: Any) -> None:
+        if type(value) is ObjectRef and value._is_recipe():
+            value = get(value)  # A task would be given the built object, which may be unreadable.
+        if type(value) is Recipe:
+            self.handles.append(value._call)
+        elif type(value) in (ObjectRef, Batch):
+            self.handles.append(value)
 
     def _name_of(self, definition: Any) -> list[object]:
         is_module = issubclass(type(definition), ModuleType)

@@ -9,11 +9,13 @@ import os
 import threading
 import time
 from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 from tenure import _state
-from tenure._native import checksum
-from tenure._resume.digests import Digester
+from tenure._native import ObjectRef, checksum
+from tenure._resume.digests import Digester, Mark
+from tenure._resume.handles import Marks
 from tenure._resume.variables import Readings, Variables
 from tenure._state import declarations, modules, surroundings
 from tenure._state.surroundings import library_values
@@ -32,6 +34,8 @@ class Inputs(NamedTuple):
     common: Digests
     """Many names share these, and the index has them once, under the key."""
     own: Digests
+    pending: Mapping[str, ObjectRef[str]] = MappingProxyType({})
+    """More of its own digests, which tasks are making."""
 
     def differences(self, key: str, common: Digests, own: Digests) -> list[str]:
         if key == self.key and own == self.own:
@@ -55,11 +59,13 @@ class _Context(NamedTuple):
     variables: Variables
     generators: dict[str, Any]
     inputs: Inputs
+    marks: dict[str, Mark]
 
 
 class InputReader:
-    def __init__(self, root: str) -> None:
-        self._root, self._readings, self._lock = root, Readings(root), threading.RLock()
+    def __init__(self, root: str, marks: Marks) -> None:
+        self._root, self._mark, self._lock = root, marks.of, threading.RLock()
+        self._readings = Readings(root, marks.of)
         self._last: _Context | None = None
         self._common: dict[frozenset[str], Inputs] = {}
         self._state: tuple[object, object, Digests] = None, None, {}
@@ -77,11 +83,23 @@ class InputReader:
             own[f"argument {keyword}"] = digester.digest(value)
         with self._lock:
             context = self._context(function, digester.definitions)
-        key, common, others = context.inputs
+        key, common, others, _ = context.inputs
         generators = context.generators
         if digester.generators:
             generators = generators | {f"argument {at}": it for at, it in enumerate(digester.generators)}
-        return Inputs(key, common, own | others), generators
+        own |= others
+        marks = (
+            context.marks | {"the arguments": self._mark(digester.handles)}
+            if digester.handles
+            else context.marks
+        )
+        pending = {}
+        for name, mark in marks.items():
+            if isinstance(mark, str):
+                own[f"handles in {name}"] = mark
+            else:
+                pending[f"handles in {name}"] = mark
+        return Inputs(key, common, own, pending), generators
 
     def let_go(self) -> None:
         """Keeps nothing alive for long that the program has dropped, since that may have handles."""
@@ -107,7 +125,10 @@ class InputReader:
             f"function {at}": it for at, it in enumerate(of_function.generators)
         }
         digests = {"function": of_function.digest + method.digest} | variables.digests | state
-        self._last = _Context(function, definitions, state, variables, generators, self._divide(digests))
+        marks = variables.marks | ({} if of_function.mark is None else {"the function": of_function.mark})
+        self._last = _Context(
+            function, definitions, state, variables, generators, self._divide(digests), marks
+        )
         return self._last
 
     def _divide(self, digests: Digests) -> Inputs:
@@ -131,8 +152,7 @@ class InputReader:
         for set_up in snapshot.set_ups[len(self._set_ups) :]:
             digester = Digester(self._root)
             call = digester.digest(set_up.call.load())
-            variables = Variables(digester.definitions, Readings(self._root)).digests
-            of_script = {name: it for name, it in variables.items() if name.startswith("__main__.")}
+            of_script = Variables(digester.definitions, Readings(self._root, self._mark)).of_script()
             self._set_ups.append(
                 {f"setup {len(self._set_ups) + 1}, {set_up.name}": self._digest((call, of_script))}
             )

@@ -12,7 +12,8 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._native import Client, ObjectRef
-from tenure._resume import draws, manifest, values
+from tenure._resume import draws, handles, manifest, values
+from tenure._resume.digests import Handle, Mark
 from tenure._resume.index import Entry, Index
 from tenure._resume.inputs import InputReader, Inputs
 from tenure._resume.lease import LeaseKeeper
@@ -44,7 +45,8 @@ class Launch:
         self._names, self._lock = set[str](), threading.Lock()
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
         self._loader = Loader(folder)
-        self._reader = InputReader(os.path.dirname(manifest.script_path()))
+        self._marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
+        self._reader = InputReader(root, self._marks)
         self._lease = LeaseKeeper(
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
         )
@@ -97,20 +99,21 @@ class Launch:
             inputs, generators = self._reader.read(function, args, kwargs)
             call = functools.partial(function, *args, **kwargs)
             if (saved := self._index.entries.get(name)) is None:
-                return self._call(name, call, inputs, generators, {})
+                return self._call(name, call, inputs, generators, {}, name)
             file, position = saved[0]
-            self._compare(entry := file.entries[position], inputs)
+            verdict = self._compare(entry := file.entries[position], inputs)
             if entry.items is None:
-                result: object = self._loader.handle(file, position)
+                result: Handle = handles.after(verdict, self._loader.handle(file, position))
             else:
-                parts, length = self._loader.parts(saved), entry.items[2]
+                parts = {span: handles.after(verdict, it) for span, it in self._loader.parts(saved).items()}
+                length = entry.items[2]
                 if sum(map(len, parts)) < length:
-                    return self._call(
-                        name, lambda: self._complete(name, call, parts, length), inputs, generators, parts
-                    )
+                    complete = functools.partial(self._complete, name, call, parts, length)
+                    return self._call(name, complete, inputs, generators, parts, verdict)
                 result = Batch(name, [it.start for it in parts], [*parts.values()], length)
             if entry.draws:
                 draws.repeat(entry.draws, generators)
+            self._marks.name(result, verdict)
             return result
         except BaseException:
             self._names.discard(name)
@@ -123,6 +126,7 @@ class Launch:
         inputs: Inputs,
         generators: Mapping[str, Any],
         saved: Container[range],
+        verdict: Mark,
     ) -> object:
         before = draws.states_of(generators)
         result = call()
@@ -138,6 +142,7 @@ class Launch:
             raise TypeError(
                 f"The function of the checkpoint {name!r} must return a handle or a batch, not {kind}."
             )
+        self._marks.name(result, verdict)
         return result
 
     def _complete(
@@ -150,7 +155,8 @@ class Launch:
             )
         return completing.completed(batch, parts)
 
-    def _compare(self, saved: Entry, inputs: Inputs) -> None:
+    def _compare(self, saved: Entry, inputs: Inputs) -> Mark:
+        """Returns the name, or a handle on it if tasks have yet to compare some values."""
         if not self._has_checked_a_worker:
             self._check_a_worker()
         self._manifest.check_modules()
@@ -158,8 +164,15 @@ class Launch:
             key := saved.common_inputs, self._index.common_inputs[key], saved.own_inputs
         )
         if differences and (unlike := [it for it in differences if it not in self._despite]):
-            problem = f"The checkpoint {saved.name!r} was saved with other inputs: {'; '.join(unlike)}."
-            raise manifest.refusal(self._run, problem, unlike)
+            raise self._refusal(saved, unlike)
+        if not (left := [it for it in inputs.pending if it in saved.own_inputs and it not in self._despite]):
+            return saved.name
+        expected = [(saved.own_inputs[it], str(self._refusal(saved, [it]))) for it in left]
+        return handles.compare(saved.name, expected, [inputs.pending[it] for it in left])
+
+    def _refusal(self, saved: Entry, unlike: list[str]) -> ResumeError:
+        problem = f"The checkpoint {saved.name!r} was saved with other inputs: {'; '.join(unlike)}."
+        return manifest.refusal(self._run, problem, unlike)
 
     def finish(self) -> None:
         self._check_not_stopped()

@@ -213,14 +213,18 @@ class Saver:
             needed = saved.classes.get(position, {})
             for name in (name for name, it in needed.items() if script_class(name) is not it):
                 place = f"it contains a class {name} that the script does not have under that name"
+            own, pending = named.inputs.own, named.inputs.pending
+            if pending and isinstance(place, tuple):
+                try:
+                    own = own | dict(zip(pending, self._client.get([*pending.values()], None), strict=True))
+                except TenureError:
+                    place = "a handle among its inputs has failed, so no later launch could compare it"
             if isinstance(place, str):
                 self._warn_of_unsavable(named.name, place)
             if not isinstance(place, tuple):
                 continue
             classes.update(needed)
-            entries.append(
-                Entry(named.name, *place, named.inputs.key, named.inputs.own, named.draws, named.items)
-            )
+            entries.append(Entry(named.name, *place, named.inputs.key, own, named.draws, named.items))
             if named.inputs.key not in self._common_inputs:
                 self._common_inputs.add(named.inputs.key)
                 segment.common_inputs[named.inputs.key] = named.inputs.common

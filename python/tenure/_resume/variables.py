@@ -9,12 +9,12 @@ import functools
 import sys
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._api.remote import RemoteFunction
-from tenure._resume.digests import Digester, is_own
+from tenure._resume.digests import Digester, Handle, Mark, is_own
 from tenure._state import declarations, modules
 
 _ABSENT = object()
@@ -24,13 +24,14 @@ class Reading(NamedTuple):
     digest: str
     definitions: list[Any]
     generators: list[Any]
+    mark: Mark | None
 
 
 class Readings:
     """The latest reading of each variable, by its dotted name."""
 
-    def __init__(self, root: str) -> None:
-        self._root = root
+    def __init__(self, root: str, mark: Callable[[Sequence[Handle]], Mark]) -> None:
+        self._root, self._mark = root, mark
         self._latest: dict[str, tuple[object, Reading]] = {}
         """Each with its value, or a weak reference to that if it can have one."""
 
@@ -38,7 +39,9 @@ class Readings:
         if (known := self._latest.get(name)) is not None and _referent(known[0]) is value:
             return known[1]
         digester = Digester(self._root, reads_generators=False)
-        reading = Reading(digester.digest(value), digester.definitions, digester.generators)
+        digest = digester.digest(value)
+        mark = self._mark(digester.handles) if digester.handles else None
+        reading = Reading(digest, digester.definitions, digester.generators, mark)
         if type(value) not in (FunctionType, RemoteFunction):  # Their readings would keep them alive.
             self._latest[name] = _Weak(value) if type(value).__weakrefoffset__ else value, reading
         return reading
@@ -74,6 +77,7 @@ class Variables:
     def __init__(self, definitions: Iterable[Any], readings: Readings) -> None:
         self.digests: dict[str, str] = {}
         self.generators: dict[str, Any] = {}
+        self.marks: dict[str, Mark] = {}
         self._readings, self._pending = readings, list(definitions)
         self._variables: dict[str, _Variable] = {}
         self._modules: dict[str, dict[str, Any]] = {}
@@ -88,7 +92,11 @@ class Variables:
         # A counter or a cache that this very code assigns differs once calls are skipped.
         for name in self._assigned:
             self.digests.pop(name, None)
+            self.marks.pop(name, None)
         self._add_global_generators()
+
+    def of_script(self) -> dict[str, str]:
+        return {name: it for name, it in self.digests.items() if name.startswith("__main__.")}
 
     def are_unchanged(self) -> bool:
         return all(read() is value for read, value in self._variables.values())
@@ -150,6 +158,8 @@ class Variables:
         if value is not _ABSENT:
             reading = self._readings.of(name, value)
             self.digests[name] = reading.digest
+            if reading.mark is not None:
+                self.marks[name] = reading.mark
             self._pending += reading.definitions
             self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
 
