@@ -111,6 +111,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [bounded-answers](bounded-answers.md) | Merge the nodes' answers as they arrive, and ask each only for what could still be kept. |
 | [unread-output](unread-output.md) | Nothing waits for a log, and the owner reports a failure that nobody read. |
 | [checkpoints](checkpoints.md) | Save named results as plain pickles, in the order in which they became ready, and fence launches with files. |
+| [replay](replay.md) | Remember calls in rings that retain nothing. Compare the values behind a checkpoint's handles. |
 | [submitting](submitting.md) | Nodes stand by for a submitted script and take turns through its run, so the head keeps nothing. |
 | [process-pools](process-pools.md) | What an initializer sets lasts in its worker, and the rest follows the caller. |
 

@@ -255,6 +255,10 @@ impl Client {
         Ok(handle::mentions(&handles)?.into_iter().map(place).collect())
     }
 
+    fn provenance<'py>(&self, handle: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyAny>> {
+        crate::provenance::of(handle.py(), self.open_session()?, handle.get().id)
+    }
+
     fn timeline(&self, py: Python<'_>) -> PyResult<String> {
         insight::timeline(py, &self.cluster(py)?, self.session.job.id)
     }

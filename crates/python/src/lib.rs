@@ -30,6 +30,7 @@ mod notices;
 mod offers;
 mod output;
 mod parts;
+mod provenance;
 mod read_cache;
 mod reads;
 mod resources;

@@ -128,6 +128,11 @@ impl Template {
     fn is_stored(&self) -> bool {
         self.stored.is_some()
     }
+
+    #[getter]
+    fn function_id(&self) -> u64 {
+        self.defined.template.function.0
+    }
 }
 
 impl Template {

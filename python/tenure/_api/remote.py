@@ -41,6 +41,9 @@ Handles_co = TypeVar("Handles_co", covariant=True)
 _CONSTANTS = {type(None), bool, int, float, str}
 _TEMPLATES_PER_FUNCTION = 256
 
+submitted_functions = weakref.WeakValueDictionary[int, Callable[..., object]]()
+"""By their templates' function ids, for `replay`."""
+
 
 class _Pickled(NamedTuple):
     code: Code
@@ -62,6 +65,8 @@ class _Function:
 
     def __init__(self, function: Callable[..., object], identity: int) -> None:
         self.function = function
+        self._referent = function if type(function).__weakrefoffset__ else functools.partial(function)
+        """It can have weak references, unlike a ufunc."""
         self._identity = identity
         """Keeps a worker from giving one closure to two functions that have equal pickles."""
         self.given = puts.Given()
@@ -103,6 +108,7 @@ class _Function:
         if len(templates) >= _TEMPLATES_PER_FUNCTION:
             templates.clear()
         template = client.define(code, options.name or self.name, _with_group(options, sending))
+        submitted_functions[template.function_id] = self._referent
         if not _is_kept_by_a_worker(template):
             templates[options] = template
         elif classes.running is not None:

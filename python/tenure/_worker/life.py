@@ -112,6 +112,14 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
     _handle_interrupts(worker)
+    if not os.environ.get("PYTHONBREAKPOINT"):
+        sys.breakpointhook = _refuse_breakpoint
+
+
+def _refuse_breakpoint(*_args: object, **_kwargs: object) -> NoReturn:
+    raise RuntimeError(
+        "A worker has no terminal for breakpoint(). Run this task in its caller with tenure.replay(handle)."
+    )
 
 
 def _configure_logging(setup: Setup) -> None:

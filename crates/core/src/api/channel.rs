@@ -137,6 +137,8 @@ pub enum Request {
     GroupHandles(Vec<ResultId>),
     /// Answered at once by `Whereabouts`. It fetches nothing and rebuilds nothing.
     Whereabouts(RequestId, Vec<ResultId>),
+    /// Answered at once by `Provenance`.
+    Provenance(RequestId, ResultId),
     /// Answered at once by a `Waited`, which has one index if the node has lately heard that this is so.
     Hint(RequestId, Hint),
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
@@ -195,6 +197,8 @@ pub enum Cover {
     /// Nothing: it was pickled outside the runtime. Every process waits for `Held`. An owner that pickles a
     /// handle first has a `Wait` for nothing answered, or the name could overtake the `Submit` or `Put`.
     Name,
+    /// As for a name. But an owner may also have one of its results that only recipes retain, in order to replay a task.
+    Recipe,
 }
 
 impl Cover {
@@ -211,7 +215,7 @@ impl Cover {
                     && is_borrowed(outer)
                     && arrivals.into_iter().any(is_borrowed)
             }
-            Self::Name => true,
+            Self::Name | Self::Recipe => true,
         }
     }
 }
@@ -295,6 +299,7 @@ pub enum Reply {
     Finish,
     /// One for each result asked about.
     Whereabouts(RequestId, Vec<Whereabouts>),
+    Provenance(RequestId, Option<Box<crate::Provenance>>),
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
 }
 

@@ -2,6 +2,8 @@
 
 mod channel;
 mod effect;
+mod provenance;
 
 pub use channel::*;
 pub use effect::*;
+pub use provenance::*;

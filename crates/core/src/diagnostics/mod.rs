@@ -5,9 +5,9 @@
 
 mod failures;
 mod history;
+mod nans;
 mod sites;
 mod slowest;
-mod small_results;
 mod spans;
 
 use std::collections::VecDeque;
@@ -15,9 +15,9 @@ use std::fmt;
 
 pub(crate) use failures::Failures;
 pub(crate) use history::History;
+pub(crate) use nans::{Nans, seems_to_have_nan};
 pub(crate) use sites::{Retired, Sites};
 pub(crate) use slowest::Slowest;
-pub(crate) use small_results::SmallResults;
 pub(crate) use spans::{Spans, Stint};
 
 use crate::{Attempt, Moment, Template, Time};
@@ -29,7 +29,7 @@ pub(crate) struct Diagnostics {
     pub retired: Retired,
     pub slowest: Slowest,
     pub failures: Failures,
-    pub small_results: SmallResults,
+    pub nans: Nans,
     /// This node's own, since its roster has only the others.
     pub hostname: String,
 }

@@ -9,12 +9,12 @@ use super::results::entry::{Entry, Value};
 use super::state::OwnerState;
 use super::tasks::{Phase, Task};
 use crate::context::Context;
-use crate::diagnostics::{Calendar, Diagnostics, SmallResults};
+use crate::diagnostics::{Calendar, Diagnostics, Nans, seems_to_have_nan};
 use crate::wire::brief_arguments;
 use crate::{
     CallSketch, Condition, Cursor, Dossier, FailedCall, Failure, Happening, Holding, JobId, Label, Obstacle,
-    Page, Progress, Recipe, ResultId, Seq, Set, Site, Sketch, Step, Stock, TaskQuery, TaskRow, TaskSeq,
-    TaskState, Use, UseKind, Volume,
+    Page, PastCall, ProcessId, Progress, Provenance, Recipe, ResultId, Seq, Set, Site, Sketch, Step, Stock,
+    TaskQuery, TaskRow, TaskSeq, TaskState, Use, UseKind, Volume,
 };
 
 /// How many entries and handles one page looks at.
@@ -26,7 +26,7 @@ const INPUTS: usize = 8;
 
 impl Owners {
     pub fn dossier(&self, result: ResultId, diagnostics: &Diagnostics, calendar: Calendar) -> Dossier {
-        let Diagnostics { history, small_results, .. } = diagnostics;
+        let Diagnostics { history, nans, .. } = diagnostics;
         let owner = self.get(result.owner).map(|owner| owner.parts());
         let state = owner.map(|(state, _)| state);
         let history = history.of(result, state.and_then(|state| state.results.task_of(result.seq)), calendar);
@@ -47,8 +47,21 @@ impl Owners {
             holding: holding.unwrap_or_default(),
             site,
             history,
-            calls: state.map(|state| calls(state, result, small_results)).unwrap_or_default(),
-            source_of_nan: small_results.source_of_nan(result).cloned(),
+            calls: state.map(|state| calls(state, result, nans)).unwrap_or_default(),
+            source_of_nan: nans.source_of(result).cloned(),
+        }
+    }
+
+    /// Of one of the process's own results. For an inherited failure, it is the call in which that began.
+    pub fn provenance(&self, process: ProcessId, result: ResultId) -> Option<Provenance> {
+        let (OwnerState { tasks, results, .. }, _) =
+            self.get(result.owner).filter(|_| result.owner.process == process)?.parts();
+        match results.own(result).map(|entry| &entry.value) {
+            Some(Value::Failed(failure)) if failure.result.owner == result.owner => {
+                tasks.provenance(failure.result.seq, results)
+            }
+            Some(_) => tasks.provenance(result.seq, results),
+            None => tasks.past_value(result.seq).or_else(|| tasks.provenance(result.seq, results)),
         }
     }
 
@@ -195,32 +208,41 @@ pub(super) fn with_call(
     failure
 }
 
-/// Remembers for a while the call that made a result which needs no recipe.
-pub(super) fn note_dropped_recipe(state: &OwnerState, seq: TaskSeq, result: Seq, cx: &mut Context) {
-    if let Some((task, entry)) = state.tasks.get(seq).zip(state.results.get(result)) {
-        let value: &[u8] = if let Value::Inline(bytes) = &entry.value { bytes } else { &[] };
-        let call = call_sketch(state, state.results.owner.result(result), task);
-        cx.diagnostics.small_results.note(call, task.handles(), value);
+/// A result is about to give up its recipe. If it seems to have a NaN, its call is remembered for longer than others.
+pub(super) fn note_dropped_recipe(state: &mut OwnerState, result: Seq, cx: &mut Context) {
+    if !matches!(&state.results.entry(result).value, Value::Inline(bytes) if seems_to_have_nan(bytes)) {
+        return;
+    }
+    state.tasks.remember_well(result, &state.results);
+    if let Some(Provenance::Call(call)) = state.tasks.provenance(result, &state.results) {
+        cx.diagnostics
+            .nans
+            .note(call_sketch(state, state.results.owner.result(result), &call), &call.handles);
     }
 }
 
-fn call_sketch(state: &OwnerState, result: ResultId, task: &Task) -> CallSketch {
-    let inputs = task.handles().iter().take(if task.is_packed() { 0 } else { INPUTS }).copied().collect();
+fn call_sketch(state: &OwnerState, result: ResultId, call: &PastCall) -> CallSketch {
+    let (site, args) = (state.sites.get(call.site), brief_arguments(&call.args));
     CallSketch {
         result,
-        site: state.sites.get(task.site),
-        args: brief_arguments(&task.args),
-        inputs,
+        site,
+        args,
+        inputs: call.handles.iter().take(INPUTS).copied().collect(),
         has_nan: false,
     }
 }
 
 /// The nearest first.
-fn calls(state: &OwnerState, result: ResultId, small_results: &SmallResults) -> Vec<CallSketch> {
+fn calls(state: &OwnerState, result: ResultId, nans: &Nans) -> Vec<CallSketch> {
     let call_of = |result: ResultId| {
-        let task =
-            state.results.own(result).and_then(|_| state.tasks.get(state.results.task_of(result.seq)?));
-        task.map(|task| call_sketch(state, result, task)).or_else(|| small_results.call_of(result).cloned())
+        nans.call_of(result).cloned().or_else(|| {
+            match state.tasks.provenance(result.seq, &state.results)? {
+                Provenance::Call(call) if result.owner == state.results.owner => {
+                    Some(call_sketch(state, result, &call))
+                }
+                _ => None,
+            }
+        })
     };
     ancestors(result, call_of, |call| &call.inputs)
 }

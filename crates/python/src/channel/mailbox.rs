@@ -188,6 +188,7 @@ impl Contents {
             Reply::Created { request, .. }
             | Reply::Supplied { request, .. }
             | Reply::Whereabouts(request, _)
+            | Reply::Provenance(request, _)
             | Reply::Obstacle(request, _)
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }

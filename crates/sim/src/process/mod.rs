@@ -291,6 +291,7 @@ impl Process {
             reply @ (Reply::Wanted(..)
             | Reply::Supplied { .. }
             | Reply::Whereabouts(..)
+            | Reply::Provenance(..)
             | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }

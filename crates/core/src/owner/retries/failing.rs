@@ -316,6 +316,9 @@ fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, 
     let failure = crate::owner::views::with_call(state, seq, failure, &services.cx);
     securing::undo(state, seq, services);
     unread::on_failed(state, seq, &failure, services);
+    if failure.began_in(state.results.owner.task(seq)) {
+        state.tasks.remember_well(seq.first_output(), &state.results);
+    }
     for result in state.tasks.task(seq).outputs(seq) {
         match state.results.get_mut(result) {
             Some(entry) if entry.stage == Stage::Pending => {

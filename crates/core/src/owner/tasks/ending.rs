@@ -298,11 +298,12 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
         let Stage::Securing(digest) = entry.stage else { continue };
         entry.stage = Stage::Finished(Some(digest));
         if gives_up_recipe || matches!(entry.value, Value::Inline(_)) {
+            crate::owner::views::note_dropped_recipe(state, result, &mut services.cx);
+            let entry = state.results.entry(result);
             (entry.output, entry.lineage_bytes) = (None, 0);
             if entry.inner.is_none() {
                 entry.kept_bytes = 0;
             }
-            crate::owner::views::note_dropped_recipe(state, seq, result, &mut services.cx);
             state.tasks.lose_dependent(seq, &mut state.results);
         } else {
             (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);

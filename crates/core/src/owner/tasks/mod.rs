@@ -10,6 +10,7 @@ pub(super) mod critical;
 pub(super) mod ending;
 pub(super) mod followers;
 pub(super) mod hints;
+mod past;
 pub(super) mod repeats;
 pub(super) mod stalling;
 pub(super) mod starting;
@@ -58,6 +59,7 @@ pub(super) struct Tasks {
     asleep: usize,
     /// The covers of attempts that died with their node, and when each ends.
     prolonged: VecDeque<(Time, TaskSeq)>,
+    past: past::Past,
 }
 
 #[derive(Clone, Debug)]
@@ -631,6 +633,7 @@ impl Tasks {
         if !task.is_shielded() {
             results.shield(&task.handles);
         }
+        self.past.note(seq, task, results);
     }
 
     /// Takes out a task of an owner that has died. The table is of no other use afterwards.

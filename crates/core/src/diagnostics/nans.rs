@@ -1,47 +1,30 @@
-//! The calls that have lately made small results. Those keep no recipe, so `explain` could not otherwise show their lineage.
-//!
-//! Results that seem to contain a NaN have a table to themselves, so they can be followed back after millions of sound ones.
+//! The calls that have lately made small results which seem to contain a NaN, each with the call where that began.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::{CallSketch, ResultId};
 
-const RECENT_BYTES: usize = 1 << 20;
 const WITH_NAN: usize = 1024;
 
 #[derive(Clone, Default)]
-pub(crate) struct SmallResults {
-    recent: VecDeque<CallSketch>,
-    recent_bytes: usize,
+pub(crate) struct Nans {
     /// Each with the earliest call that its NaN has been traced to.
     with_nan: BTreeMap<ResultId, (Arc<CallSketch>, Arc<CallSketch>)>,
     nan_order: VecDeque<ResultId>,
 }
 
-impl SmallResults {
-    /// `handles` are all those that the call was given.
-    pub fn note(&mut self, call: CallSketch, handles: &[ResultId], value: &[u8]) {
-        if seems_to_have_nan(value) {
-            return self.note_nan(call, handles);
-        }
-        self.recent_bytes += bytes_of(&call);
-        self.recent.push_back(call);
-        while self.recent_bytes > RECENT_BYTES {
-            self.recent_bytes -= self.recent.pop_front().as_ref().map_or(0, bytes_of);
-        }
-    }
-
+impl Nans {
     pub fn call_of(&self, result: ResultId) -> Option<&CallSketch> {
-        let with_nan = self.with_nan.get(&result).map(|(call, _)| &**call);
-        with_nan.or_else(|| self.recent.iter().rfind(|call| call.result == result))
+        self.with_nan.get(&result).map(|(call, _)| &**call)
     }
 
-    pub fn source_of_nan(&self, result: ResultId) -> Option<&CallSketch> {
+    pub fn source_of(&self, result: ResultId) -> Option<&CallSketch> {
         self.with_nan.get(&result).map(|(_, source)| &**source)
     }
 
-    fn note_nan(&mut self, mut call: CallSketch, handles: &[ResultId]) {
+    /// `handles` are all those that the call was given.
+    pub fn note(&mut self, mut call: CallSketch, handles: &[ResultId]) {
         let earlier = handles.iter().find_map(|handle| self.with_nan.get(handle));
         if let Some((input, _)) = earlier.filter(|(input, _)| !call.inputs.contains(&input.result)) {
             call.inputs.insert(0, input.result);
@@ -56,13 +39,9 @@ impl SmallResults {
     }
 }
 
-fn bytes_of(call: &CallSketch) -> usize {
-    size_of::<CallSketch>() + call.args.len() + size_of_val(&call.inputs[..])
-}
-
 /// Whether it has the eight bytes of a double's usual NaN, in either order. That needs no knowledge of the value's format,
 /// and is only ever shown as a hint.
-fn seems_to_have_nan(value: &[u8]) -> bool {
+pub(crate) fn seems_to_have_nan(value: &[u8]) -> bool {
     let is_nan = |bytes: &[u8]| {
         matches!(bytes, [0, 0, 0, 0, 0, 0, 0xF8, 0x7F | 0xFF] | [0x7F | 0xFF, 0xF8, 0, 0, 0, 0, 0, 0])
     };
