@@ -27,7 +27,7 @@ from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
 
-pytest_plugins = ["support.expected_failures", "support.launches", "support.remedies"]
+pytest_plugins = ["support.expected_failures", "support.launches", "support.ray_fixtures", "support.remedies"]
 
 
 def pytest_configure():

@@ -22,7 +22,7 @@ USES = {
         lambda: ray.get_actor("counter"),
         lambda: ray.kill,
     ],
-    "does not manage GPUs": [lambda: ray.remote(num_gpus=1), lambda: ray.init(num_gpus=1)],
+    "does not tell kinds of GPU apart": [lambda: ray.remote(accelerator_type="H100")],
     "has no placement groups": [
         lambda: echo.options(placement_group=None),
         lambda: echo.options(scheduling_strategy=object()),
@@ -32,9 +32,9 @@ USES = {
         lambda: ray.remote(num_returns="streaming"),
     ],
     "has no lazy graphs": [lambda: echo.bind(1)],
-    "none of Ray's libraries": [lambda: ray.data, lambda: ray.util],
+    "none of Ray's libraries": [lambda: ray.data, lambda: ray.serve],
     "installs only Python packages": [lambda: ray.init(runtime_env={"conda": ["numpy"]})],
-    "has one runtime_env": [lambda: echo.options(runtime_env={})],
+    "Give 'pip' to tenure.init": [lambda: echo.options(runtime_env={"pip": ["numpy"]})],
     "has no ray:// client": [lambda: ray.init("ray://head:10001")],
 }
 

@@ -235,6 +235,9 @@ pub(crate) struct Node {
     /// Shared memory for results, in bytes or as in 4GiB [default: 30% of memory]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub(crate) store_memory: Option<u64>,
+    /// How many GPUs to offer [default: the NVIDIA ones that CUDA_VISIBLE_DEVICES allows]
+    #[arg(long)]
+    pub(crate) gpus: Option<u8>,
     /// Other resources to offer, as in '{"licence": 2}'
     #[arg(long, value_name = "JSON", value_parser = resources)]
     pub(crate) resources: Option<BTreeMap<String, f64>>,

@@ -67,12 +67,14 @@ pub(crate) fn node(
         signals.add_signal(signal)?;
         signal_hook::flag::register(signal, HAS_HANDLED_SHUTDOWN.clone())?;
     }
+    let mut resources = arguments.resources.clone().unwrap_or_default();
+    resources.extend(arguments.gpus.map(|count| (tenure_core::GPU.to_owned(), count.into())));
     let options = || NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
         dir: arguments.dir.clone(),
         cpus: arguments.cpus,
-        resources: arguments.resources.clone().unwrap_or_default(),
+        resources: resources.clone(),
         store_bytes: arguments.store_memory,
         preload: arguments.preload.modules.clone(),
         platform: platform.clone(),

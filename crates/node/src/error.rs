@@ -12,6 +12,8 @@ use tenure_link::{BindError, HeadError, Heads};
 pub enum StartError {
     #[error("a node cannot have {amount} of {name}; give a number from 0 to {limit}")]
     Amount { name: String, amount: f64, limit: u64 },
+    #[error("a node cannot offer {offered} GPUs, because CUDA_VISIBLE_DEVICES allows only {allowed}")]
+    HiddenGpus { offered: f64, allowed: usize },
     #[error("a store cannot have {bytes} bytes; give a size from 1 to {limit}")]
     StoreSize { bytes: u64, limit: u64 },
     #[error("cannot use {} as the node's folder: {source}; name another with --dir or TMPDIR", path.display())]

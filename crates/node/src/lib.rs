@@ -16,6 +16,7 @@ mod disk_watch;
 mod driver;
 mod error;
 mod folder;
+mod gpus;
 mod job_reports;
 mod logs;
 mod lull;

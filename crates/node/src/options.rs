@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-use tenure_core::{AMOUNT_LIMIT, CPU_LIMIT, DISK_BASE, Platform, Profile, Resources, UNIT, to_units};
+use tenure_core::{AMOUNT_LIMIT, CPU_LIMIT, DISK_BASE, GPU, Platform, Profile, Resources, UNIT, to_units};
 use tenure_link::{Credentials, Heads};
 
 use crate::memory::Memory;
-use crate::{Driver, StartError, calendar};
+use crate::{Driver, StartError, calendar, gpus};
 
 const DEFAULT_STORE_PERCENT: u64 = 30;
 /// Leaves most of the arena's address space spare, since views cannot be moved to make room.
@@ -33,7 +33,8 @@ pub struct NodeOptions {
     pub dir: Option<PathBuf>,
     /// By default as many as this process may use. A node with none, and no other resources, runs no tasks.
     pub cpus: Option<f64>,
-    /// Other resources. `"memory"` is in bytes, and is by default all that the store leaves.
+    /// Other resources. `"memory"` is in bytes, and is by default all that the store leaves. `"GPU"` is by default
+    /// all that this process may use.
     pub resources: BTreeMap<String, f64>,
     /// By default 30% of the memory that this process may use.
     pub store_bytes: Option<u64>,
@@ -101,6 +102,12 @@ impl NodeOptions {
         let mut named = BTreeMap::new();
         if cpu > 0 || !self.resources.is_empty() {
             named.insert("memory".to_owned(), spare_memory_bytes.min(AMOUNT_LIMIT) * UNIT);
+            named.insert(GPU.to_owned(), gpus::detect() as u64 * UNIT);
+        }
+        if let Some((&offered, allowed)) = self.resources.get(GPU).zip(gpus::allowed())
+            && offered > allowed as f64
+        {
+            return Err(StartError::HiddenGpus { offered, allowed });
         }
         for (name, &amount) in &self.resources {
             named.insert(name.clone(), units(name, amount, AMOUNT_LIMIT)?);

@@ -91,7 +91,9 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
     })
     .map_err(|error| match error {
-        StartError::Amount { .. } | StartError::StoreSize { .. } => PyValueError::new_err(error.to_string()),
+        StartError::Amount { .. } | StartError::HiddenGpus { .. } | StartError::StoreSize { .. } => {
+            PyValueError::new_err(error.to_string())
+        }
         StartError::Bind(tenure_link::BindError::NoRoute { .. }) => could_not_connect(error),
         _ => could_not_start(error),
     })?;

@@ -23,6 +23,7 @@ import_exception!(tenure.exceptions, OutOfMemoryError);
 import_exception!(tenure.exceptions, OwnerLostError);
 import_exception!(tenure.exceptions, TaskCancelledError);
 import_exception!(tenure.exceptions, TaskTimeoutError);
+import_exception!(tenure.exceptions, TaskUnschedulableError);
 import_exception!(tenure.exceptions, TenureError);
 import_exception!(tenure.exceptions, WorkerCrashedError);
 import_exception!(tenure.exceptions, WorkerStartError);
@@ -146,6 +147,10 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
             no_workers(failure.node, *exit)
         )),
         Cause::StoreFull(full) => store_full(&format!("{subject} could not be stored on node {node}"), full),
+        Cause::Unschedulable => TaskUnschedulableError::new_err(format!(
+            "{subject} may run only on node {node}, which is dead, is leaving, is not in this cluster, or lacks the \
+             resources that the task needs. Choose a live node from nodes(), or give the strategy soft=True."
+        )),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),

@@ -1,6 +1,8 @@
 //! A function and its options, defined to the node for as long as anything here can submit it.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +13,8 @@ use pyo3::types::{PyBytes, PyDict, PyList, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
 use tenure_core::{
-    Affinity, BackupRule, Call, Cover, FunctionId, Request, ResultId, TaskSeq, TemplateId, WorkerGroup,
+    Affinity, BackupRule, Call, Cover, FunctionId, GPU, NodeAffinity, NodeId, Request, ResultId, TaskSeq,
+    TemplateId, WorkerGroup,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -91,11 +94,15 @@ impl Code {
 pub struct Options<'py> {
     num_returns: u32,
     num_cpus: f64,
+    num_gpus: f64,
     memory: f64,
     resources: Vec<(String, f64)>,
     max_retries: i64,
     retry_exceptions: Bound<'py, PyTuple>,
-    scheduling_strategy: String,
+    is_spread: bool,
+    node_affinity: Option<(u64, bool)>,
+    calls_per_worker: u32,
+    variables: BTreeMap<String, String>,
     verify: bool,
     keep: Option<bool>,
     backup: Option<bool>,
@@ -164,6 +171,7 @@ impl Template {
             deferred_from: options.deferred_from,
             keep: options.keep,
         };
+        let named = [options.resources, vec![(GPU.to_owned(), options.num_gpus)]].concat();
         let mut template = tenure_core::Template {
             id: TemplateId(0),
             function: FunctionId(xxh3_64(
@@ -174,12 +182,17 @@ impl Template {
             name: name.clone(),
             code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
             returns: program.num_returns.max(1),
-            needs: resources::from_amounts(options.num_cpus, options.memory, options.resources),
+            needs: resources::from_amounts(options.num_cpus, options.memory, named),
             group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
-            home: options.home.map(tenure_core::NodeId),
+            variables: (!options.variables.is_empty()).then(|| Arc::new(options.variables)),
+            max_calls: NonZeroU32::new(options.calls_per_worker),
+            node_affinity: options
+                .node_affinity
+                .map(|(node, is_soft)| NodeAffinity { node: NodeId(node), is_soft }),
+            home: options.home.map(NodeId),
             affinity: None,
             max_retries: options.max_retries.try_into().ok(),
-            spread: options.scheduling_strategy == "SPREAD",
+            spread: options.is_spread,
             verify: options.verify,
             backup: match options.backup {
                 None => BackupRule::IfStuck,

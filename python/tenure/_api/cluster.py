@@ -4,6 +4,7 @@ from collections import Counter
 from typing import Any
 
 from tenure._api import runs, session
+from tenure._interpreter import worker_environment
 from tenure._native import Client
 
 
@@ -32,6 +33,11 @@ def cluster_resources() -> dict[str, float]:
 def available_resources() -> dict[str, float]:
     """What was not in use at each live node's last heartbeat."""
     return _total("available")
+
+
+def get_gpu_ids() -> list[int] | list[str]:
+    """The running task's GPUs. If its node has `CUDA_VISIBLE_DEVICES`, they are strings from that list."""
+    return worker_environment.gpu_ids.copy()
 
 
 def _total(key: str) -> dict[str, float]:
@@ -69,6 +75,9 @@ class RuntimeContext:
     def get_task_name(self) -> str | None:
         task = self._client.running_task()
         return None if task is None else task[1]
+
+    def get_accelerator_ids(self) -> dict[str, list[str]]:
+        return {"GPU": [str(gpu) for gpu in get_gpu_ids()]}
 
     def get_assigned_resources(self) -> dict[str, float]:
         task = self._client.running_task()

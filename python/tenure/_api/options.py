@@ -5,7 +5,9 @@ from collections.abc import Callable, Mapping, Sequence
 from numbers import Integral, Real
 from typing import Any, Literal, NamedTuple, TypedDict
 
-from tenure._interpreter import unsupported
+from tenure._api.strategies import NodeAffinitySchedulingStrategy
+from tenure._code.runtime_env import check_env_vars
+from tenure._interpreter import unsupported, worker_environment
 
 _MOST_CPUS = 2**16
 _LONGEST_TIMEOUT_S = 49 * 24 * 3600
@@ -15,16 +17,19 @@ class TaskOptions(TypedDict, total=False):
     """What `remote` and `options` accept, besides `num_returns`. `None` stands for the default."""
 
     num_cpus: float | None
+    num_gpus: float | None
     memory: float | None
     resources: Mapping[str, float] | None
     name: str | None
     max_retries: int | None
     retry_exceptions: bool | Sequence[type[BaseException]] | None
-    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
+    scheduling_strategy: Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | None
     verify: bool | None
     keep: bool | None
     backup: bool | None
     timeout: float | None
+    max_calls: int | None
+    runtime_env: Mapping[str, Mapping[str, str]] | None
 
 
 class Options(NamedTuple):
@@ -32,16 +37,38 @@ class Options(NamedTuple):
 
     num_returns: int = 1
     num_cpus: float = 1.0
+    num_gpus: float = 0.0
     memory: float = 0.0
     resources: tuple[tuple[str, float], ...] = ()
     name: str | None = None
     max_retries: int = 3
     retry_exceptions: tuple[type[BaseException], ...] = ()
-    scheduling_strategy: str = "DEFAULT"
+    scheduling_strategy: str | NodeAffinitySchedulingStrategy = "DEFAULT"
     verify: bool = True
     keep: bool | None = None
     backup: bool | None = None
     timeout: float | None = None
+    max_calls: int | None = None
+    runtime_env: tuple[tuple[str, str], ...] = ()
+    """Its `env_vars`."""
+
+    @property
+    def is_spread(self) -> bool:
+        return self.scheduling_strategy == "SPREAD"
+
+    @property
+    def node_affinity(self) -> tuple[int, bool] | None:
+        strategy = self.scheduling_strategy
+        return None if isinstance(strategy, str) else (int(strategy.node_id, 16), bool(strategy.soft))
+
+    @property
+    def calls_per_worker(self) -> int:
+        """0 is no limit. Libraries keep their memory on a GPU until their process exits."""
+        return int(self.num_gpus > 0) if self.max_calls is None else self.max_calls
+
+    @property
+    def variables(self) -> dict[str, str]:
+        return worker_environment.variables | dict(self.runtime_env)
 
     @property
     def group(self) -> tuple[int, bool] | None:
@@ -83,6 +110,20 @@ def _cpus(option: str, value: object) -> float:
     if (amount := check_amount(option, value)) > _MOST_CPUS:
         raise ValueError(f"{option} must be at most {_MOST_CPUS}, which no node can exceed, not {value!r}.")
     return amount
+
+
+def _gpus(option: str, value: object) -> float:
+    if (amount := check_amount(option, value)) > 1 and not amount.is_integer():
+        raise ValueError(f"{option} must be a whole number, or a fraction of one GPU, not {value!r}.")
+    return amount
+
+
+def _runtime_env(option: str, value: object) -> tuple[tuple[str, str], ...]:
+    if not isinstance(value, Mapping):
+        raise TypeError(f"{option} must be a dict, not {value!r}.")
+    for field in value.keys() - {"env_vars"}:
+        raise ValueError(f"{option} may have only 'env_vars' here. Give {field!r} to tenure.init().")
+    return tuple(sorted(check_env_vars(value.get("env_vars") or {}).items()))
 
 
 def check_resources(option: str, value: object) -> tuple[tuple[str, float], ...]:
@@ -142,14 +183,18 @@ def _time_limit(option: str, value: object) -> float | None:
 
 
 def _strategy(option: str, value: object) -> object:
-    if value not in ("DEFAULT", "SPREAD"):
-        raise ValueError(f'{option} must be "DEFAULT" or "SPREAD", not {value!r}. {unsupported.GROUPS}')
+    if value not in ("DEFAULT", "SPREAD") and not isinstance(value, NodeAffinitySchedulingStrategy):
+        raise ValueError(
+            f'{option} must be "DEFAULT" or "SPREAD", or a NodeAffinitySchedulingStrategy, not {value!r}. '
+            + unsupported.GROUPS
+        )
     return value
 
 
 _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "num_returns": _num_returns,
     "num_cpus": _cpus,
+    "num_gpus": _gpus,
     "memory": check_amount,
     "resources": check_resources,
     "name": _instance_of(str),
@@ -160,6 +205,8 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "keep": _instance_of(bool),
     "backup": _instance_of(bool),
     "timeout": _time_limit,
+    "max_calls": whole_number(0, 2**32 - 1),
+    "runtime_env": _runtime_env,
 }
 
 

@@ -372,18 +372,22 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
     Options:
         num_returns: How many results the task has (1). With 0, `remote` returns `None`.
         num_cpus: The CPUs that it takes while it runs (1). Fractions and 0 are allowed.
+        num_gpus: The GPUs that it takes (0): whole ones, or a fraction of one. It sees no others.
         memory: The bytes of memory to set aside for it.
         resources: How much it takes of other resources that nodes offer, by name.
         name: What to call it in errors and output.
         max_retries: How often it may run again after its worker dies under it (3). -1 is no limit.
         retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
-        scheduling_strategy: `"SPREAD"` deals its calls out over the nodes.
+        scheduling_strategy: `"SPREAD"` deals its calls out over the nodes, and a
+            `NodeAffinitySchedulingStrategy` names one.
         verify: Whether a rebuilt result must equal the one that was handed out (`True`).
         keep: With `True` each result has a second copy before it is ready. With `False` you vouch that a
             rebuild gives the same value. By default, results that might be rebuilt differently are kept.
         backup: With `True`, a second attempt races one that runs far longer than is usual for it. By
             default only an attempt that hangs is stopped and started again, and with `False` none is.
         timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.
+        max_calls: A worker exits after this many calls of it. 0 is no limit, the default without `num_gpus`.
+        runtime_env: `{"env_vars": {...}}`, for it and the tasks that it submits.
     """
     checked = Options().updated(options)
     return functools.partial(_wrap, options=checked) if function is None else _wrap(function, checked)

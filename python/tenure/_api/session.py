@@ -9,10 +9,10 @@ from collections.abc import Mapping, Sequence
 
 from tenure import _state
 from tenure._api import job_outcome, runs, task_output
-from tenure._api.options import Options, check_amount, check_resources
+from tenure._api.options import Options, check_amount, check_resources, whole_number
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
-from tenure._code.runtime_env import RuntimeEnv
+from tenure._code.runtime_env import RuntimeEnv, setup_hook
 from tenure._connectors import joblib_hook
 from tenure._environments import lock as environment_lock
 from tenure._interpreter import main_module, unsupported
@@ -39,6 +39,7 @@ def init(
     address: str | None = None,
     *,
     num_cpus: float | None = None,
+    num_gpus: int | None = None,
     object_store_memory: int | None = None,
     resources: Mapping[str, float] | None = None,
     runtime_env: Mapping[str, object] | None = None,
@@ -63,10 +64,12 @@ def init(
         address: The head's `host:port`, or several separated by commas. The default, and the meaning of
             `"auto"`, is `TENURE_ADDRESS`. With neither, or with `"local"`, a cluster is started.
         num_cpus: The CPUs of a cluster that is started here. The default is all that this process may use.
+        num_gpus: Its GPUs. The default is the NVIDIA ones that `CUDA_VISIBLE_DEVICES` allows.
         object_store_memory: The bytes of shared memory for this process's own store.
         resources: Other resources that a cluster started here offers, by name.
         runtime_env: The `working_dir`, `py_modules`, `excludes` and `env_vars` of this job's workers, and
-            their packages, as `uv` or `pip`. Local modules reach them without it.
+            their packages, as `uv` or `pip`. Local modules reach them without it. Each calls its
+            `worker_process_setup_hook` before its first task.
         ignore_reinit_error: Do nothing if there is a session already, rather than raise.
         log_to_driver: Whether what tasks print is shown here. `tenure logs` has it either way.
         configure_logging: Whether the next two apply.
@@ -105,12 +108,16 @@ def init(
         check_threads()
         _state.declarations.check(check)
         address = _resolve(address)
-        if address is not None and (num_cpus is not None or resources is not None):
+        if address is not None and (num_cpus, num_gpus, resources) != (None, None, None):
             raise ValueError(
-                f"num_cpus and resources describe a new local cluster, but this driver is joining {address}. "
-                "Give them to `tenure node` instead."
+                "num_gpus, num_cpus and resources describe a new local cluster, but this driver is joining "
+                f"{address}. Give them to `tenure node` instead."
             )
+        offered = () if resources is None else check_resources("resources", resources)
+        if num_gpus is not None:
+            offered += (("GPU", whole_number(0, 255)("num_gpus", num_gpus)),)
         env = RuntimeEnv.pack({} if runtime_env is None else runtime_env)
+        hook = setup_hook(runtime_env or {})
         lock = environment_lock.of(runtime_env or {})
         installed = packages.Inventory.of_this_process()
         setup = Setup.of_this_process(env, installed, bool(log_to_driver))
@@ -125,7 +132,7 @@ def init(
             address=address,
             port=_port(),
             cpus=None if num_cpus is None else check_amount("num_cpus", num_cpus),
-            resources=() if resources is None else check_resources("resources", resources),
+            resources=offered,
             store_bytes=None if object_store_memory is None else _store_bytes(object_store_memory),
             name=_label("name", name),
             account=_label("account", account),
@@ -137,6 +144,8 @@ def init(
         sender.current = sender.Sender(driver, env, installed)
         current, _notices = driver, task_output.Notices(driver)
         try:
+            if hook is not None:
+                _state.caller.setup_in_workers(hook)
             runs.launch = runs.begin(driver, env, resume, resume_despite)
         except BaseException:
             shutdown()

@@ -16,6 +16,7 @@ from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._interpreter import worker_environment
 from tenure._native import Client, FolderWatch
 
 # What a worker may have imported before it learns of its job.
@@ -70,13 +71,14 @@ class Setup(NamedTuple):
     def encode(self) -> bytes:
         return json.dumps(self).encode()
 
-    def environment(self) -> dict[str, str]:
-        """This process's variables with the job's, in which `${NAME}` stands for what was there before."""
+    def environment(self, tasks_own: dict[str, str], gpus: list[int]) -> dict[str, str]:
+        """This process's variables with the job's and the task's, where `${NAME}` is what was there."""
 
         def expand(value: str) -> str:
             return re.sub(r"\$\{(\w+)\}", lambda match: os.environ.get(match[1], ""), value)
 
-        return {**os.environ, **{name: expand(value) for name, value in self.env_vars.items()}}
+        added = worker_environment.settable(self.env_vars | tasks_own, gpus)
+        return {**os.environ, **{name: expand(value) for name, value in added.items()}}
 
     def apply(self, client: Client) -> FolderWatch:
         """Prepares a worker, and returns the watch on its files."""

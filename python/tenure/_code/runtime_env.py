@@ -1,7 +1,8 @@
 """`init(runtime_env=...)`: checked, and its files packed, before the job starts."""
 
 import os
-from collections.abc import Mapping
+import pkgutil
+from collections.abc import Callable, Mapping
 from types import ModuleType
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from tenure._code import local
 from tenure._code.parcels import Archive, exceeds
 from tenure._interpreter import unsupported
 
-_FIELDS = ("env_vars", "excludes", "pip", "py_modules", "uv", "working_dir")
+_FIELDS = ("env_vars", "excludes", "pip", "py_modules", "uv", "worker_process_setup_hook", "working_dir")
 _LIMIT_BYTES = 500 << 20
 
 
@@ -32,7 +33,7 @@ class RuntimeEnv(NamedTuple):
         folder = None if fields.get("working_dir") is None else _path("working_dir", fields["working_dir"])
         metadata = [Archive.of_files(files)] if (files := local.editable_metadata()) else []
         return cls(
-            _env_vars(fields.get("env_vars") or {}),
+            check_env_vars(fields.get("env_vars") or {}),
             None if folder is None else _pack_working_dir(folder, excludes),
             folder,
             [_pack_module(module, excludes) for module in _list(fields, "py_modules")] + metadata,
@@ -50,6 +51,18 @@ class RuntimeEnv(NamedTuple):
         folder = self.working_dir_path
         is_within = folder is not None and os.path.commonpath([folder, path]) == folder
         return os.path.relpath(path, folder) if is_within else None
+
+
+def setup_hook(fields: Mapping[str, object]) -> Callable[[], object] | None:
+    field, hook = "runtime_env['worker_process_setup_hook']", fields.get("worker_process_setup_hook")
+    if isinstance(hook, str):
+        try:
+            hook = pkgutil.resolve_name(hook)
+        except (AttributeError, ImportError, ValueError) as error:
+            raise ValueError(f"{field} names {hook!r}, which cannot be imported: {error}") from error
+    if hook is not None and not callable(hook):
+        raise TypeError(f"{field} must be a function, or a name such as 'module.function', not {hook!r}.")
+    return hook
 
 
 def _list(fields: Mapping[str, object], field: str) -> list[object]:
@@ -110,7 +123,7 @@ def _check_size(path: str, files: dict[str, str]) -> None:
         )
 
 
-def _env_vars(variables: object) -> dict[str, str]:
+def check_env_vars(variables: object) -> dict[str, str]:
     if not isinstance(variables, Mapping):
         raise TypeError(f"runtime_env['env_vars'] must be a dict, not {variables!r}.")
     for name, value in variables.items():

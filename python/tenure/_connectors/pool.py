@@ -207,6 +207,11 @@ class _GroupedOptions(Options):
     deferred_from = 3
     """All but the arguments of `running`, none of which imports anything as it arrives."""
 
+    @property
+    def calls_per_worker(self) -> int:
+        """A pool's workers keep their state between calls, so having a GPU does not end them."""
+        return self.max_calls or 0
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Options) and (*self, self.group, self.home) == (
             *other,

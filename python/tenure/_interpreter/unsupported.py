@@ -3,11 +3,10 @@
 ACTORS = "tenure has no actors. Keep the state in a result, and pass its handle from task to task."
 GENERATORS = "tenure has no generator tasks. Return a list, of handles if it is large, or use num_returns=N."
 CLIENT = "tenure has no ray:// client. Any machine that can reach the nodes can be a driver: use host:port."
-_GPUS = "tenure does not manage GPUs. Offer them as a resource, and ask for it with resources={'GPU': 1}."
+_GPU_KINDS = "tenure does not tell kinds of GPU apart. Give nodes named resources, and ask for those."
 GROUPS = "tenure has no placement groups or labels. Give nodes named resources, and ask for those."
 GRAPHS = "tenure has no lazy graphs. Pass handles from call to call, or use tenure.dask."
 _LIBRARY = "tenure runs tasks, and has none of Ray's libraries. See tenure.dask and the joblib backend."
-_RECYCLING = "tenure reuses a worker for as long as its job needs one. Run what leaks in a subprocess."
 _PACKAGES = "tenure installs only Python packages. List them in runtime_env['uv']."
 
 
@@ -18,20 +17,18 @@ def _each(why: str, names: str) -> dict[str, str]:
 ATTRIBUTES = {
     **_each(ACTORS, "actor get_actor kill method"),
     **_each(GENERATORS, "DynamicObjectRefGenerator ObjectRefGenerator"),
-    **_each(_GPUS, "get_gpu_ids"),
     **_each(GRAPHS, "dag workflow"),
-    **_each(_LIBRARY, "air autoscaler data experimental job_submission rllib serve train tune util"),
+    **_each(_LIBRARY, "air autoscaler data experimental job_submission rllib serve train tune"),
 }
 
 OPTIONS = {
     **_each(ACTORS, "concurrency_groups get_if_exists lifetime max_concurrency max_pending_calls"),
     **_each(ACTORS, "max_restarts max_task_retries"),
-    **_each(_GPUS, "accelerator_type num_gpus"),
+    "accelerator_type": _GPU_KINDS,
     **_each(GROUPS, "label_selector placement_group placement_group_bundle_index"),
-    **_each(_RECYCLING, "max_calls max_tasks_per_child"),
-    "runtime_env": "In tenure a whole job has one runtime_env. Give it to tenure.init().",
+    "max_tasks_per_child": "Use max_calls, which counts the tasks of one function.",
 }
 
-INIT_OPTIONS = {**_each(_GPUS, "num_gpus"), **_each(GROUPS, "labels")}
+INIT_OPTIONS = _each(GROUPS, "labels")
 
 RUNTIME_ENV_FIELDS = _each(_PACKAGES, "conda container image_uri py_executable")

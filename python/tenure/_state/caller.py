@@ -17,6 +17,7 @@ _T = TypeVar("_T")
 
 _lock = threading.RLock()
 _set_ups: list[set_ups.SetUp] = []
+_of_this_session: list[set_ups.SetUp] = []
 _later_globals = set_ups.LaterGlobals()
 
 
@@ -50,11 +51,22 @@ def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) ->
     return result
 
 
+def setup_in_workers(function: Callable[[], object]) -> None:
+    """As `setup`, but the function is not called here, and it lasts only for this session."""
+    set_up, script_globals = set_ups.describe(function, (), {}, current().values)
+    set_up = set_up._replace(importer=None)  # No import repeats this call.
+    with _lock:
+        _set_ups.append(set_up)
+        _of_this_session.append(set_up)
+        _later_globals.watch(script_globals)
+
+
 def forget() -> None:
     """A session has ended. Its handles are of no use to the next, and nor are the set-ups that have any."""
     with _lock:
         _let_go()
-        _set_ups[:] = [it for it in _set_ups if not it.call.handles]
+        _set_ups[:] = [it for it in _set_ups if not it.call.handles and it not in _of_this_session]
+        _of_this_session.clear()
 
 
 def _stamp() -> tuple[object, ...]:

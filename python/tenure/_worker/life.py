@@ -22,7 +22,7 @@ from tenure._api import session, task_output
 from tenure._code.job_setup import Setup
 from tenure._connectors import joblib_hook, pool_worker, worker_exit
 from tenure._functions import loaded
-from tenure._interpreter import main_module, signals
+from tenure._interpreter import main_module, signals, worker_environment
 from tenure._native import LEAVES_COMMANDS, Newborn, Worker
 from tenure._state import surroundings
 from tenure._values import digests, trust  # noqa: F401 (the pickler is loaded before the fork)
@@ -45,7 +45,8 @@ _IMPORT_POLL_S = 0.01
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
     """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced."""
     setup = Setup.decode(newborn.setup)
-    is_usable = not setup.env_vars and "numpy" not in setup.replaced_modules and not loaded.have_changed()
+    has_variables = setup.env_vars or newborn.variables
+    is_usable = not has_variables and "numpy" not in setup.replaced_modules and not loaded.have_changed()
     if is_usable and (preloaded is None or preloaded.suits(setup, newborn.want)):
         return
     if preloaded is not None:
@@ -61,7 +62,7 @@ def restart(newborn: Newborn) -> NoReturn:
     os.execve(
         sys.executable,
         [sys.executable, *sys.orig_argv[1:], *descriptors],
-        Setup.decode(newborn.setup).environment(),
+        Setup.decode(newborn.setup).environment(newborn.variables, newborn.gpus),
     )
 
 
@@ -72,6 +73,7 @@ def run(newborn: Newborn) -> NoReturn:
     faulthandler.enable(crash_log, all_threads=False)
     try:
         setup = Setup.decode(newborn.setup)
+        worker_environment.enter(newborn.variables, newborn.gpus)
         worker = newborn.start()
         files = setup.apply(worker.client)
         _prepare(worker, setup)

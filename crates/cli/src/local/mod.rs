@@ -105,6 +105,8 @@ impl Launch<'_> {
         ];
         flags.extend(options.preload.modules.iter().map(|module| format!("--preload={module}")));
         for number in 0..nodes {
+            // The first node has all the GPUs, or several would give out the same one.
+            flags.extend((number == 1).then(|| "--gpus=0".to_owned()));
             self.start(Role::Node, format!("node{number}"), &flags)?;
         }
         self.wait_for_nodes(&Cluster { heads: address.into(), credentials: credentials.clone() })?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Cancellation, CopyId, Extent, Failure, FilesChanged, Hint, Job, NodeId, OwnerId, Printed,
     ProcessId, Refusal, RequestId, ResultId, Sealed, Seq, Site, SiteId, StoreFull, TaskId, TaskSeq, Template,
-    TemplateId, View, Wanter, Warning, WorkerGroup,
+    TemplateId, View, Wanter, Warning, WorkerEnvironment, WorkerGroup,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -252,6 +252,7 @@ pub enum Reply {
     Welcome {
         owner: OwnerId,
         job: Arc<Job>,
+        environment: WorkerEnvironment,
     },
     /// Comes before the first `Run` that names it.
     Define(Arc<Template>),
@@ -295,7 +296,8 @@ pub enum Reply {
         request: RequestId,
         blob: Blob,
     },
-    /// The node is draining, or the pool has ended. Run the finalizers, wait for the threads that are not daemons, and exit.
+    /// The node is draining, the pool has ended, or `max_calls` is reached.
+    /// Run the finalizers, wait for the threads that are not daemons, and exit.
     Finish,
     /// One for each result asked about.
     Whereabouts(RequestId, Vec<Whereabouts>),

@@ -60,6 +60,7 @@ impl Placement {
 
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
+            && template.node_affinity.is_none_or(|it| it.node == node)
             && self.policy.may_extend_lanes_on(node, template.job.id)
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
     }

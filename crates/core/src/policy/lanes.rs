@@ -185,7 +185,8 @@ impl Lanes {
         self.attempts.get(&leader).is_some_and(|placed| {
             let lane = &self.lanes[&placed.lane];
             let has_room = placed.follower.is_none() && lane.len < LANE_LIMIT;
-            let is_alike = lane.template.needs == template.needs && lane.template.group == template.group;
+            let is_alike =
+                lane.template.needs == template.needs && lane.template.worker_key() == template.worker_key();
             let needs_no_build = template.affinity.is_none() || template.affinity == lane.template.affinity;
             has_room && !placed.is_void && lane.abandoned.is_none() && is_alike && needs_no_build
         })

@@ -242,6 +242,7 @@ impl QueueId {
         let mut hasher = FxHasher::default();
         round_down(template.needs.cpu).hash(&mut hasher);
         template.home.inspect(|home| home.hash(&mut hasher));
+        template.node_affinity.inspect(|affinity| affinity.hash(&mut hasher));
         if constraints != Constraints::NONE {
             Constraints { store_bytes: round_down(constraints.store_bytes), ..constraints.clone() }
                 .hash(&mut hasher);

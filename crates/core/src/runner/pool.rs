@@ -98,7 +98,15 @@ impl Pool {
     }
 
     pub fn has_named(&self, needs: &Resources, rank: Rank) -> bool {
-        self.offer.has_named(needs, &self.in_use) || (self.may_borrow(needs, rank) && self.is_lent(needs))
+        self.is_free(needs)
+            || (self.may_borrow(needs, rank)
+                && self.is_lent(needs)
+                && self.has_gpus(needs, |it| it.reads.is_empty()))
+    }
+
+    /// Whether the named resources can be had without borrowing.
+    pub fn is_free(&self, needs: &Resources) -> bool {
+        self.offer.has_named(needs, &self.in_use) && self.has_gpus(needs, |_| true)
     }
 
     /// Whether the named resources are free of all but blocked tasks, and of older claims.
@@ -110,19 +118,23 @@ impl Pool {
 
     /// Whether the named resources will be free of all but blocked tasks, once those that poll are blocked again.
     pub fn will_be_lent(&self, needs: &Resources) -> bool {
-        let is_computing = |worker: &Worker| worker.reads.is_empty() && !worker.lends_for_polling();
-        self.offer.has_named(needs, &self.held_by(is_computing))
+        self.offer.has_named(needs, &self.held_by(Worker::is_computing))
     }
 
     /// Whether an attempt is an heir that lacks only what tasks that poll hold. Their answers wait while it is queued.
     pub fn awaits_polls(&self, needs: &Resources, rank: Rank) -> bool {
-        self.may_borrow(needs, rank) && !self.has_named(needs, rank) && self.will_be_lent(needs)
+        self.may_borrow(needs, rank)
+            && !self.has_named(needs, rank)
+            && self.will_be_lent(needs)
+            && self.has_gpus(needs, Worker::is_computing)
     }
 
     /// Whether an attempt could start if only these workers kept what they have.
     pub fn fits_beside(&self, needs: &Resources, is_staying: impl Fn(&Worker) -> bool) -> bool {
-        let held = self.held_by(is_staying);
-        (needs.cpu == 0 || held.cpu + needs.cpu <= self.offer.cpu) && self.offer.has_named(needs, &held)
+        let held = self.held_by(&is_staying);
+        (needs.cpu == 0 || held.cpu + needs.cpu <= self.offer.cpu)
+            && self.offer.has_named(needs, &held)
+            && self.has_gpus(needs, is_staying)
     }
 
     /// Whether some task is using a named resource that it has inherited from a blocked one.
@@ -174,7 +186,9 @@ impl Pool {
 
     pub fn spawn(&mut self, first: SlotId, template: &Template, cx: &mut Context) -> ProcessId {
         self.last_id.0 += 1;
-        self.workers.insert(self.last_id, Worker::new(self.last_id, template, first, cx.now));
+        let mut worker = Worker::new(self.last_id, template, first, cx.now);
+        worker.environment.gpus = self.gpu_loads_for(&template.needs).choose().expect("the task fits");
+        self.workers.insert(self.last_id, worker);
         cx.effects.push(Effect::Spawn(self.last_id, template.job.clone()));
         self.last_id
     }
@@ -199,7 +213,9 @@ impl Pool {
         let is_spoiled =
             |id: &ProcessId| self.preemption.cpu_below > 0 && self.preemption.has_spoiled(&self.workers[id]);
         let idle = self.idle.get(&template.job.id)?.iter().copied();
-        let mut alike = idle.filter(|id| self.workers[id].suits(template, is_confined) && !is_spoiled(id));
+        let loads = self.gpu_loads_for(&template.needs);
+        let suits = |it: &Worker| it.suits(template, is_confined) && loads.allow(&it.environment.gpus);
+        let mut alike = idle.filter(|id| suits(&self.workers[id]) && !is_spoiled(id));
         // A build goes to the one that has been idle longest, since the others' next tasks may be on their way.
         alike.clone().rfind(|id| self.workers[id].built.suits(template)).or_else(|| alike.next())
     }

@@ -69,6 +69,8 @@ pub enum Cause {
     NoWorker(Exit),
     StoreFull(StoreFull),
     Cancelled,
+    /// It may run only on the failure's node, which has gone, is not known or does not fit it.
+    Unschedulable,
 }
 
 /// A line of the user's code, and the task that it submits.

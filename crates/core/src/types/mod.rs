@@ -6,6 +6,7 @@ mod ids;
 mod platform;
 mod task;
 mod value;
+mod worker;
 
 pub use accounts::*;
 pub use failure::*;
@@ -13,3 +14,4 @@ pub use ids::*;
 pub use platform::*;
 pub use task::*;
 pub use value::*;
+pub use worker::*;

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::{Affinity, Blob, FunctionId, JobId, NodeId, Priority, TemplateId};
+use crate::{
+    Affinity, Blob, FunctionId, JobId, NodeId, Priority, TemplateId, Variables, WorkerGroup, WorkerKey,
+};
 
 /// A driver, and all the tasks that descend from it. A worker serves one job.
 ///
@@ -54,6 +57,10 @@ pub struct Template {
     pub needs: Resources,
     /// `None` is the job's ordinary workers.
     pub group: Option<WorkerGroup>,
+    pub variables: Variables,
+    /// A worker exits once it has been given this many tasks of the function.
+    pub max_calls: Option<NonZeroU32>,
+    pub node_affinity: Option<NodeAffinity>,
     /// The node whose worker has the state that this task goes on from. The task can succeed nowhere else, so it waits for
     /// that node, however busy or silent it is, until the node leaves or is declared dead.
     pub home: Option<NodeId>,
@@ -81,6 +88,9 @@ impl Template {
             returns: 1,
             needs: Resources::cpus(1),
             group: None,
+            variables: None,
+            max_calls: None,
+            node_affinity: None,
             home: None,
             affinity: None,
             max_retries: None,
@@ -89,6 +99,24 @@ impl Template {
             verify: true,
             backup: BackupRule::IfStuck,
         }
+    }
+
+    pub fn worker_key(&self) -> WorkerKey<'_> {
+        WorkerKey { job: self.job.id, group: self.group, variables: &self.variables }
+    }
+
+    /// The node that its tasks wait for, however busy it is.
+    pub fn chosen_node(&self) -> Option<NodeId> {
+        self.home.or(self.node_affinity.map(|it| it.node))
+    }
+
+    /// The node outside which its tasks must never run.
+    pub fn required_node(&self) -> Option<NodeId> {
+        self.node_affinity.filter(|it| !it.is_soft).map(|it| it.node)
+    }
+
+    pub fn may_run_on(&self, node: NodeId) -> bool {
+        self.required_node().is_none_or(|required| required == node)
     }
 }
 
@@ -102,13 +130,12 @@ pub enum BackupRule {
     IfLate,
 }
 
-/// Some of a job's workers, which run no other tasks. What a process pool's calls leave in a worker, such as its
-/// environment and directory, must not reach the rest of the job.
+/// The node that a program has asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WorkerGroup {
-    pub id: u64,
-    /// Its workers keep state between tasks. So they stay until the group is ended, unless their node is crowded.
-    pub is_stateful: bool,
+pub struct NodeAffinity {
+    pub node: NodeId,
+    /// Whether the task runs elsewhere, rather than fail, if that node has gone or does not fit it.
+    pub is_soft: bool,
 }
 
 /// One whole CPU, or one of any other resource. Amounts are integers so that they add up exactly.
@@ -116,6 +143,9 @@ pub const UNIT: u64 = 10_000;
 
 /// The one named resource that is not a custom one.
 const MEMORY: &str = "memory";
+
+/// The named resource whose units are devices. A task that needs it is told which are its own.
+pub const GPU: &str = "GPU";
 
 /// An amount as users count it, in [`UNIT`]s. One that is too small for a unit still counts as one.
 pub fn to_units(amount: f64) -> u64 {
@@ -208,8 +238,7 @@ impl Defined {
     const OVERHEAD_BYTES: usize = 8 << 10;
 
     pub fn add(&mut self, template: &Template) -> Definition {
-        let shape =
-            FxBuildHasher.hash_one((template.job.id, template.returns, &template.needs, template.group));
+        let shape = FxBuildHasher.hash_one((template.worker_key(), template.returns, &template.needs));
         if self.shapes.get(&template.id) == Some(&shape) {
             return Definition::Known;
         }

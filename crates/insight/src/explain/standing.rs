@@ -148,6 +148,7 @@ pub(crate) fn failed(of: ResultId, Failure { result, task, cause, .. }: &Failure
             format!("found no room for {} on {node}; see `tenure memory`", bytes(full.size))
         }
         Cause::Cancelled => "was cancelled".into(),
+        Cause::Unschedulable => format!("may run only on {node}, which has gone or does not fit it"),
     };
     format!("{subject} {what}")
 }

@@ -3,6 +3,7 @@
 //! It reads only whole replies, and acts on none, so all that it has of its node is those and a few descriptors.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
@@ -13,7 +14,7 @@ use pyo3::types::PyBytes;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tenure_core::{Job, OwnerId, Reply, Request, RequestId};
+use tenure_core::{Job, OwnerId, Reply, Request, RequestId, WorkerEnvironment};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, ForkGuard, Turnstile};
 
@@ -46,14 +47,17 @@ pub struct Newborn {
     kit: Option<WorkerKit>,
     owner: OwnerId,
     job: Arc<Job>,
+    environment: WorkerEnvironment,
     /// What came after the `Welcome`, while it waited for an answer.
     early: Vec<Reply>,
 }
 
 impl Newborn {
     fn new(kit: WorkerKit, welcome: Reply) -> Self {
-        let Reply::Welcome { owner, job } = welcome else { unreachable!("a worker is welcomed first") };
-        Self { kit: Some(kit), owner, job, early: Vec::new() }
+        let Reply::Welcome { owner, job, environment } = welcome else {
+            unreachable!("a worker is welcomed first")
+        };
+        Self { kit: Some(kit), owner, job, environment, early: Vec::new() }
     }
 }
 
@@ -62,6 +66,16 @@ impl Newborn {
     #[getter]
     fn setup(&self) -> &[u8] {
         &self.job.setup
+    }
+
+    #[getter]
+    fn variables(&self) -> BTreeMap<String, String> {
+        self.environment.variables.as_deref().cloned().unwrap_or_default()
+    }
+
+    #[getter]
+    fn gpus(&self) -> Vec<u32> {
+        self.environment.gpus.clone()
     }
 
     /// Asks the job's driver for a blob, as a client does.
@@ -83,9 +97,8 @@ impl Newborn {
         let kit = self.kit.as_ref().expect("it has not started");
         let mut welcome = File::from(memfd_create("tenure-welcome", MemfdFlags::CLOEXEC)?);
         let mut outbox = Outbox::default();
-        for reply in
-            [&Reply::Welcome { owner: self.owner, job: self.job.clone() }].into_iter().chain(&self.early)
-        {
+        let (owner, job, environment) = (self.owner, self.job.clone(), self.environment.clone());
+        for reply in [&Reply::Welcome { owner, job, environment }].into_iter().chain(&self.early) {
             outbox.push(reply).map_err(io::Error::other)?;
         }
         outbox.flush(&welcome)?;

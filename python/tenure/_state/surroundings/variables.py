@@ -16,6 +16,7 @@ from collections.abc import Container, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
+from tenure._interpreter import worker_environment
 from tenure._native import checksum
 from tenure._state import declarations, modules
 
@@ -73,6 +74,8 @@ _expected: Values = {}
 """The caller's values."""
 _kept: set[bytes] = set()
 """Those for which this worker has a value of its own. In a driver, those that `env_vars` has overruled."""
+_of_the_task: set[bytes] = set()
+"""Those that the options of this worker's tasks have set, which outrank the caller's values."""
 _set_here: Values = {}
 """What code in this worker has last assigned, even if that has been undone."""
 _verified: set[bytes] = set()
@@ -262,6 +265,7 @@ def note_start_of_worker() -> None:
     for table in (_base, _changed, _of_libraries, _last_set, _setters):
         table.clear()
     _base.update(_data)
+    _of_the_task.update(map(os.fsencode, worker_environment.names()))
 
 
 def adopt(values: Values, sent: Origins, *, is_first: bool) -> None:
@@ -288,6 +292,8 @@ def differences(values: Values) -> Values:
     for name in _changed.keys() | values.keys() | _received.originals.keys():
         is_managed = name in values or name in _expected or travels(name, to_a_pool=False)
         value = values.get(name, _received.originals.get(name, _base.get(name)))
+        if name in _of_the_task and value in (_expected.get(name), _received.originals.get(name)):
+            value = _base.get(name)
         if is_managed and name not in _kept and _data.get(name) != value:
             found[name] = value
     return found
@@ -321,7 +327,7 @@ def _assign(name: bytes, value: bytes | None) -> None:
 def findings(script_functions: Container[str] = ()) -> Iterator[tuple[str, str]]:
     """Each variable whose setter is here too and has not given it the caller's value, with an explanation."""
     for name, setter in _received.setters.items():
-        if name in _verified or name in _kept or name not in _expected:
+        if name in _verified or name in _kept or name in _of_the_task or name not in _expected:
             continue
         if setter.module == "__main__":
             is_here = setter.function in script_functions

@@ -190,6 +190,31 @@ fn rest(state: &mut OwnerState, seq: TaskSeq, times: u32, now: Time) {
     state.resting.push(now + DISK_REST * (1 << (times - 1).min(REST_DOUBLINGS)), seq);
 }
 
+/// Whether the task may run only on a node that cannot take it. If so it fails, or it rests if that node is not known, since
+/// a program may hear of a new node before its own node does.
+pub(in crate::owner) fn lacks_required_node(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    services: &mut Services,
+) -> bool {
+    let template = &state.tasks.task(seq).template;
+    let Some(node) =
+        template.required_node().filter(|&it| !services.placement.policy.can_run_on(it, template))
+    else {
+        return false;
+    };
+    let is_known =
+        services.cx.roster.get(node).is_some_and(|it| it.profile.is_some() || it.verdict.is_some());
+    state.tasks.run(seq).times_no_worker += 1;
+    if is_known || state.tasks.run(seq).times_no_worker > NO_WORKER_RETRIES {
+        let failure = failure(state, seq, node, Cause::Unschedulable);
+        fail(state, seq, failure, services);
+    } else {
+        rest(state, seq, 1, services.cx.now);
+    }
+    true
+}
+
 /// The owner's node has no room to keep the task's outputs. Returns whether the task will try again.
 pub(in crate::owner) fn on_no_room_to_keep(
     state: &mut OwnerState,

@@ -114,7 +114,9 @@ pub(in crate::owner) fn may_be_confined(task: &Task) -> bool {
 
 /// Whether a second attempt may be started beside one that is merely late.
 pub(in crate::owner) fn may_race(task: &Task) -> bool {
-    task.template.backup == BackupRule::IfLate && !task.has_submitted
+    task.template.backup == BackupRule::IfLate
+        && !task.has_submitted
+        && task.template.required_node().is_none()
 }
 
 /// Whether its next attempt may be killed to make room for a higher priority.

@@ -244,6 +244,8 @@ fn prospect(
     let task = state.tasks.get(seq).expect("it has a run");
     let bytes = outputs.iter().map(Output::stored_bytes).sum();
     match reach {
+        // It could not be rebuilt once its node had gone.
+        _ if task.template.required_node().is_some() => Prospect::Keep,
         Reach::Handles
             if task
                 .leads_on(&state.results)

@@ -354,7 +354,7 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
         restart(state, seq, Reason::Requeued);
         return;
     }
-    if overlaps::hold_back(state, seq, services) {
+    if failing::lacks_required_node(state, seq, services) || overlaps::hold_back(state, seq, services) {
         return;
     }
     let Some(Choice { node, footprint, .. }) = reconsider(state, seq, choice, services) else { return };
@@ -385,7 +385,7 @@ fn reconsider(state: &OwnerState, seq: TaskSeq, choice: Choice, services: &mut S
     let (task, policy) = (state.tasks.get(seq).expect("it has a run"), &mut services.placement.policy);
     let should_move = |run: &Run| run.times_input_missing >= MISSES_BEFORE_MOVING || run.times_no_room > 0;
     let should_move = task.run.as_deref().is_some_and(should_move);
-    if task.template.home == Some(choice.node) {
+    if task.template.chosen_node() == Some(choice.node) {
         return Some(choice);
     }
     if task.template.spread || should_move {

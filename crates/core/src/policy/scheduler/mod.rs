@@ -3,6 +3,7 @@
 //! Tasks are pushed straight to runners, within a window on each that is just deep enough to hide a round
 //! trip. When a CPU is free somewhere and nothing is left to send there, queued work is recalled.
 
+mod node_affinity;
 mod rotation;
 mod rounds;
 mod routing;
@@ -308,11 +309,11 @@ impl Scheduler {
                 && runner.profile.store_bytes >= constraints.store_bytes
                 && !constraints.rules_out(runner)
         };
-        if self.fleet.can_run(&template.needs, |runner| is_sound(runner) && !runner.is_suspect) {
+        if self.has_node_for(template, |runner| is_sound(runner) && !runner.is_suspect) {
             Prospect::Live
-        } else if self.fleet.can_run(&template.needs, is_sound) {
+        } else if self.has_node_for(template, is_sound) {
             Prospect::Suspect
-        } else if self.absentees.can_run(template) {
+        } else if template.required_node().is_none() && self.absentees.can_run(template) {
             Prospect::Absentee
         } else {
             Prospect::None
@@ -335,11 +336,12 @@ impl Scheduler {
             is_untried(node, profile)
                 && profile.resources.can_run(&template.needs)
                 && !profile.has_driver
+                && template.may_run_on(node)
                 && !self.fleet.profiles().any(|live| live.may_succeed(profile))
         };
-        if self.fleet.can_run(&template.needs, |runner| will_do(runner) && !runner.is_suspect) {
+        if self.has_node_for(template, |runner| will_do(runner) && !runner.is_suspect) {
             Prospect::Live
-        } else if self.fleet.can_run(&template.needs, will_do) {
+        } else if self.has_node_for(template, will_do) {
             Prospect::Suspect
         } else if self.absentees.sound_for(template.job.id).any(is_awaited) {
             Prospect::Absentee
@@ -359,6 +361,9 @@ impl Scheduler {
 
     /// Whether a node that is live, or expected back, fits the task and has a store that can take a value of this size.
     pub fn has_store_for(&self, template: &Template, size: u64) -> bool {
+        if template.required_node().is_some() {
+            return self.has_node_for(template, |runner| runner.profile.store_bytes >= size);
+        }
         // Nobody restarts a driver.
         let restarting = self.absentees.profiles().filter(|profile| !profile.has_driver);
         let mut profiles = self.fleet.profiles().chain(restarting);
@@ -472,7 +477,7 @@ impl Scheduler {
         let is_long_silent = self.fleet.runner(node).is_some_and(RunnerState::is_long_silent);
         template.home != Some(node)
             && (self.has_well_node_for(template)
-                || (is_long_silent && self.fleet.can_run(&template.needs, |runner| !runner.is_suspect)))
+                || (is_long_silent && self.has_node_for(template, |runner| !runner.is_suspect)))
     }
 
     /// The task's [home](Template::home), unless that has left. If the task has failed on a home that cannot start
@@ -484,7 +489,7 @@ impl Scheduler {
     }
 
     pub fn has_well_node_for(&self, template: &Template) -> bool {
-        self.fleet.can_run(&template.needs, |runner| runner.is_well_for(template.job.id))
+        self.has_node_for(template, |runner| runner.is_well_for(template.job.id))
     }
 
     /// How long such a task would take, if a node that is well could run it.
@@ -575,7 +580,7 @@ impl Scheduler {
         let is_sound =
             |runner: &RunnerState| runner.is_well_for(template.job.id) && !stalled_on.contains(&runner.node);
         self.stragglers.times.get(template.function).is_some_and(|times| times.is_known())
-            && self.fleet.can_run(&template.needs, is_sound)
+            && self.has_node_for(template, is_sound)
     }
 
     pub fn on_stalled(&mut self, node: NodeId, now: Time) {
@@ -594,7 +599,7 @@ impl Scheduler {
     }
 
     fn has_live_platform(&self, template: &Template, constraints: &Constraints) -> bool {
-        self.fleet.can_run(&template.needs, |runner| {
+        self.has_node_for(template, |runner| {
             !constraints.rules_out(runner) && runner.profile.store_bytes >= constraints.store_bytes
         })
     }
@@ -605,9 +610,8 @@ impl Scheduler {
             |it: &Profile| it.resources.can_run(&template.needs) && it.store_bytes >= constraints.store_bytes;
         if let Some(kind) = constraints.platform.filter(|_| constraints.insists_on_platform) {
             return self.platforms.restarting(kind).any(fits)
-                && !self.fleet.can_run(&template.needs, |runner| {
-                    runner.platform == Some(kind) && fits(&runner.profile)
-                });
+                && !self
+                    .has_node_for(template, |runner| runner.platform == Some(kind) && fits(&runner.profile));
         }
         !constraints.ruled_out.is_empty()
             && !self.has_live_platform(template, constraints)
@@ -719,7 +723,7 @@ impl Scheduler {
                 let claim = claim_of(template, fleet);
                 let constraints = constraints.as_deref().unwrap_or(Constraints::NONE);
                 let request = Request { constraints, ..unqueued(template, &claim, &self.failures) };
-                template.home != Some(node)
+                template.chosen_node() != Some(node)
                     && (fleet.has_free_cpu_for(request, node)
                         || fleet.for_trial(template, request).is_some_and(|other| other != node))
             })
@@ -746,7 +750,7 @@ impl Scheduler {
         let sizes = firsts.map(|task| (&task.template, task.constraints().store_bytes));
         let stuck = sizes.filter(|&(template, size)| {
             let is_large = |runner: &RunnerState| runner.profile.store_bytes >= size;
-            size > 0 && self.has_store_for(template, size) && !self.fleet.can_run(&template.needs, is_large)
+            size > 0 && self.has_store_for(template, size) && !self.has_node_for(template, is_large)
         });
         let mut stuck: Vec<_> = stuck.map(|(template, size)| (template.clone(), size)).collect();
         stuck.retain(|(template, _)| self.absentees.should_warn(template.job.id));

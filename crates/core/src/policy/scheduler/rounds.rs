@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -165,7 +166,7 @@ impl Scheduler {
         let request = self.request(template, &claim);
         let doubled = Request { backlog_16ths: 2 * request.backlog_16ths + 16, ..request };
         !template.spread
-            && template.home.is_none()
+            && template.chosen_node().is_none()
             && template.affinity.is_none()
             && waiting > 2 * self.fleet.allocated_cpus()
             && self.fleet.runner(node).is_some_and(|runner| runner.takes(doubled))
@@ -281,6 +282,9 @@ impl Scheduler {
         // It needs no room in the window, which other tasks could keep full. Its pool sends one call at a time.
         if let Some(home) = self.home_of(template, task.constraints()) {
             return (!home.is_suspect).then_some(home.node);
+        }
+        if let ControlFlow::Break(choice) = self.choose_by_affinity(task) {
+            return choice;
         }
         let is_waiting = || {
             matches!(self.prospect_of(template, task.constraints()), Prospect::Suspect | Prospect::Absentee)

@@ -24,6 +24,7 @@ impl Scheduler {
         let is_free = task.constraints.is_none()
             && !task.ticket.is_backup
             && !task.template.spread
+            && task.template.node_affinity.is_none()
             && task.template.needs.cpu > 0;
         let Some(key) = task.template.affinity.filter(|&key| is_free && self.affinities.accepts(key, &task))
         else {
