@@ -38,8 +38,6 @@ Two thirds of the seeds allow one or three steps a poll, so that events meet wor
 
 - The lines of eviction are now exact. They used to keep stale entries, and clearing those was one step over the whole line.
 - Orphans are dropped early enough to be gone at their deadline, allowing 1 µs for each.
-- A node that returns while its copies are still being gone through has the rest done at once. An epoch on each copy would avoid that
-  step, but every path that confirms a copy would have to renew it, and one that forgot would lose a copy silently.
 
 ## The GIL
 
@@ -67,8 +65,20 @@ What the ordered tables cost in tasks a second and in memory was not measured.
 Three scans that repeated were bounded later. A full store now keeps its second copies in an index, the review of mirrors takes one at each step,
 and a silent lender has only its unanswered loans visited. None of those has a test with a large table, and the index's cost was not measured.
 
-The guarantees list these. One was tried in a test and left: suspending a worker's table visits all its unfinished tasks. Waking them
-in steps would let a task that still sleeps, and so holds nothing, be started. The head has no table that grows with results.
+A second pass bounded these. Each has a case in `large_tables/nested.rs` or `large_tables/silences.rs`.
+
+| Step | Now | Why this way |
+|---|---|---|
+| An order to cancel a task's children | One child a step, the youngest first | The oldest first would free CPUs for children that are about to be cancelled. |
+| A sweep that names attempts | A cursor over the ended parents. The answer waits for it. | An index by ancestor would not help, since all of them may match. |
+| Suspending and resuming a worker's table | Passes with a cursor | This had been left, since waking in steps could start a task that holds nothing. The table now stays suspended until all are awake. |
+| A lender's death or return | A new epoch, which each loan enters when it is next used. A cursor asks for them again. | Only unanswered loans can have a waiter, and those are dealt with at once. |
+| A node that returns while its copies are being gone through | The news, and that node's messages, wait until that is done | It looks like a slow network, which every part already allows for. Replaying the messages at once was itself a long step. |
+| The search for what only silent nodes hold | One hold a step | It frees nothing, so a count that goes stale costs only time. |
+| A returning driver retains all that it had lent | One result a step | Nobody had listed it. The new case found it. |
+
+Three are left, and the guarantees list them. A lease's answer names each attempt that lags. One figure for all of them would have to be the worst,
+and would end the leases of unrelated tasks. The head has no table that grows with results.
 
 ## Tests
 

@@ -7,15 +7,17 @@
 
 mod gates;
 mod loaded_names;
+mod loans;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
 use crate::signal::{Gate, Signal};
-use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Seq, Sizes};
+use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
 use loaded_names::LoadedNames;
+use loans::{Loan, Loans, State};
 
 /// So many holds or releases go in one message, since a whole tick's worth would hold up the owner's other work.
 const BATCH: usize = 512;
@@ -29,52 +31,26 @@ pub(crate) struct Borrows {
     /// The loans whose handles were made from names, and whose owners have yet to say whether they are still held.
     unconfirmed: BTreeSet<ResultId>,
     loaded_names: LoadedNames,
+    /// The lenders that are being asked for all their loans again.
+    relisting: BTreeSet<NodeId>,
 }
 
 /// The loans from the owners on one node.
 #[derive(Clone, Debug, Default)]
 struct Lender {
-    loans: BTreeMap<ResultId, Loan>,
-    /// Those that may need a `Hold`.
-    taken: Vec<ResultId>,
+    loans: Loans,
     /// Those that may need a `Release`.
     dropped: Vec<ResultId>,
     /// Each `Hold` that has not been answered, oldest first.
     asked: VecDeque<Vec<ResultId>>,
 }
 
-#[derive(Clone, Debug)]
-struct Loan {
-    holds: u32,
-    state: State,
-    claims: Vec<Claim>,
-    /// It is unconfirmed, and has been asked for again after a refusal.
-    has_asked_again: bool,
-    /// What the owner said when nobody was waiting any more.
-    unclaimed: Option<Box<Answer>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
-    Unlisted,
-    /// A refusal will apply to the first `claims` claims. Later ones had a later cover, so they ask again.
-    Asked {
-        claims: usize,
-    },
-    Listed,
-    Refused(Refusal),
-}
-
 impl Borrows {
     pub fn hold(&mut self, result: ResultId, cx: &Context) {
         let node = result.owner.node;
-        let lender = self.lenders.entry(node).or_default();
-        let loan = lender.loans.entry(result).or_insert_with(|| {
-            lender.taken.push(result);
+        let loan = self.lenders.entry(node).or_default().loans.get_or_insert(result, || {
             self.due.insert(node);
-            let state =
-                if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted };
-            Loan { holds: 0, state, claims: Vec::new(), has_asked_again: false, unclaimed: None }
+            if cx.roster.is_dead(node) { State::Refused(Refusal::OwnerLost) } else { State::Unlisted }
         });
         loan.holds += 1;
     }
@@ -85,13 +61,15 @@ impl Borrows {
         self.hold(result, cx);
         let lender = self.lenders.get_mut(&result.owner.node).expect("it is held");
         let loan = lender.loans.get_mut(&result).expect("it is held");
-        if matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName)) {
-            loan.state = State::Unlisted;
-            lender.taken.push(result);
-            self.due.insert(result.owner.node);
-        }
-        if loan.is_pending() {
+        let was_refused =
+            matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName));
+        if was_refused || loan.is_pending() {
             loan.claims.extend(worker.map(Claim::Worker));
+        }
+        if was_refused {
+            loan.state = State::Unlisted;
+            lender.loans.taken.push(result);
+            self.due.insert(result.owner.node);
         }
     }
 
@@ -190,7 +168,7 @@ impl Borrows {
     }
 
     pub fn refusal(&self, result: ResultId) -> Option<Refusal> {
-        match self.lenders.get(&result.owner.node)?.loans.get(&result)?.state {
+        match self.lenders.get(&result.owner.node)?.loans.state_of(result)? {
             State::Refused(refusal) => Some(refusal),
             _ => None,
         }
@@ -258,7 +236,7 @@ impl Borrows {
     pub fn flush(&mut self, cx: &mut Context) {
         for node in std::mem::take(&mut self.due) {
             let Some(lender) = self.lenders.get_mut(&node) else { continue };
-            let taken = std::mem::take(&mut lender.taken);
+            let taken = std::mem::take(&mut lender.loans.taken);
             lender.ask(node, taken, cx);
             lender.send_releases(node, cx);
             if lender.loans.is_empty() {
@@ -266,7 +244,7 @@ impl Borrows {
             }
         }
         let has_loan = |it: &ResultId| {
-            self.lenders.get(&it.owner.node).is_some_and(|lender| lender.loans.contains_key(it))
+            self.lenders.get(&it.owner.node).is_some_and(|lender| lender.loans.get(it).is_some())
         };
         self.unconfirmed.retain(has_loan);
         self.loaded_names.expire(cx.now);
@@ -275,12 +253,20 @@ impl Borrows {
     /// A dead owner delays nothing: whatever waited for it goes ahead.
     pub fn on_verdict(&mut self, node: NodeId, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
-        lender.asked.clear();
-        lender.loans.retain(|&result, loan| {
+        // Only a loan that is pending has claims, and only one that is in these lists can have no holds.
+        let asked = std::mem::take(&mut lender.asked).into_iter().flatten();
+        let mut unsettled: Vec<_> =
+            asked.chain(lender.loans.taken.drain(..)).chain(lender.dropped.drain(..)).collect();
+        unsettled.sort_unstable();
+        lender.loans.reset_all(State::Refused(Refusal::OwnerLost));
+        for result in unsettled {
+            let Some(loan) = lender.loans.get_mut(&result) else { continue };
             self.gates.resolve(std::mem::take(&mut loan.claims), result, Some(Refusal::OwnerLost), cx);
-            loan.state = State::Refused(Refusal::OwnerLost);
-            loan.holds > 0
-        });
+            if loan.holds == 0 {
+                lender.loans.remove(&result);
+            }
+        }
+        self.relisting.remove(&node);
         self.due.insert(node);
         cx.signal(Signal::LenderLost);
     }
@@ -289,29 +275,41 @@ impl Borrows {
     /// asked for.
     pub fn on_owner_gone(&mut self, owner: OwnerId, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&owner.node) else { return };
-        for (_, loan) in lender.loans.range_mut(owner.result(Seq(0))..=owner.result(Seq(u64::MAX))) {
-            if loan.state == State::Listed {
-                loan.state = State::Refused(Refusal::OwnerLost);
-            }
-        }
+        lender.loans.on_owner_gone(owner);
         cx.signal(Signal::LenderLost);
     }
 
     /// One of the two nodes is a new incarnation, so the lender's list no longer has this node on it.
     pub fn ask_again(&mut self, node: NodeId, cx: &mut Context) {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
-        lender.asked.clear();
-        lender.loans.values_mut().for_each(|loan| loan.state = State::Unlisted);
+        let asked = std::mem::take(&mut lender.asked).into_iter().flatten();
+        let pending = asked.chain(lender.loans.taken.drain(..)).collect();
+        lender.loans.reset_all(State::Unlisted);
         for &result in self.unconfirmed.iter().filter(|result| result.owner.node == node) {
             cx.send(node, Message::Unconfirmed(result));
         }
-        lender.ask(node, lender.loans.keys().copied().collect(), cx);
+        lender.ask(node, pending, cx);
+        self.relisting.insert(node);
+    }
+
+    /// Asks again for one loan. Returns whether there was anything to do.
+    pub fn step(&mut self, cx: &mut Context) -> bool {
+        let Some(&node) = self.relisting.first() else { return false };
+        let Some(lender) = self.lenders.get_mut(&node) else { return self.relisting.remove(&node) };
+        let is_done = !lender.loans.reset_next();
+        if is_done || lender.loans.taken.len() >= BATCH {
+            let taken = std::mem::take(&mut lender.loans.taken);
+            lender.ask(node, taken, cx);
+        }
+        !is_done || self.relisting.remove(&node)
     }
 
     /// Stops making the driver wait for the handles inside a value, which its hold on that value still covers.
     fn presume_lost(&mut self, node: NodeId, cx: &mut Context) {
         let Some(lender) = self.lenders.get(&node) else { return };
-        for &claim in lender.asked.iter().flatten().flat_map(|result| &lender.loans[result].claims) {
+        for &claim in
+            lender.asked.iter().flatten().filter_map(|it| lender.loans.get(it)).flat_map(|it| &it.claims)
+        {
             if let Some(Gate::Reply { process: ProcessId::DRIVER, by_name: false, .. }) =
                 self.gates.get(claim)
             {
@@ -406,13 +404,7 @@ impl Lender {
 
     /// Forgets a loan that is over. Returns whether the owner must be told.
     fn end_if_unheld(&mut self, result: ResultId) -> bool {
-        let is_over = self.loans.get(&result).is_some_and(|loan| loan.holds == 0 && !loan.is_pending());
+        let is_over = self.loans.get_mut(&result).is_some_and(|loan| loan.holds == 0 && !loan.is_pending());
         is_over && self.loans.remove(&result).is_some_and(|loan| loan.state == State::Listed)
-    }
-}
-
-impl Loan {
-    fn is_pending(&self) -> bool {
-        matches!(self.state, State::Unlisted | State::Asked { .. })
     }
 }

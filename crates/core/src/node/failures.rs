@@ -193,12 +193,9 @@ impl Node {
         let me = self.services.cx.me.node;
         lines.sort_by_key(|member| (member.peer.incarnation.node != me, member.peer.incarnation));
         lines.into_iter().for_each(|member| self.learn(member));
-        let Services { cx, borrows, .. } = &mut self.services;
-        if cx.roster.raise(&horizon) {
-            // A lender may be a driver that comes back, and must then be asked again.
-            cx.roster.forget(|node| borrows.has_loans_from(node));
-        }
-        self.membership.take_term(term, cx);
+        self.returns.horizon.raise(&horizon);
+        self.raise_horizon();
+        self.membership.take_term(term, &mut self.services.cx);
     }
 
     fn on_advice(&mut self, advice: Advice) {
@@ -226,7 +223,7 @@ impl Node {
         self.learn(news);
     }
 
-    fn learn(&mut self, news: Member) {
+    pub(super) fn learn(&mut self, news: Member) {
         let (me, of) = (self.services.cx.me, news.peer.incarnation);
         if of.node == me.node {
             return match news.verdict {
@@ -235,11 +232,17 @@ impl Node {
                 _ => {}
             };
         }
+        if let Some(postponed) = self.returns.postponed.get_mut(&of.node) {
+            return postponed.add_news(news);
+        }
         // The verdict is dealt with on its own, so that nothing meant for the dead reaches its successor.
         if let Some(verdict) = self.services.cx.roster.implied_verdict(of) {
             self.learn(verdict);
         }
         let was_dead = self.services.cx.roster.is_dead(of.node);
+        if news.verdict.is_none() && self.is_verdict_unfinished(of.node) {
+            return self.returns.postponed.entry(of.node).or_default().add_news(news);
+        }
         let was_known = self.services.cx.roster.get(of.node).is_some();
         let Some(change) = self.services.cx.roster.merge(news) else { return };
         if let Some(dead) = change.died {
@@ -247,9 +250,6 @@ impl Node {
                 self.note_earlier_outage(&dead);
             }
             self.on_verdict(&dead);
-        }
-        if change.joined {
-            self.owners.finish_losing(of.node, &mut self.services);
         }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
         if change.joined {

@@ -24,7 +24,7 @@ impl Node {
         given_up: Vec<AttemptId>,
     ) {
         if !given_up.is_empty() {
-            self.give_up_descendants_of(from, &given_up.into_iter().collect());
+            self.give_up_descendants_of(from, given_up.into_iter().collect());
         }
         self.sweeps.insert(from, OpenSweep { round, dead, deepest_told: u32::MAX });
         self.answer_sweeps();
@@ -34,7 +34,8 @@ impl Node {
         if self.sweeps.is_empty() || self.runner.has_former_workers() {
             return;
         }
-        let parents = self.descendants.orphans().filter_map(|slot| self.services.leases.parent(slot));
+        let Some(orphans) = self.descendants.orphans() else { return };
+        let parents = orphans.filter_map(|slot| self.services.leases.parent(slot));
         let levels = parents.map(|parent| parent.terms.level).chain(self.runner.levels_of_orphans());
         let (deepest_left, cx) = (levels.max().unwrap_or(0), &mut self.services.cx);
         self.sweeps.retain(|&asker, sweep| {

@@ -73,6 +73,8 @@ pub(super) struct OwnerState {
     pub apart_on_hearsay: Timers<TaskSeq>,
     /// While its job's driver is away: when to stop waiting for it.
     pub suspended_until: Option<Time>,
+    /// The pass that suspends or resumes its tasks, and how far that has got.
+    pub suspension_pass: Option<(super::suspension::Pass, Seq)>,
     /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
     pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
     pub has_used_other_platforms: bool,
@@ -126,6 +128,7 @@ impl OwnerState {
             apart: Timers::default(),
             apart_on_hearsay: Timers::default(),
             suspended_until: None,
+            suspension_pass: None,
             shelved_for_driver: BTreeMap::new(),
             has_used_other_platforms: false,
             inherited_doubt: None,

@@ -56,14 +56,13 @@ impl Orphans {
         self.0.insert(driver, Absence { owner, pass, cursor, unspilled: 0, leave_memory_by, expiry });
     }
 
-    /// The marking is finished first, since it could not tell a copy that has been claimed from one that has not.
-    pub fn on_rejoined(&mut self, driver: NodeId, objects: &mut ObjectTable, cx: &mut Context) {
-        if let Some(absence) = self.0.get_mut(&driver) {
-            while absence.pass == Pass::Marking {
-                absence.step(objects, cx);
-            }
-            absence.expiry = cx.now + CLAIMS_ARRIVE_WITHIN;
-        }
+    /// The marking must have finished, since it could not tell a copy that has been claimed from one that has not.
+    pub fn on_rejoined(&mut self, driver: NodeId, now: Time) {
+        self.0.entry(driver).and_modify(|absence| absence.expiry = now + CLAIMS_ARRIVE_WITHIN);
+    }
+
+    pub fn is_marking_those_of(&self, driver: NodeId) -> bool {
+        self.0.get(&driver).is_some_and(|absence| absence.pass == Pass::Marking)
     }
 
     /// Deals with one copy. Returns whether there was anything to do.

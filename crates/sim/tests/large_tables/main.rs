@@ -2,6 +2,8 @@
 //!
 //! The world asserts that bound on every call, and each test checks that the work is finished all the same. No clock decides.
 
+mod nested;
+mod silences;
 mod world;
 
 use std::sync::Arc;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use tenure_core::timing::{DRIVER_GRACE_PERIOD, ORPHANS_KEPT_FOR, SLACK, VERDICT_AFTER};
 use tenure_core::{
     Blob, Call, Caller, Cancellation, Cover, Exit, FunctionId, Got, Job, JobId, NodeId, OwnerId, ProcessId,
-    Reply, Request, RequestId, ResultId, Seq, SiteId, TaskSeq, Template, TemplateId,
+    Reply, Request, RequestId, Resources, ResultId, Seq, SiteId, TaskSeq, Template, TemplateId,
 };
 use world::{MOST_VISITS, Work, World, sealed};
 
@@ -40,10 +42,14 @@ impl Scene {
     }
 
     fn define(&mut self, caller: OwnerId) {
+        self.define_needing(caller, 1);
+    }
+
+    fn define_needing(&mut self, caller: OwnerId, cpus: u64) {
         let job = Arc::new(Job::new(JobId::of_driver(self.driver.node)));
         let template = Template::new(TemplateId(0), FunctionId(0), job, "task");
-        self.world
-            .request(caller, Request::Define(Arc::new(Template { returns: RETURNS as u32, ..template })));
+        let template = Template { returns: RETURNS as u32, needs: Resources::cpus(cpus), ..template };
+        self.world.request(caller, Request::Define(Arc::new(template)));
     }
 
     fn submit(&mut self, work: Work, results: u64) -> Vec<ResultId> {
@@ -57,7 +63,8 @@ impl Scene {
             let (seq, template) = (TaskSeq::of_first_output(Seq(first)), TemplateId(0));
             let (site, args) = (SiteId::default(), Blob::from([work as u8]));
             let call = Call { seq, template, site, args, inputs: inputs.to_vec(), carried: Vec::new() };
-            self.world.request(caller, Request::Submit(call, Caller::Other));
+            let thread = if caller == self.driver { Caller::Other } else { Caller::Task };
+            self.world.request(caller, Request::Submit(call, thread));
         }
         seqs.map(|seq| caller.result(Seq(seq))).collect()
     }
@@ -105,15 +112,19 @@ impl Scene {
     fn lend(&mut self) -> OwnerId {
         let results = self.make(Work::ReturnStored);
         let (worker, _) = self.start_worker();
-        for part in results.chunks(PART) {
-            let hold =
-                Request::Hold { request: Some(RequestId(0)), results: part.to_vec(), cover: Cover::Name };
-            self.world.request(worker, hold);
-        }
-        self.world.settle();
+        self.hold_in(worker, &results);
         self.release(&results);
         assert_eq!(self.stored_on(self.runner), COUNT);
         worker
+    }
+
+    fn hold_in(&mut self, process: OwnerId, results: &[ResultId]) {
+        for part in results.chunks(PART) {
+            let hold =
+                Request::Hold { request: Some(RequestId(0)), results: part.to_vec(), cover: Cover::Name };
+            self.world.request(process, hold);
+        }
+        self.world.settle();
     }
 
     fn release(&mut self, results: &[ResultId]) {

@@ -51,6 +51,7 @@ pub struct World {
     pub staying: Vec<OwnerId>,
     /// The answers to reads.
     pub answers: Vec<Reply>,
+    pub has_head: bool,
     head: Head,
     machines: Vec<Machine>,
     workers: BTreeMap<OwnerId, Worker>,
@@ -78,7 +79,7 @@ impl World {
         let (origin, host) = (Origin::Founder, [127, 0, 0, 1].into());
         let head =
             Head::new(HeadConfig { origin, term: TermId(1), host, remembrance: timing::REMEMBRANCE }, now);
-        Self { now, staying, answers, head, machines, workers }
+        Self { now, staying, answers, has_head: true, head, machines, workers }
     }
 
     /// A node with no CPUs has a driver.
@@ -195,7 +196,9 @@ impl World {
         let mut effects = Vec::new();
         let head_due = self.head.poll(now, &mut effects);
         for effect in effects {
-            if let HeadEffect::Send(ConnectionId(to), word) = effect {
+            if let HeadEffect::Send(ConnectionId(to), word) = effect
+                && self.has_head
+            {
                 self.tell(NodeId(to), Event::FromHead(word));
             }
         }

@@ -7,73 +7,142 @@
 
 use std::collections::BTreeMap;
 
-use crate::owner::results::holders::Holders;
+use crate::context::Context;
+use crate::owner::Owners;
+use crate::owner::seq_map::{SeqMap, SeqQueue};
 use crate::owner::state::OwnerState;
 use crate::services::Services;
-use crate::{CopyId, Map, Message, NodeId, ResultId, Seq, Set, TaskSeq};
+use crate::{CopyId, Map, Message, NodeId, OwnerId, ResultId, Seq, Set, TaskSeq};
 
-/// The most results that one message names, so that it fits in a batch.
-const BATCH: usize = 4096;
+/// The most results that one message names. Its receiver deals with them all at once.
+const BATCH: usize = 128;
 
-/// Returns other owners' results, once for each hold that this owner has on them only on a silent node's behalf.
-pub(in crate::owner) fn park_for(
-    state: &OwnerState,
-    holders: &Holders,
-    silent: &Set<NodeId>,
-    on_behalf: &Map<NodeId, Set<ResultId>>,
-    services: &mut Services,
-) -> Vec<ResultId> {
+/// One search, which counts a hold at each step. A result is parked when all its holds have been counted.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct SilentHolds {
+    by_owner: BTreeMap<OwnerId, Tally>,
+    /// Other owners' results, once for each uncounted hold that this node has on them only on a silent node's behalf.
+    borrowed: Vec<ResultId>,
+    borrowed_counts: BTreeMap<ResultId, u32>,
+    to_park: BTreeMap<NodeId, Vec<CopyId>>,
+    to_tell: BTreeMap<NodeId, Vec<ResultId>>,
+}
+
+/// The holds on one owner's results.
+#[derive(Clone, Debug, Default)]
+struct Tally {
+    uncounted: Vec<Seq>,
+    uncounted_lists: Vec<SeqQueue>,
+    counts: SeqMap<u32>,
+}
+
+impl SilentHolds {
+    /// `borrowed` has the holds that this node has only on silent nodes' behalf, other than its owners'.
+    pub fn new(
+        silent: &Set<NodeId>,
+        mut borrowed: Vec<ResultId>,
+        owners: &Owners,
+        services: &Services,
+    ) -> Self {
+        let mut by_owner = BTreeMap::new();
+        for (state, holders) in owners.living.values().map(|owner| owner.parts()) {
+            let mut tally = Tally { uncounted_lists: holders.queue_held_by(silent), ..Tally::default() };
+            for handle in held_for_attempts(state, silent, services) {
+                match state.results.own(handle) {
+                    Some(_) => tally.uncounted.push(handle.seq),
+                    None => borrowed.push(handle),
+                }
+            }
+            by_owner.insert(state.results.owner, tally);
+        }
+        Self { by_owner, borrowed, ..Self::default() }
+    }
+
+    /// A live node holds the result only for the sake of silent ones. Call it before the first step, once for each such pair.
+    pub fn add_indirect(&mut self, holder: NodeId, result: ResultId, owners: &Owners) {
+        if owners.get(result.owner).is_some_and(|owner| owner.parts().1.is_listed(holder, result.seq)) {
+            self.by_owner.entry(result.owner).or_default().uncounted.push(result.seq);
+        }
+    }
+
+    /// Returns false once the search has ended.
+    pub fn step(&mut self, owners: &Owners, Services { cx, borrows, .. }: &mut Services) -> bool {
+        if let Some(result) = self.borrowed.pop() {
+            let count = self.borrowed_counts.entry(result).or_default();
+            *count += 1;
+            if *count == borrows.holds(result) {
+                add_to_batch(&mut self.to_tell, (result.owner.node, result), Message::HeldForSilent, cx);
+            }
+            return true;
+        }
+        let Some(mut first) = self.by_owner.first_entry() else {
+            send_rest(&mut self.to_park, Message::Park, cx);
+            send_rest(&mut self.to_tell, Message::HeldForSilent, cx);
+            return false;
+        };
+        let Some((owner, seq)) = owners.get(*first.key()).zip(first.get_mut().next_hold()) else {
+            first.remove();
+            return true;
+        };
+        let (results, tally) = (&owner.parts().0.results, first.get_mut());
+        let count = tally.counts.get_or_default(seq);
+        *count += 1;
+        let Some(entry) = results.get(seq).filter(|entry| entry.holds == *count) else { return true };
+        if let Some(inner) = entry.inner.as_ref().filter(|inner| inner.is_holding) {
+            tally.uncounted.extend(&inner.own);
+            self.borrowed.extend(&inner.borrowed);
+        }
+        let Some(stored) = entry.stored() else { return true };
+        for &node in &stored.copies {
+            if !cx.suspicion.is_suspect(node) {
+                add_to_batch(
+                    &mut self.to_park,
+                    (node, results.copy(seq, stored.checksum)),
+                    Message::Park,
+                    cx,
+                );
+            }
+        }
+        true
+    }
+}
+
+impl Tally {
+    fn next_hold(&mut self) -> Option<Seq> {
+        loop {
+            if let Some(seq) = self.uncounted.pop().or_else(|| self.uncounted_lists.last_mut()?.pop()) {
+                return Some(seq);
+            }
+            self.uncounted_lists.pop()?;
+        }
+    }
+}
+
+/// The handles of the tasks that hold them only for attempts on silent nodes, or on dead ones.
+fn held_for_attempts(state: &OwnerState, silent: &Set<NodeId>, services: &Services) -> Vec<ResultId> {
     let OwnerState { results, tasks, .. } = state;
-    let listed = silent.iter().flat_map(|&node| holders.held_by(node));
-    let indirect = on_behalf.iter().filter(|(node, _)| !silent.contains(node)).flat_map(|(&node, held)| {
-        holders.held_by(node).filter(|&seq| held.contains(&results.owner.result(seq)))
-    });
-    let mut borrowed = Vec::new();
-    let mut holds: Vec<Seq> = listed.chain(indirect).chain(holders.lingering()).collect();
-
     let mut attempts = Map::<TaskSeq, u32>::default();
     let stalled = silent.iter().flat_map(|&node| services.placement.tasks_on(node));
     let stalled = stalled.filter(|task| task.owner == results.owner).map(|task| task.seq);
     stalled.chain(tasks.prolonged()).for_each(|seq| *attempts.entry(seq).or_default() += 1);
-    for task in
-        attempts.iter().filter_map(|(&seq, &count)| tasks.get(seq).filter(|it| it.is_covering_only(count)))
-    {
-        holds.extend(task.handles().iter().filter(|&&it| results.own(it).is_some()).map(|it| it.seq));
-        borrowed.extend(task.handles().iter().filter(|&&it| results.own(it).is_none()));
-    }
-
-    let (mut silent_holds, mut copies) = (Map::<Seq, u32>::default(), BTreeMap::<NodeId, Vec<CopyId>>::new());
-    while let Some(seq) = holds.pop() {
-        let count = silent_holds.entry(seq).or_default();
-        *count += 1;
-        let Some(entry) = results.get(seq).filter(|entry| entry.holds == *count) else { continue };
-        if let Some(inner) = entry.inner.as_ref().filter(|inner| inner.is_holding) {
-            holds.extend(&inner.own);
-            borrowed.extend(&inner.borrowed);
-        }
-        let Some(stored) = entry.stored() else { continue };
-        for &node in stored.copies.iter().filter(|&&node| !services.cx.suspicion.is_suspect(node)) {
-            copies.entry(node).or_default().push(results.copy(seq, stored.checksum));
-        }
-    }
-    for (node, copies) in copies {
-        copies.chunks(BATCH).for_each(|batch| services.cx.send(node, Message::Park(batch.to_vec())));
-    }
-    borrowed
+    let finished =
+        attempts.iter().filter_map(|(&seq, &count)| tasks.get(seq).filter(|it| it.is_covering_only(count)));
+    finished.flat_map(|task| task.handles()).copied().collect()
 }
 
-/// Tells other owners of the results on which these are all the holds that this node has.
-pub(in crate::owner) fn tell_lenders(mut holds: Vec<ResultId>, services: &mut Services) {
-    holds.sort_unstable();
-    let mut by_lender = BTreeMap::<NodeId, Vec<ResultId>>::new();
-    for same in
-        holds.chunk_by(|a, b| a == b).filter(|same| services.borrows.holds(same[0]) as usize == same.len())
-    {
-        by_lender.entry(same[0].owner.node).or_default().push(same[0]);
+fn add_to_batch<T>(
+    batches: &mut BTreeMap<NodeId, Vec<T>>,
+    (node, item): (NodeId, T),
+    message: fn(Vec<T>) -> Message,
+    cx: &mut Context,
+) {
+    let batch = batches.entry(node).or_default();
+    if batch.len() == BATCH {
+        cx.send(node, message(std::mem::take(batch)));
     }
-    for (node, results) in by_lender {
-        results
-            .chunks(BATCH)
-            .for_each(|batch| services.cx.send(node, Message::HeldForSilent(batch.to_vec())));
-    }
+    batch.push(item);
+}
+
+fn send_rest<T>(batches: &mut BTreeMap<NodeId, Vec<T>>, message: fn(Vec<T>) -> Message, cx: &mut Context) {
+    std::mem::take(batches).into_iter().for_each(|(node, batch)| cx.send(node, message(batch)));
 }

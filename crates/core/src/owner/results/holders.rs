@@ -108,8 +108,14 @@ impl Holders {
         self.lingering.push(now + slack, held);
     }
 
-    pub fn held_by(&self, node: NodeId) -> impl Iterator<Item = Seq> {
-        self.listed.get(&node).into_iter().flat_map(SeqSet::iter)
+    pub fn is_listed(&self, node: NodeId, seq: Seq) -> bool {
+        self.listed.get(&node).is_some_and(|held| held.contains(seq))
+    }
+
+    /// What these nodes are listed for, and what is held only for the slack.
+    pub fn queue_held_by(&self, nodes: &crate::Set<NodeId>) -> Vec<SeqQueue> {
+        let listed = nodes.iter().filter_map(|node| self.listed.get(node));
+        listed.chain(self.lingering.iter()).map(SeqQueue::from).collect()
     }
 
     pub fn listed_nodes(&self) -> impl Iterator<Item = NodeId> {
@@ -119,6 +125,10 @@ impl Holders {
     /// What is held only for the slack.
     pub fn lingering(&self) -> impl Iterator<Item = Seq> {
         self.lingering.iter().flat_map(SeqSet::iter)
+    }
+
+    pub fn retain_lingering_for(&mut self, node: NodeId) {
+        self.backlog.extend(self.lingering.iter().map(|held| (Change::RetainFor(node), held.into())));
     }
 
     pub fn retain_for(&mut self, driver: NodeId, seq: Seq, results: &mut Results, now: Time) {
@@ -153,7 +163,7 @@ impl Holders {
             (_, None) => _ = self.backlog.pop_front(),
             // The driver is back, and has been listed again.
             (Change::RetainFor(node), Some(seq))
-                if self.listed.get(&node).is_some_and(|it| it.contains(seq)) => {}
+                if node != results.owner.node && self.is_listed(node, seq) => {}
             (Change::RetainFor(node), Some(seq)) => self.retain_for(node, seq, results, now),
             (Change::Release, Some(seq)) => {
                 results.release(seq);

@@ -133,14 +133,14 @@ impl Waiters {
     }
 
     /// No task will run until the job's driver is back, so the nodes that wait are told so in place of an answer.
-    pub fn report_suspension(&mut self, results: &Results, cx: &mut Context) {
-        for seq in self.by_result.iter().map(|(seq, _)| seq).collect::<Vec<_>>() {
-            let waiting = self.by_result.get_mut(seq).expect("it was just listed");
-            let (result, job) = (results.owner.result(seq), results.job);
-            for (node, need) in waiting.nodes.drain(..) {
-                cx.send(node, Message::Suspended { result, need, job, missed: result });
-            }
+    /// It deals with the first result from this one on, and returns that.
+    pub fn report_suspension_from(&mut self, from: Seq, results: &Results, cx: &mut Context) -> Option<Seq> {
+        let seq = self.by_result.next_from(from)?;
+        let (result, job) = (results.owner.result(seq), results.job);
+        for (node, need) in self.by_result.get_mut(seq)?.nodes.drain(..) {
+            cx.send(node, Message::Suspended { result, need, job, missed: result });
         }
+        Some(seq)
     }
 
     /// The result needs a value of the job's silent driver. The nodes that wait for it are told so in place of an answer.

@@ -650,12 +650,6 @@ impl Tasks {
         self.all.iter().map(|(first, task)| (TaskSeq::of_first_output(first), task))
     }
 
-    /// The tasks that have a run. A table of nothing but recipes is not searched.
-    pub fn with_runs(&self) -> impl Iterator<Item = TaskSeq> {
-        let covering = self.iter().filter(|(_, task)| task.is_covering()).take(self.covering);
-        covering.filter(|(_, task)| task.run.is_some()).map(|(seq, _)| seq)
-    }
-
     pub fn len(&self) -> usize {
         self.all.len()
     }

@@ -349,6 +349,7 @@ pub(in crate::owner) fn place(state: &mut OwnerState, seq: TaskSeq, choice: Choi
     }
     // The ticket may be one from before the task's constraints changed.
     if choice.constraints.as_ref() != state.tasks.task(seq).constraints()
+        || state.is_suspended()
         || !matches!(readiness(state, seq, 0, None, services), Readiness::Ready)
     {
         restart(state, seq, Reason::Requeued);

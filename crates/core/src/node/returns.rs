@@ -1,0 +1,73 @@
+//! Nodes that have come back before this one has finished going through the copies that their verdicts concern.
+//!
+//! Their old copies could not be told from new ones. So the news of such a return waits, and so does whatever that node sends,
+//! as if the network had delayed them. Other nodes are answered meanwhile.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Node;
+use crate::{Horizon, Incarnation, Member, Message, NodeId, Peer};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Returns {
+    pub postponed: BTreeMap<NodeId, Backlog>,
+    /// The head's latest. It waits too, since a node that is below it and not listed as alive counts as dead.
+    pub horizon: Horizon,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Backlog {
+    news: Vec<Member>,
+    batches: VecDeque<(Peer, Incarnation, Vec<Message>)>,
+    /// How many have come since the last poll. A poll takes one more than that, so it catches up without a long turn.
+    new_batches: usize,
+}
+
+impl Backlog {
+    pub fn add_news(&mut self, news: Member) {
+        self.news.push(news);
+    }
+
+    pub fn add_batch(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>) {
+        self.batches.push_back((from, to, messages));
+        self.new_batches += 1;
+    }
+}
+
+impl Node {
+    pub(super) fn is_verdict_unfinished(&self, node: NodeId) -> bool {
+        self.owners.is_losing(node) || self.services.store.is_orphaning(node)
+    }
+
+    /// Returns whether there was anything to do.
+    pub(super) fn step_returns(&mut self) -> bool {
+        let nodes: Vec<_> = self.returns.postponed.keys().copied().collect();
+        for &node in &nodes {
+            let mut backlog = self.returns.postponed.remove(&node).expect("it was just listed");
+            let allowance = std::mem::take(&mut backlog.new_batches) + 1;
+            if !self.is_verdict_unfinished(node) {
+                backlog.news.drain(..).for_each(|news| self.learn(news));
+                for (from, to, messages) in backlog.batches.drain(..allowance.min(backlog.batches.len())) {
+                    self.on_received(from, to, messages);
+                }
+            }
+            // The node may have had another verdict, so that some of this has been postponed again.
+            if !backlog.news.is_empty() || !backlog.batches.is_empty() {
+                let earlier = self.returns.postponed.remove(&node).unwrap_or_default();
+                backlog.news.splice(..0, earlier.news);
+                earlier.batches.into_iter().rev().for_each(|batch| backlog.batches.push_front(batch));
+                self.returns.postponed.insert(node, backlog);
+            }
+            self.raise_horizon();
+        }
+        !nodes.is_empty()
+    }
+
+    pub(super) fn raise_horizon(&mut self) {
+        let services = &mut self.services;
+        if self.returns.postponed.is_empty() && services.cx.roster.raise(&self.returns.horizon) {
+            // A lender may be a driver that comes back, and must then be asked again.
+            services.cx.roster.forget(|node| services.borrows.has_loans_from(node));
+        }
+    }
+}
