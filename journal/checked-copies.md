@@ -11,7 +11,7 @@ missed gave a wrong answer with no error. The known issues had 15 rows about suc
 | Put all the script's code that a call needs into the function's pickle | Rejected on paper. Sharing would be exact, but each new lambda would send the function again, and a class's attributes would no longer be fresh at each call, as the documents promise. |
 | **Check only where a pickle can differ from its original, each with the fact that shows it** | Chosen. Plain data and plain classes pay nothing. The digest is used for the attributes that cannot be pickled. |
 
-So there is no single comparison of a copy with its original. A way to differ that is not in this table is not checked. One is known: an `__init__` that gives all instances one `__dict__`.
+So there is no single comparison of a copy with its original. A way to differ that is not in this table is not checked.
 
 | A pickle differs when | The guess was | Now |
 |---|---|---|
@@ -87,7 +87,6 @@ A result that is a small list takes 5.0 µs to pickle, and took 3.7 µs.
 - **A key that comes back in a result.** Refusing such a result would fail a task that returns the best of some global objects, which is common and right. The later lookup cannot be seen.
 - A task has two copies of a script's function that a module holds, and so has a pool if several functions of one name are nested in that value.
 - A result's method is checked at each read of a small global, but of a large one only as the reads double. A change that is made and undone between two checks gives the result's own value.
-- W223: the immutable results in a script's cache are not compared. That would refuse a task that bumps a rate, clears the cache and prices again.
 
 ## Tests that were changed or removed
 

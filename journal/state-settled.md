@@ -112,13 +112,40 @@ the source only chooses what is compared, and the comparison is by digest.
 One watch on opened files now serves old checkouts and changed package data. It has no limit on folders, and uses inotify where fanotify is refused. inotify also reports other processes,
 which can only cause an error. Using it everywhere would catch subprocesses too, but would fail every task that runs beside a guilty one.
 
+## A second pass over the open rows
+
+This section replaces the table's outcome for these rows.
+
+| Row | Now | How |
+|---|---|---|
+| A small process id | Raises | The threshold of 300 is gone. A count that equals a container's id by chance raises too, and `send` answers that. |
+| R41's plugin | Raises, and the file is kept | See below. **Open** for a system call that no library links to, as through `ctypes`. |
+| W15 | Raises | The same mechanism reports a native `stat` of a placeholder. A library that only lists such a folder now raises too. |
+| R83 | Right | The same mechanism gives the files that a preloaded import has read natively. |
+| Q2 | Right, or raises | Pools find a module's parts as tasks do. A slice is taken again of the worker's array, if that has the same layout. A member of a set is found by its digest. A part that cannot be found raises, where it used to stay a copy. **Open** if the call reaches the module by a name that its code does not have. |
+| W331 | Raises | Opens by other processes count if the task has had a subprocess. A pool's call carries the list of changed files. |
+| W223's cache | Raises | All results are compared, but only for a cache that had entries when the script moved. |
+| One `__dict__` | Right | If `__init__` assigns `__dict__`, the copy is given the dict itself. |
+
+Three rows had one cause: native code raises no audit event. These were the ways to see it.
+
+| Option | Outcome |
+|---|---|
+| Rehearse a plugin's import in a confined fork | It doubles the time of the import, and a fork beside a library's threads may hang. Reasoned. |
+| A seccomp listener | It cannot be lifted, and a process can have only one, which confinement needs. Reasoned. |
+| A placeholder whose `stat` fails | A reader that skips such entries would miss the file with no error, which is worse than a wrong size. Reasoned. |
+| **Refill the libraries' slots for `open`, `stat` and the like in their global offset tables** | Chosen. It covers every thread and file system. Only a worker that imports a plugin or has a placeholder, and a fork server that preloads, does it. |
+
+The first test of it still lost the file. A refused import was tried again, and the second try no longer counted as a repeat, so it had no guard at all, even against Python's own `open`. That is mended.
+
+The expected failures of these rows are ordinary tests now. `W223-cache` must raise, and be right once the cache is cleared.
+W259, QuantLib's date, a key in a result and a function that a module holds stay open, each with a test.
+
 ## What is left
 
 - **W259** is no limit, since loky sends no assignment and so agrees with one process. An earlier fix [broke two right programs](bugs/W259-late-import-that-runs-again.md). Having workers report their first import to the driver would
   make late imports wait for a paused driver, and was not built.
-- **W223's cache.** Comparing immutable results too would refuse "bump the rate, clear the cache, reprice".
 - **QuantLib's date during a late import.** A worker repeats the import with the date of its time, so a task's live curves are built again, and may raise for a missing fixing. Nothing was tried for the job's own modules.
-- **W15.** A placeholder with the right size would give root zeros to read.
 - **The size of the code.** The goal was 3,500 fewer lines in `_state` and `_code`, and they grew instead. What could be removed for an error, such as the copies of PyTorch's generator
   and the imports beside threads, came to a few hundred lines, and each would have refused programs that are right.
 

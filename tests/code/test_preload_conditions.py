@@ -120,7 +120,6 @@ def test_a_job_does_not_get_the_time_at_which_its_node_imported_a_module(site):
     assert in_new_job(site, f"import book; report({IS_PRELOADED})") is False
 
 
-@pytest.mark.xfail(reason="R83")
 def test_a_preloaded_module_does_not_keep_an_old_file_in_an_object(site):
     rates = site.write("rates.txt", "3")
     add_node(site, f"import types\nRATES = {str(rates)!r}\nFILE = types.SimpleNamespace(size={NATIVE})")

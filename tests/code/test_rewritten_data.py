@@ -56,9 +56,24 @@ def test_native_code_does_not_read_the_first_version(site, model):
     assert driver.read() == ["error", "factor.txt"] and "This task reads" in driver.output()
 
 
+def test_native_code_in_a_pools_call_does_not_read_the_first_version(site):
+    driver = start(
+        site,
+        """
+        import model, pyarrow
+        def read(): return pyarrow.OSFile(str(model.FILE)).read().decode()
+        with tenure.Executor(1) as pool:
+            first = pool.submit(read).result()
+            model.FILE.write_text("3")
+            report([first, outcome(pool.submit(read).result)])
+        """,
+    )
+    assert driver.read() == ["2", "error"] and "This task reads" in driver.output()
+
+
 @pytest.mark.parametrize(
     "command",
-    ["cat {}/factor.txt", pytest.param("cd {}; cat fact*", marks=pytest.mark.xfail(reason="W331"))],
+    ["cat {}/factor.txt", "cd {}; cat fact*"],
     ids=["named", "unnamed"],
 )
 def test_a_subprocess_does_not_read_the_first_version(site, command):

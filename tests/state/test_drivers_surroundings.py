@@ -592,9 +592,12 @@ seen += [refusal(load), call(lambda: rated and load())]
             os.chdir(shared), os.mkdir("up"), pathlib.Path("rate").write_text("1"), load()
             tenure.shutdown(), tenure.init()
             os.chdir("up"), pathlib.Path("rate").write_text("2")
-            seen.append(call(lambda: load()))
+            try: seen.append(call(lambda: load()))
+            except tenure.exceptions.StateError as error: seen.append("has a cached result" in str(error))
+            load.cache_clear()
+            seen.append([load(), call(lambda: load())])
         """,
-        ["1"],
+        [True, ["2", "2"]],
     ),
     "W223-removed": (
         """
@@ -704,13 +707,7 @@ seen += [refusal(load), call(lambda: rated and load())]
 }
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param(it, marks=[pytest.mark.xfail(reason=it[:4], strict=True)] * (it == "W223-cache"))
-        for it in PROGRAMS
-    ],
-)
+@pytest.mark.parametrize("name", PROGRAMS)
 def test_tasks_follow_the_driver(site, name):
     for module, source in MODULES.items():
         site.write(f"home/job/{module}.py", source)

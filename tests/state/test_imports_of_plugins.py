@@ -66,8 +66,29 @@ def test_a_plugin_may_print_and_keep_a_log(site):
     assert driver.read() == [1, True], driver.output()
 
 
-@pytest.mark.xfail(reason="R41")
-def test_a_plugin_does_not_empty_a_file_that_nothing_names(site):
-    empties = "pyarrow.OSFile(registry.report(), 'wb').close()"
-    driver = start(site, f"import pyarrow, registry\n{empties}\n{REGISTERS['class']}")
+EMPTIES = {
+    "in Python": "open(registry.report(), 'w').close()",
+    "with no data": "pyarrow.OSFile(registry.report(), 'wb').close()",
+    "on another thread": "import concurrent.futures\n"
+    "with concurrent.futures.ThreadPoolExecutor() as it:\n"
+    "    it.submit(lambda: pyarrow.OSFile(registry.report(), 'wb').write(b'head '))",
+    "beside a file of Python's": "open(registry.FOLDER + '/log', 'a').close()\n"
+    "pyarrow.OSFile(registry.report(), 'wb').write(b'head ')",
+    "by a move": "import pyarrow.fs\npyarrow.OSFile(registry.report() + '~', 'wb').close()\n"
+    "pyarrow.fs.LocalFileSystem().move(registry.report() + '~', registry.report())",
+}
+
+
+@pytest.mark.parametrize("how", EMPTIES)
+def test_a_plugin_does_not_empty_a_file_that_nothing_names(site, how):
+    driver = start(site, f"import pyarrow, registry\n{EMPTIES[how]}\n{REGISTERS['class']}")
+    assert driver.read() == ["error", True], driver.output()
+    assert 'tenure.local("plugin.__import__")' in driver.output()
+    assert driver.read() == [0, True], driver.output()
+
+
+@pytest.mark.xfail(reason="R41", strict=True)
+def test_a_plugin_does_not_empty_a_file_by_a_call_that_no_library_links_to(site):
+    empties = "os.close(ctypes.CDLL(None).creat(registry.report().encode(), 0o644))"
+    driver = start(site, f"import ctypes, os, registry\n{empties}\n{REGISTERS['class']}")
     assert driver.read()[1] is True

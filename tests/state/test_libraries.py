@@ -344,3 +344,23 @@ def test_a_sent_table_of_a_library_has_the_changes_that_the_source_does_not_show
         run(lambda: calendar.mdays[1:3])
         """
     assert seen(program, DIGITS) == [1, 2]
+
+
+@pytest.mark.xfail(reason="A repeated import has the evaluation date of its time.", strict=True)
+def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_path):
+    pytest.importorskip("QuantLib")
+    (tmp_path / "report.py").write_text("TITLE = 'risk'")
+    program = script("""
+        import QuantLib as ql, tenure
+        ql.Settings.instance().evaluationDate = ql.Date(2, 1, 2024)
+        import report
+        ql.Settings.instance().evaluationDate = ql.Date(3, 6, 2024)
+        def count_notices():
+            curve, notices = ql.FlatForward(0, ql.NullCalendar(), 0.05, ql.Actual360()), []
+            observer = ql.Observer(lambda: notices.append(1))
+            observer.registerWith(curve)
+            __import__("rep" + "ort".lower())
+            return len(notices)
+        print(tenure.get(tenure.remote(count_notices).remote()))
+        """)
+    assert int(program.succeed()) == 0

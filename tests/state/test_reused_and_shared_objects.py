@@ -10,6 +10,10 @@ MARKET = """
 import numpy as np
 CURVES = {"usd": np.ones(3)}
 def total(): return int(CURVES["usd"].sum())
+class Desk:
+    def __init__(self, limit): self.limit = limit
+DESKS, GRID = {Desk(1), Desk(2)}, np.ones((3, 4))[:, :2]
+def limits(): return sum(it.limit ** 2 for it in DESKS)
 """
 
 PRELUDE = """
@@ -24,6 +28,29 @@ def bump_curve():
 def bump_slice():
     LONG_END[0] += 1
     return market.total()
+
+SMALLEST, COLUMN = min(market.DESKS, key=lambda it: it.limit), market.GRID[::-1, 1]
+
+def bump_member():
+    SMALLEST.limit += 2
+    return market.limits()
+
+def bump_column():
+    COLUMN[0] += 5
+    return int(market.GRID[2, 1])
+
+def bump_and_import():
+    USD[2] += 1
+    from market import total
+    return total()
+
+def bump_and_import_by(name):
+    USD[2] += 1
+    return __import__(name).total()
+
+def bump_after_a_read(pool):
+    pool.submit(lambda: USD.sum()).result()
+    return pool.submit(bump_curve).result()
 
 def fill(number):
     ROW["number"] = number
@@ -49,6 +76,25 @@ def import_between_calls(pool):
 PROGRAMS = {
     "a pool bumps a part of a module": ("in_a_pool(lambda pool: pool.submit(bump_curve).result())", 4),
     "a task bumps a slice of a module's array": ("tenure.get(tenure.remote(bump_slice).remote())", 4),
+    "a pool bumps a slice of a module's array": (
+        "in_a_pool(lambda pool: pool.submit(bump_slice).result())",
+        4,
+    ),
+    "a pool bumps a part that an earlier call has read": ("in_a_pool(bump_after_a_read, 1)", 4),
+    "a task bumps a column of a module's slice": ("tenure.get(tenure.remote(bump_column).remote())", 6),
+    "a task bumps a member of a module's set": ("tenure.get(tenure.remote(bump_member).remote())", 13),
+    "a pool bumps a member of a module's set": (
+        "in_a_pool(lambda pool: pool.submit(bump_member).result())",
+        13,
+    ),
+    "a task bumps a part, and then imports its module": (
+        "tenure.get(tenure.remote(bump_and_import).remote())",
+        4,
+    ),
+    "a task bumps a part, and imports a module that its argument names": (
+        "tenure.get(tenure.remote(bump_and_import_by).remote('market'))",
+        4,
+    ),
     "a pool's map returns one row again": (
         "in_a_pool(lambda pool: add_up(pool.map(fill, range(3000))))",
         sum(range(3000)),
@@ -69,7 +115,6 @@ def test_one_process_agrees_when(script, tmp_path, name):
 
 
 OPEN_CASES = {
-    "test_one_process_agrees_when[a pool bumps a part of a module]": "Q2",
-    "test_one_process_agrees_when[a task bumps a slice of a module's array]": "Q2",
+    "test_one_process_agrees_when[a task bumps a part, and imports a module that its argument names]": "Q2",
     "test_one_process_agrees_when[a batch is given one row again, after another]": "Only the first is watched",
 }

@@ -382,10 +382,7 @@ def test_a_task_may_walk_and_list_a_package_with_a_file_that_git_ignores(site):
     "size",
     [
         "int(os.popen('stat -Lc %s ' + FILE).read())",
-        pytest.param(
-            "__import__('pyarrow.fs').fs.LocalFileSystem().get_file_info(FILE).size",
-            marks=pytest.mark.xfail(reason="W15"),
-        ),
+        "__import__('pyarrow.fs').fs.LocalFileSystem().get_file_info(FILE).size",
     ],
     ids=["a command", "a library"],
 )

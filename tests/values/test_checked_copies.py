@@ -281,7 +281,34 @@ def test_a_function_that_a_module_holds_is_the_tasks_own(script, tmp_path):
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
-@pytest.mark.xfail(reason="A pickle copies the entries of an instance's dict.", strict=True)
+def test_instances_of_a_modules_class_with_one_dict_still_share_it(script, tmp_path):
+    (tmp_path / "config.py").write_text(
+        "class Settings:\n    shared = {'rate': 1}\n    def __init__(self): self.__dict__ = self.shared"
+    )
+    program = """
+        from config import Settings
+        assert call(lambda it: setattr(it, "rate", 2) or Settings().rate, Settings()) == 2
+        """
+    script(PRELUDE + textwrap.dedent(program)).succeed()
+
+
+def test_a_function_that_keeps_a_containers_small_process_id_raises_unless_that_is_sent(script):
+    program = """
+        import os, unittest.mock
+        def pid(): return pid.kept
+        pid.kept = 7
+        with unittest.mock.patch("tenure._functions.sending.os", getpid=lambda: 7):
+            try: tenure.remote(pid).remote()
+            except tenure.exceptions.StateError as error: print(error)
+            tenure.send("__main__.pid.kept")
+            assert call(pid) == 7
+        """
+    assert (
+        "__main__.pid.kept is 7, the driver's process id"
+        in script(PRELUDE + textwrap.dedent(program)).succeed()
+    )
+
+
 def test_instances_with_one_dict_still_share_it(script):
     program = """
         class Settings:

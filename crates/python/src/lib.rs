@@ -26,6 +26,7 @@ mod insight;
 mod listing;
 mod loading;
 mod misses;
+mod native_files;
 mod notices;
 mod offers;
 mod output;
@@ -68,6 +69,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<template::Template>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;

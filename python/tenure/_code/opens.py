@@ -1,7 +1,7 @@
-"""Which files this process has opened or written in some folders, even in native code.
+"""Which files have been opened or written in some folders, even in native code.
 
 The kernel's fanotify tells any user that since Linux 5.13. It does not say which other process opened a file,
-so a subprocess's are left out. Where the kernel refuses, as in most containers, inotify takes its place. That
+so any may be a subprocess. Where the kernel refuses, as in most containers, inotify takes its place. That
 reports every process's opens, so it may cause a needless error.
 """
 
@@ -11,7 +11,7 @@ import functools
 import os
 import struct
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from tenure._code import rewrites
 
@@ -24,6 +24,13 @@ _HANDLE_OFFSET = _EVENT.size + 12
 _HANDLE = struct.Struct("I4x")
 """The length of the bytes that follow."""
 _LONGEST_HANDLE_BYTES = 128
+
+
+class Opened(NamedTuple):
+    path: str
+    is_written: bool = False
+    is_by_another: bool = False
+    """Whether it is known that another process did it."""
 
 
 class Opens:
@@ -67,23 +74,23 @@ class Opens:
         self._folders[_split(handle.raw)[0]] = folder
         return True
 
-    def take(self) -> set[tuple[str, bool]]:
-        """Those since the last call, each with whether this process has written it."""
-        found = {(path, False) for path, _ in self._others.events()} if self._others else set()
+    def take(self) -> set[Opened]:
+        """Those since the last call."""
+        found = {Opened(path) for path, _ in self._others.events()} if self._others else set()
         with contextlib.suppress(OSError):  # There are no more events.
             while self._folders and (events := os.read(self._fanotify[1], 1 << 16)):
-                found.update(self._own_in(events))
+                found.update(self._found_in(events))
         return found
 
-    def _own_in(self, events: bytes) -> Iterator[tuple[str, bool]]:
+    def _found_in(self, events: bytes) -> Iterator[Opened]:
         at = 0
         while at < len(events):
             length, kinds, process = _EVENT.unpack_from(events, at)
-            if process == os.getpid() and length > _HANDLE_OFFSET:
+            if length > _HANDLE_OFFSET:
                 handle, name = _split(events[at + _HANDLE_OFFSET : at + length])
                 if handle in self._folders:
                     path = os.path.join(self._folders[handle], os.fsdecode(name.partition(b"\0")[0]))
-                    yield path, bool(kinds & _FAN_MODIFY)
+                    yield Opened(path, bool(kinds & _FAN_MODIFY), is_by_another=process != os.getpid())
             at += length
 
 

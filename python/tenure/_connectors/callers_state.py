@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from tenure import _state
+from tenure._code import sender
 from tenure._state import surroundings
 from tenure._state.surroundings import inherited, moment
 from tenure._state.surroundings.options import without_defaults
@@ -37,6 +38,8 @@ class CallersState(NamedTuple):
 def current(kind: surroundings.Kind, last: CallersState | None, is_callback: bool = False) -> CallersState:
     """`last` itself if nothing has changed. A callback's thread lacks the program's decimal context and the
     like, so it keeps the last surroundings."""
+    if (code := sender.current) is not None:
+        code.note_call()
     snapshot, reducers = _state.current(), script_reducers.current()
     of_a_task = surroundings.current()
     options = inherited.read(_INHERITED_OPTIONS) if kind != "spawn" else {}

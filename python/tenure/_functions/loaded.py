@@ -6,12 +6,14 @@ attributes, and puts them in place for its tasks. Native code takes the steps in
 arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confirm` if it returned, and `end`.
 """
 
+import contextlib
 from collections.abc import Callable, Iterator
 from types import FunctionType
 
 from tenure import _state
 from tenure._code import unsent
-from tenure._code.unsent import missing
+from tenure._code.unsent import missing, placeholders
+from tenure._code.unsent.places import UnsentDataError
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
 from tenure._state import leftovers, surroundings
@@ -125,6 +127,8 @@ class Loaded:
         torch_generator.confirm_others(self._ignored_seeds)
         if self._script is not None:
             self._script.for_results.leave()
+        if placeholders.names:
+            placeholders.check_native_code()
         if missing.missed or self._missed:
             self._missed.update(missing.missed)
             missing.check_missed(self._missed)
@@ -194,5 +198,8 @@ def end() -> None:
         loaded.leave()
     surroundings.end_task()
     _state.end_task()
+    if placeholders.names:
+        with contextlib.suppress(UnsentDataError):  # The task has failed already.
+            placeholders.check_native_code()
     while at_end:
         at_end.pop()()

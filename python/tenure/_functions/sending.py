@@ -32,8 +32,6 @@ from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
-_LEAST_PROCESS_ID = 300
-"""Linux never reuses a smaller id. In a container, a count may well equal one of those by chance."""
 
 numbers = itertools.count()
 
@@ -262,14 +260,16 @@ def _note_contents(sending: Sending, pickler: _TaskPickler, handles: list[Object
 
 
 def _refuse_process_id(function: FunctionType) -> None:
+    """In a container the id is small, and a count may equal it by chance. Only the program knows."""
     for attribute, it in vars(function).copy().items():
-        if type(it) is int and it == os.getpid() >= _LEAST_PROCESS_ID and _classes.running is None:
-            name = f"__main__.{function.__qualname__}.{attribute}"
-            raise StateError._about(
-                f"{name} has the driver's process id, which a task would take for its own. Call "
-                "os.getpid() each time, or pass the driver's as an argument.",
-                name,
-            )
+        if type(it) is int and it == os.getpid() and _classes.running is None:
+            name = f"__main__.{function.__name__.strip('<>')}.{attribute}"
+            if name not in _state.declarations.sent_names():
+                raise StateError._about(
+                    f"{name} is {it}, the driver's process id, which a task would take for its own. Call "
+                    f'os.getpid() each time. If tasks are to have that number, add tenure.send("{name}").',
+                    name,
+                )
 
 
 def _confirm_globals(pickler: _TaskPickler, watch: Watch) -> None:
@@ -292,12 +292,10 @@ def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
             yield from globals_changed_by(code) if is_plain else cloudpickle._extract_code_globals(code)
 
 
-def _objects_of_modules(
-    pickler: _TaskPickler, snapshot: _state.Snapshot, views: slices.Slices
-) -> list[tuple[object, Loads]]:
+def _objects_of_modules(pickler: _TaskPickler, snapshot: _state.Snapshot) -> list[tuple[object, Loads]]:
     """Those that it has met inside other values, each with the step that loads the worker's own."""
     met = [it for _, it in pickler.memo.copy().values()]
-    return [(it, Loads(*step)) for it, step in parts.steps(met, snapshot, views)]
+    return [(it, Loads(*step)) for it, step in parts.steps(met, snapshot)]
 
 
 def _dump_with_state(
@@ -310,7 +308,7 @@ def _dump_with_state(
         function = Loads(operator.getitem, (function, last), 0)
     pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
     pickler.handles, pickler.slices = {}, slices.among(first.script_values, first.arrays)
-    shared = _objects_of_modules(first, sending.snapshot, pickler.slices) if sending.snapshot else []
+    shared = _objects_of_modules(first, sending.snapshot) if sending.snapshot else []
     stand_ins.write_step(pickler, file, Loads(loaded.receive, sending.surroundings, sending.snapshot))
     stand_ins.write(pickler, file, shared)
     if isinstance(pickler, _NanKeepingPickler):

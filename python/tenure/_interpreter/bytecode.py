@@ -47,6 +47,12 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
     return globals_assigned_by(code).union(holders)
 
 
+@functools.lru_cache(maxsize=4096)
+def assigns_attribute(code: CodeType, name: str) -> bool:
+    steps = dis.get_instructions(code) if name in code.co_names else ()
+    return any(it.opname == "STORE_ATTR" and it.argval == name for it in steps)
+
+
 def _start_of(instruction: dis.Instruction) -> object:
     return instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
 

@@ -1,22 +1,46 @@
 """The results in the cache of one of the script's functions. A task's copy of the function starts with none.
 
 The script may have changed a result, as in `settings()["paths"] = 2`. So the copy has the digests of the
-mutable ones, and the task raises if it computes another result for one of those keys.
+mutable ones, and the task raises if it computes another result for one of those keys. If the script has
+changed its directory since it filled the cache, any result may come from another file, so all are compared.
 """
 
 import functools
+import weakref
 from collections.abc import Callable
 from typing import Any
 
+from tenure._interpreter.main_module import script_globals
+from tenure._native import add_audit_hook
 from tenure._state import declarations, modules, refusal
 from tenure._state.digests import Scope, Variable, describe, digest_of
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.contents import Contents
+from tenure._state.digests.definitions import Cached
 from tenure._state.digests.descriptions import outline_of
 from tenure._state.digests.objects import Objects
 from tenure._values import classes
 
 _SCOPE = Scope(modules.is_job, names_the_script=True)
+
+
+_filled_elsewhere = weakref.WeakSet[Any]()
+
+
+def _note_move(event: str, args: tuple[Any, ...]) -> None:
+    """The script's cached functions are its globals, or attributes of its classes."""
+    if classes.running is None:
+        values = [*script_globals().copy().values()]
+        values += [
+            it.__func__ if type(it) is staticmethod or type(it) is classmethod else it
+            for cls in values
+            if issubclass(type(cls), type)
+            for it in dict(modules.namespace_of(cls)).values()
+        ]
+        _filled_elsewhere.update(it for it in values if type(it) is Cached and it.cache_info().currsize)
+
+
+add_audit_hook(["os.chdir"], _note_move)
 
 
 class Results:
@@ -44,6 +68,8 @@ class Results:
         entries = self._cache.entries()
         mutable = [entries[at] for at, _ in objects.contents.of_parts([it for _, it in entries]).children]
         mutable = list({id(it): it for it in mutable}.values())
+        if self._cache.holder in _filled_elsewhere:
+            mutable = entries
         keys, results = (objects.digests_of([it[at] for it in mutable], roots) for at in (0, 1))
         objects.keep(roots, [])
         if (

@@ -5,7 +5,7 @@ import sys
 import threading
 from collections.abc import Callable, Container
 from types import ModuleType
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from tenure._interpreter import expiry
 from tenure._native import checksum
@@ -115,6 +115,12 @@ def holders_of(objects: list[object], among: list[str]) -> dict[modules.Place, l
     """Those that these modules' variables led to at the latest snapshot, each under one such variable."""
     with _lock:
         return reader.holders_of(objects, among)
+
+
+def arrays_over(view: object) -> list[Any]:
+    """The arrays of the job's modules that lie in the same memory as an array which they do not have."""
+    with _lock:
+        return reader.arrays_over(view)
 
 
 def scope() -> digests.Scope:

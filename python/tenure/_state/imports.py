@@ -3,10 +3,11 @@
 import sys
 import threading
 from collections.abc import Callable
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import ModuleType
 from typing import Any, TypeVar
 
+from tenure._native import NativeFiles
 from tenure._state import history, modules, refusal, surroundings
 from tenure._state.proof import worker
 
@@ -76,6 +77,8 @@ def _load(spec: ModuleSpec) -> Any:
         modules.note_import(name)
         if time is not None:
             _thread.times.pop()
+    if isinstance(spec.loader, ExtensionFileLoader):
+        NativeFiles.note_new_library()
     if modules.is_job(name):
         history.note_end(name)
     if time is not None and _thread.times:

@@ -7,33 +7,43 @@ comparison proves that the worker's variable equals the caller's, so the same po
 import collections
 import dis
 import importlib
-from collections.abc import Callable, Container, Iterator
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
-from typing import Any
+from typing import Any, NamedTuple, NoReturn
 
-from tenure._state import caller, history, references, refusal
-from tenure._state.digests import definitions
+from tenure._interpreter.bytecode import names_in
+from tenure._state import array_views, caller, history, references, refusal
+from tenure._state.digests import definitions, digest_of
 from tenure._state.digests.contents import Contents, hold_nothing
 from tenure._state.modules import Place
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 from tenure._state.surroundings import library_variables
 from tenure._state.surroundings.script_assignments import MUTATORS
+from tenure.exceptions import StateError
 
 Step = tuple[Callable[..., object], *tuple[Any, ...]]
 """A function and its arguments."""
 
-_Path = tuple[int, ...]
+_Position = int | tuple[int, int]
+_Path = tuple[_Position, ...]
 _STORES = {it for name, it in dis.opmap.items() if name in ("STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")}
 
 
-def steps(pickled: list[object], snapshot: Snapshot, views: Container[int]) -> Iterator[tuple[object, Step]]:
-    """Those of a pickle's objects that a worker has, each with the call that gives the worker's own.
+class Part(NamedTuple):
+    """Where a worker finds an object that is inside a module's variable."""
 
-    `views` has the `id`s of the arrays whose copies must share memory with each other.
-    """
+    place: Place
+    path: _Path
+    view: array_views.View | None = None
+    """For a slice that the script has taken of the array at that path."""
+
+
+def steps(pickled: list[object], snapshot: Snapshot) -> Iterator[tuple[object, Step]]:
+    """Those of a pickle's objects that a worker has, each with the call that gives the worker's own."""
     began = snapshot.facts.began
     loaded = {it for it in pickled if type(it) is str and it in began}
+    loaded.update(*(names_in(it) & began.keys() for it in pickled if type(it) is CodeType))
     for name in sorted(_looked_up(pickled, snapshot), key=began.__getitem__):
         yield object(), (importlib.import_module, name)
     functions = [it for it in pickled if type(it) is FunctionType and it.__module__ == "__main__"]
@@ -46,12 +56,35 @@ def steps(pickled: list[object], snapshot: Snapshot, views: Container[int]) -> I
         if id(it) in homes and (place := references.place_of(it)):
             loaded.add(place[0])
             yield it, (references.share, *place)
-    # A module that the task does not load anyway could only cause a needless refusal.
-    for place, parts in caller.holders_of(pickled, snapshot.needs(*loaded)).items():
-        parts = [it for it in parts if references.has_identity(it) and not references.place_of(it)]
-        paths = _paths_in(references.value_at(*place), {id(it) for it in parts})
-        if all(id(it) in paths and id(it) not in views for it in parts):  # Otherwise all stay copies.
-            yield from ((it, (_share, place, paths[id(it)])) for it in parts)
+    yield from ((it, (share, part)) for it, part in among(pickled, snapshot.needs(*loaded)))
+
+
+def among(objects: list[object], loaded: list[str]) -> Iterator[tuple[object, Part]]:
+    """Those that the `loaded` modules have. Any other module could only cause a needless refusal."""
+    views = array_views.among(objects, caller.arrays_over) if loaded else {}
+    own = set(map(id, objects))
+    for place, found in caller.holders_of([*objects, *(it for it, _ in views.values())], loaded).items():
+        found = [it for it in found if references.has_identity(it)]
+        found = [it for it in found if id(it) in views or not references.place_of(it)]
+        paths = _paths_in(references.value_at(*place), set(map(id, found)))
+        for it in found:
+            if id(it) not in paths:
+                _refuse_copy(it, place)
+            if id(it) in own and not references.place_of(it):
+                yield it, Part(place, paths[id(it)])
+            for view in views[id(it)][1] if id(it) in views else ():
+                if id(view) in own:
+                    own.remove(id(view))  # It may overlap several arrays.
+                    yield view, Part(place, paths[id(it)], array_views.describe(view, it))
+
+
+def _refuse_copy(part: object, place: Place) -> NoReturn:
+    name = ".".join(place)
+    raise StateError._about(
+        f"The script has a {type(part).__name__} that is also a part of {name}, and a worker cannot tell "
+        f"which of its own parts that is. Reach it through {name} in the function, or keep a copy of it.",
+        name,
+    )
 
 
 def _looked_up(pickled: list[object], snapshot: Snapshot) -> set[str]:
@@ -76,45 +109,64 @@ def _note_shared(places: list[Place]) -> None:
     references.shared.update(places)
 
 
-def _children_of(value: object, contents: Contents) -> dict[int, object]:
-    """The members of a set have the same position, and are left out."""
-    children = contents.of_node(value, hold_nothing).children
+def _children_of(value: object, contents: Contents, with_members: bool) -> dict[_Position, object]:
+    """The members of a set have the same position, so they are told apart by their digests."""
+    children: list[tuple[Any, object]] = contents.of_node(value, hold_nothing).children
     counts = collections.Counter(position for position, _ in children)
+    if with_members and len(counts) < len(children):
+        children = [
+            (at if counts[at] == 1 else (at, digest_of(it, contents.scope).digest), it) for at, it in children
+        ]
+        counts = collections.Counter(position for position, _ in children)
     return {position: it for position, it in children if counts[position] == 1}
 
 
-def _paths_in(value: object, wanted: set[int]) -> dict[int, _Path]:
+def _paths_in(value: object, wanted: set[int], with_members: bool = False) -> dict[int, _Path]:
     contents, pending, paths = _new_contents(), [value], dict[int, _Path]({id(value): ()})
+    missing = wanted - {id(value)}
     for holder in pending:
-        if not wanted:
+        if not missing:
             break
-        for position, it in _children_of(holder, contents).items():
+        for position, it in _children_of(holder, contents, with_members).items():
             if id(it) not in paths:
                 paths[id(it)] = *paths[id(holder)], position
                 pending.append(it)
-                wanted.discard(id(it))
-    return paths
+                missing.discard(id(it))
+    return _paths_in(value, wanted, with_members=True) if missing and not with_members else paths
 
 
 def _new_contents() -> Contents:
     return Contents(caller.scope())
 
 
-_read: dict[tuple[Place, _Path], dict[int, object]] = {}
+_read: dict[tuple[Place, _Path, bool], dict[_Position, object]] = {}
 """While a function is loaded, the children of each holder. A list may have thousands that it shares."""
 
 
-def _share(place: Place, path: _Path) -> object:
+def share(part: Part) -> object:
+    """Returns this worker's own."""
+    place, path, view = part
     value = references.share(*place)
     references.shared_in_part.add(place)
     for depth, position in enumerate(path):
-        if (place, path[:depth]) not in _read:
-            _read[place, path[:depth]] = _children_of(value, _new_contents())
-        if position not in _read[place, path[:depth]]:
-            worker.check()
-            refusal.refuse(f"An earlier task has changed {'.'.join(place)} in this worker.")
-        value = _read[place, path[:depth]][position]
+        if (key := (place, path[:depth], type(position) is tuple)) not in _read:
+            _read[key] = _children_of(value, _new_contents(), with_members=key[2])
+        if position not in _read[key]:
+            refuse_changed(place)
+        value = _read[key][position]
+    if view is not None and (value := array_views.make(view, value)) is None:
+        refuse_changed(place)
     return value
+
+
+def refuse_changed(place: Place) -> NoReturn:
+    worker.check()
+    name = ".".join(place)
+    refusal.refuse(
+        f"The script has a part of {name}, and that part is not the same in this worker. Reach it through "
+        f"{name} in the function, or keep a copy of it.",
+        [name],
+    )
 
 
 def finish_loading() -> None:

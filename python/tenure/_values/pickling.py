@@ -36,6 +36,7 @@ from tenure._values import (
     private_memory,
     quoted,
     reach,
+    shared_dicts,
     shared_memory,
     ufuncs,
     wrappers,
@@ -150,6 +151,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduce = _reduce_sentinel
         elif self.skips_new and own_new.applies_to(kind):
             reduce = self.reducer_without_new(kind)
+        elif shared_dicts.applies_to(kind):
+            reduce = _reduce_with_shared_dict
         is_made_empty = base is None or not derived.is_known(base)
         if self.is_loaded and is_made_empty and circles.is_key(kind) and kind not in copyreg.dispatch_table:
             return functools.partial(_reduce_key, reduce)
@@ -202,6 +205,10 @@ def _reduce_key(otherwise: Reducer | None, pickler: ValuePickler, key: object) -
 
 def _reduce_manager(pickler: ValuePickler, manager: object) -> Any:
     return reduce_manager(manager, pickler._columns) if pickler.parts_frames else None
+
+
+def _reduce_with_shared_dict(pickler: ValuePickler, obj: object) -> Any:
+    return shared_dicts.reduce(obj, pickler.refers_to_modules)
 
 
 def _reduce_sentinel(_: ValuePickler, sentinel: object) -> Any:

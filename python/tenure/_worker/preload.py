@@ -27,7 +27,7 @@ from typing import Any, NoReturn
 from tenure._code import cache, folders, local, packages, questions
 from tenure._code.job_setup import Setup
 from tenure._code.sources import Source
-from tenure._native import add_audit_hook, checksum, die_with_node, make_private_folder
+from tenure._native import NativeFiles, add_audit_hook, checksum, die_with_node, make_private_folder
 from tenure._state.surroundings import preloading
 from tenure._state.surroundings.preloading import settings_of_each_job
 
@@ -161,9 +161,12 @@ class _Inputs:
                 stack.enter_context(_observing(owner, attribute, note))
             stack.enter_context(_observing_argv(lambda: self._note_unrepeatable("reads sys.argv")))
             self._is_importing = True
+            NativeFiles.note_reads(True)
             try:
                 importlib.import_module(name)
             finally:
+                for path in NativeFiles.note_reads(False):
+                    self._note_path(path)
                 self._is_importing = False
 
     def have_changed(self) -> bool:

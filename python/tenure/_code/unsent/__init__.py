@@ -97,6 +97,7 @@ def refuse_to_open(folder: str, names: list[str]) -> None:
         _hook()
         if not isinstance(os.scandir, _Scan):
             vars(os)["scandir"] = _Scan(os.scandir)
+            placeholders.check_native_code()
 
 
 def _hook() -> None:
@@ -238,6 +239,11 @@ def begin_task() -> None:
 
 def with_paths_checked(function: Callable[..., object]) -> Callable[..., object]:
     return native_reads.checked(function, _check_native_read)
+
+
+def check_native_reads() -> None:
+    """For a pool's call, which may learn that data has changed only after its task has started."""
+    native_reads.check_reads(None, _check_native_read)
 
 
 def _check_native_read(path: str) -> None:

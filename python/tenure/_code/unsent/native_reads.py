@@ -6,6 +6,7 @@ checkout, and a package whose data the driver has changed. A path in a command o
 
 import contextlib
 import os
+import resource
 from collections.abc import Callable, Iterator
 
 from tenure._code import outputs, pins
@@ -21,6 +22,10 @@ stamps: dict[str, object] = {}
 _opens = Opens()
 _opened: set[str] = set()
 """What the kernel has reported in the running task."""
+_opened_by_others: set[str] = set()
+"""These count only if the task has had a subprocess."""
+_faults = 0
+"""`_faults_of_children` as the running task began, or less."""
 _wrongly_read: dict[int, tuple[object, str]] = {}
 """By `id`, the functions that have read an old file, which they may have kept."""
 
@@ -47,9 +52,9 @@ def _folders_of_checkouts() -> Iterator[str]:
 
 
 def take_events() -> None:
-    for path, is_written in _opens.take():
-        _opened.add(path)
-        if is_written and places.driver is not None:
+    for path, is_written, is_by_another in _opens.take():
+        (_opened_by_others if is_by_another else _opened).add(path)
+        if is_written and not is_by_another and places.driver is not None:
             outputs.report(places.driver, path)
 
 
@@ -61,9 +66,11 @@ def note_named(words: list[str]) -> None:
 
 
 def begin_task() -> None:
+    global _faults
     if places.checkouts or _opens.folders:
         take_events()
-        for table in (stamps, opened_by_python, _opened):
+        _faults = _faults_of_children()
+        for table in (stamps, opened_by_python, _opened, _opened_by_others):
             table.clear()
 
 
@@ -82,13 +89,26 @@ def checked(function: Callable[..., object], check: Callable[[str], None]) -> Ca
             for path, stamp in stamps.copy().items():
                 if places.driver is not None and outputs.stamp_of(path) != stamp and os.path.isfile(path):
                     outputs.report(places.driver, path)
-        _check_reads(function, check)
+        check_reads(function, check)
         return result
 
     return call
 
 
-def _check_reads(function: object, check: Callable[[str], None]) -> None:
+def _faults_of_children() -> int:
+    """It grows with each subprocess that has ended."""
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+
+
+def _has_children() -> bool:
+    try:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+    except ChildProcessError:
+        return False
+    return True
+
+
+def check_reads(function: object, check: Callable[[str], None]) -> None:
     if _opens.failure is not None:
         raise UnsentDataError(
             f"{os.uname().nodename} may have other files than the driver in {_opens.failure.filename}, and "
@@ -98,6 +118,8 @@ def _check_reads(function: object, check: Callable[[str], None]) -> None:
     for path in list(stamps):
         check(path)
     take_events()
+    if _opened_by_others and (_faults_of_children() != _faults or _has_children()):
+        _opened.update(_opened_by_others)
     paths = [it for it in _opened if os.path.basename(it) not in opened_by_python]
     for path in (*_wrongly_read.get(id(function), (None,))[1:], *sorted(paths)):
         try:

@@ -14,6 +14,7 @@ from typing import Any, cast
 
 from tenure._code import questions
 from tenure._code.unsent import callers, places
+from tenure._native import NativeFiles, take_no_more_tasks
 
 _UNREADABLE = ("/sys/bus/clocksource/uevent", "/proc/self/clear_refs", "/proc/self/mem")
 PLACEHOLDER = next(filter(os.path.exists, _UNREADABLE), _UNREADABLE[-1])
@@ -122,6 +123,16 @@ def check_command(words: list[str]) -> None:
     """It would see the placeholder's size, and a shell may hide that a read has failed."""
     for path in (it for it in words if os.path.basename(it) in names and is_placeholder(it)):
         raise OSError(errno.ENXIO, "The file was not sent", os.path.abspath(path))
+
+
+def check_native_code() -> None:
+    """Raises if a library has asked the kernel about a placeholder. The first call starts the watch."""
+    if measured := NativeFiles.measured_links_to(PLACEHOLDER):
+        take_no_more_tasks()  # The library may have kept the answer.
+        raise places.UnsentDataError(
+            f"Native code has asked for the size or the kind of {measured[0]}, which was not sent, as "
+            "happens to a file that git ignores. Stop ignoring it, or move it out of the package."
+        )
 
 
 def _is_partial(path: str) -> bool:

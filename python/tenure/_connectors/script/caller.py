@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 from tenure import _state
 from tenure._api.results import put
 from tenure._connectors.script import held_functions
-from tenure._connectors.script.parcels import ModulesObject, Parcel, State, name_of
+from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import may_read, variables_of
 from tenure._interpreter import singletons
@@ -21,6 +21,7 @@ from tenure._interpreter.bytecode import names_in
 from tenure._script_globals import keys
 from tenure._script_globals.checksums import checksum_of
 from tenure._script_globals.watch import Watch
+from tenure._state import digests, parts
 from tenure._values import classes, pickling, wrappers
 from tenure._values.reach import ATOMS
 from tenure._values.writable import SMALL_BYTES
@@ -33,6 +34,10 @@ class Piece:
         self.number, self.value, self.name = number, value, name
         self.of_modules: list[tuple[_state.modules.Place, object]] = []
         """Those of its objects that modules have, and where."""
+        self.parts: dict[int, tuple[object, ModulesPart]] = {}
+        """By `id`, those that are inside the variables of modules."""
+        self.searched: tuple[_state.Snapshot, list[str]] | None = None
+        """The modules in which its objects were last looked for."""
         self.mentions: dict[int, object] = {}
         """The holders that it refers to."""
         self.modules: set[str] = set()
@@ -66,8 +71,17 @@ class Piece:
     def keys(self) -> dict[int, str]:
         return {} if self.is_constant or self.name is None else keys.among({self.name: self.value})
 
+    def outdate(self, first: int) -> None:
+        """The pieces after `first` were made for the present call."""
+        self.is_stale = True
+        if self.number > first:  # No worker has had it, so it is the origin of nothing.
+            self.parcel = self.parcel._replace(origins=frozenset(self.origins))
+
     def _read(self) -> int:
-        return checksum_of(self.value, (it for _, it in self.of_modules))
+        return checksum_of(self.value, self._borrowed())
+
+    def _borrowed(self) -> list[object]:
+        return [it for _, it in self.of_modules] + [it for it, _ in self.parts.values()]
 
     def has_changed(self) -> bool:
         """The watch is far quicker than the checksum, but also reports a change that has been undone."""
@@ -76,7 +90,7 @@ class Piece:
         if self._watch is not None and not self._watch.has_changed():
             return False
         self._watch = Watch()
-        self._watch.begin(self.value, apart_from=[it for _, it in self.of_modules])
+        self._watch.begin(self.value, apart_from=self._borrowed())
         return self._read() != self._checksum
 
 
@@ -106,6 +120,11 @@ class Script:
         """The pieces that have been compared with their values for this call."""
         self._inherited: _state.Snapshot | None = None
         self._held: dict[int, list[held_functions.Held]] = {}
+        self._named: set[str] = set()
+        self._loaded: list[str] = []
+        """The job's modules that any call so far may have made a worker import."""
+        self._parts: dict[int, tuple[object, parts.Part]] = {}
+        """By `id`, the objects of this call that were found inside those modules' variables."""
 
     def note_inherited(self, snapshot: _state.Snapshot) -> None:
         self._inherited, self._held = snapshot, held_functions.places(snapshot)
@@ -114,24 +133,55 @@ class Script:
         """The state now of what a call mentions, and of all that it leads to."""
         self._checked, first = set(), next(self._numbers)
         walk = self._walk(mentions)
+        if self._find_parts_of_modules(mentions, walk, first):
+            self._checked = set()
+            walk = self._walk(mentions)
         if any(it.parted_slices and it.number > first for it in walk.pieces):
             self._keep_arrays_of_overlapping_slices(walk)
         # A slice that came before its array is pickled again, as a view.
         if parted := [it for it in walk.pieces if any(self.owner_of(each.base) for each in it.parted_slices)]:
             for piece in parted:
-                piece.is_stale = True
-                if piece.number > first:  # No worker has had it, so it is the origin of nothing.
-                    piece.parcel = piece.parcel._replace(origins=frozenset(piece.origins))
+                piece.outdate(first)
             self._checked = set()
             walk = self._walk(mentions)
         if mentions.by_identity:
             keys.check(ChainMap(*(it.keys for it in walk.pieces if it.keys)), mentions.by_identity)
-        state, self._arrays = walk.state(), []
+        state, self._arrays, self._parts = walk.state(), [], {}
         absent = self._variables.keys() - {it[:2] for it in state.variables}
         deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
         held = tuple((key, it) for key, places in self._held.items() if key in state.holders for it in places)
         modules = *self._modules_for(mentions, walk), *(it.module for _, it in held)
         return state._replace(deleted=tuple(sorted(deleted)), modules=modules, held=held)
+
+    def _find_parts_of_modules(self, mentions: Mentions, walk: "_Walk", first: int) -> bool:
+        """Whether a piece must be pickled again, since it has a copy of a module's object or has lost one."""
+        if (snapshot := self._inherited) is None or not snapshot.facts.began:
+            return False
+        named = mentions.modules.union(*(it.modules for it in walk.pieces))
+        named.update(*(names_in(it.__code__) for it in walk.functions))
+        named.update(place[0] for it in walk.pieces for place, _ in it.of_modules)
+        if not self._named.issuperset(named := named & snapshot.facts.began.keys()):
+            self._named |= named
+            self._loaded = snapshot.needs(*self._named)
+        is_needed = False
+        for piece in (it for it in walk.pieces if not it.is_constant):
+            if piece.searched and piece.searched[0] is snapshot and piece.searched[1] is self._loaded:
+                continue
+            piece.searched = snapshot, self._loaded
+            objects = [*piece.objects, *(it for it, _ in piece.parts.values())]
+            found = {id(it): (it, part) for it, part in parts.among(objects, self._loaded)}
+            self._parts |= found
+            is_copied = not found.keys().isdisjoint(piece.positions)
+            if is_copied or any(self._part_for(it) != known for it, known in piece.parts.values()):
+                piece.outdate(first)
+                is_needed = True
+        return is_needed
+
+    def _part_for(self, obj: object) -> ModulesPart | None:
+        if id(obj) not in self._parts or self._inherited is None:
+            return None
+        scope = _state.declarations.scope(self._inherited.facts.declared, self._inherited.facts.roots)
+        return ModulesPart(self._parts[id(obj)][1], digests.digest_of(obj, scope).digest)
 
     def _modules_for(self, mentions: Mentions, walk: "_Walk") -> tuple[str, ...]:
         assert self._inherited is not None
@@ -208,10 +258,12 @@ class Script:
     def owner_of(self, value: object) -> Piece | None:
         return self._owners.get(id(value))
 
-    def in_a_module(self, obj: object, piece: Piece) -> ModulesObject | None:
+    def in_a_module(self, obj: object, piece: Piece) -> ModulesObject | ModulesPart | None:
         """If a job's module has that part of the piece, notes so in the piece."""
         if (place := _state.references.place_of(obj, piece.name if obj is piece.value else None)) is None:
-            return None
+            if id(obj) not in piece.parts and (part := self._part_for(obj)) is not None:
+                piece.parts[id(obj)] = obj, part
+            return piece.parts[id(obj)][1] if id(obj) in piece.parts else None
         piece.of_modules.append((place, obj))
         return ModulesObject(*place)
 

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from tenure._connectors.script.held_functions import Held
 from tenure._native import ObjectRef
+from tenure._state.parts import Part
 
 
 class Parcel(NamedTuple):
@@ -50,6 +51,14 @@ class ModulesObject(NamedTuple):
 
     module: str
     path: str
+
+
+class ModulesPart(NamedTuple):
+    """The same for an object inside a module's variable, as after `usd = market.CURVES["usd"]`."""
+
+    part: Part
+    digest: int
+    """The initializer or an earlier call may have put another object in its place."""
 
 
 def name_of(holder: Any, name: str) -> str | None:

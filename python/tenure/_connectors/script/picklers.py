@@ -12,7 +12,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _state
 from tenure._connectors.script import worker
-from tenure._connectors.script.parcels import ModulesObject
+from tenure._connectors.script.parcels import ModulesObject, ModulesPart
 from tenure._connectors.script.variables import DEFINITIONS, globals_of, is_by_value
 from tenure._interpreter import lazy_annotations, singletons
 from tenure._script_globals import keys
@@ -198,7 +198,7 @@ class PiecePickler(_HolderPickler):
         """A later call may use any of them."""
         return set(map(id, vars(sys.modules["__main__"]).copy().values()))
 
-    def persistent_id(self, obj: object) -> tuple[int, int] | ModulesObject | str | None:
+    def persistent_id(self, obj: object) -> tuple[int, int] | ModulesObject | ModulesPart | str | None:
         """Unlike `reducer_override`, this is shown dicts, lists and floats too."""
         if type(obj) is float and obj != obj:
             return stand_ins.home_of_nan(obj)

@@ -20,10 +20,11 @@ from weakref import WeakValueDictionary
 from tenure import _native, _state
 from tenure._api.results import get
 from tenure._connectors.script import held_functions
-from tenure._connectors.script.parcels import ModulesObject, Parcel, State, name_of
+from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
 from tenure._script_globals.checksums import checksum_of
+from tenure._state import digests, parts, proof
 from tenure._values import classes, stand_ins
 from tenure.exceptions import StateError
 
@@ -106,6 +107,7 @@ class Copy:
             return None if wanted is None else self._piece(wanted)
         finally:
             new_pieces, self._new_pieces, self._state = self._new_pieces, [], State({}, {}, [], [], {})
+            parts.finish_loading()
             for piece in new_pieces:  # Only now are their classes whole.
                 piece.as_loaded = piece.fingerprint()
 
@@ -233,17 +235,25 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(data), buffers=[bytearray(buffer) for buffer in buffers])
         self._handles, self._needs = parcel.handles, needs
         self.of_modules: list[object] = []
+        self._parts: dict[ModulesPart, object] = {}
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         return self._handles.__getitem__ if found is _native.handle_at else found
 
-    def persistent_load(self, place: tuple[int, int] | ModulesObject | str) -> object:
+    def persistent_load(self, place: tuple[int, int] | ModulesObject | ModulesPart | str) -> object:
         if isinstance(place, str):
             return stand_ins.nan_of(place)
         if isinstance(place, ModulesObject):
             self.of_modules.append(_state.references.value_at(*place))
             return self.of_modules[-1]
+        if isinstance(place, ModulesPart):
+            if place not in self._parts:
+                self._parts[place] = found = parts.share(place.part)
+                if digests.digest_of(found, proof.worker.scope()).digest != place.digest:
+                    parts.refuse_changed(place.part.place)
+                self.of_modules.append(found)
+            return self._parts[place]
         return self._needs[place[0]].objects[place[1]]
 
 

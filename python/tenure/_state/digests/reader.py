@@ -12,6 +12,7 @@ from tenure._state.digests.caches import Cache
 from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
 from tenure._state.digests.contents import Contents
 from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.libraries import Memory
 from tenure._state.digests.objects import Node, Objects
 from tenure._state.digests.results import CacheCheck, keys_in, results_in
 from tenure._state.digests.scope import Scope, namespace_of, peek, resolve
@@ -79,6 +80,15 @@ class Reader:
                 nodes = objects.graph.reachable([self._nodes[place]], [])
                 found[place] = [wanted.pop(it) for it in nodes if it in wanted]
         return {place: it for place, it in found.items() if it}
+
+    def arrays_over(self, view: object) -> list[Any]:
+        if (objects := self._objects) is None or objects.node_of(view) is not None:
+            return []
+        memory = Memory(view)
+        if objects.node_of(memory) is None or not (memory.owner.flags.forc and memory.owner.flags.writeable):
+            return []
+        arrays = (objects.objects[it] for it in objects.volatile)
+        return [it for it in arrays if issubclass(type(it), type(view)) and Memory(it).key == memory.key]
 
     def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
         checks = self._cache_checks.items()

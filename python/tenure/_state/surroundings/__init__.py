@@ -70,6 +70,9 @@ class Surroundings(NamedTuple):
         _entered = self
         if self.kind == "task":
             pins.enter(self.pins)
+        elif self.pins.changed_data:
+            pins.now()  # A pool's worker asks the driver.
+            unsent.native_reads.watch_changed_data()
         imports.adopt(self.history, self.now)
         imports.keeps_inherited_settings = self.kind.startswith("fork")
         variables.adopt(self.now.variables, self.origins, is_first=not _has_started)
@@ -136,7 +139,7 @@ def _read(kind: Kind) -> Surroundings:
     registered = registrations.of_this_process()
     settings = {} if kind == "spawn" else inherited.read(["warnings"] if kind == "task" else ())
     seed = inherited.numpys_seed() if kind == "fork of one" else None
-    pinned = pins.now()._replace(late_names=(), changed_data=()) if to_a_pool else pins.now()
+    pinned = pins.now()._replace(late_names=()) if to_a_pool else pins.now()
     parts = [*now, sorted(values.items(), key=repr), tables, registered, settings, pinned.late_names]
     group = int(checksum(repr(parts).encode())[:16], 16) if any(parts) else 0
     # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
@@ -300,6 +303,8 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
 
 def confirm_task() -> None:
     _refuse_if_any(list(library_variables.skipped_set_ups()))
+    if _entered is not None and _entered.kind != "task" and _entered.pins.changed_data:
+        unsent.check_native_reads()
 
 
 def end_task() -> None:

@@ -13,9 +13,10 @@ from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from tenure._code import cache, commands, writes
-from tenure._native import add_audit_hook
+from tenure._native import NativeFiles, add_audit_hook
 from tenure._state import declarations, refusal
 from tenure._state.surroundings import databases, native_writes
+from tenure.exceptions import StateError
 
 _HARMS = {"open": "empty", "os.truncate": "truncate", "os.remove": "remove", "os.rmdir": "remove"}
 _HARMS |= {"os.rename": "move or replace"}
@@ -45,7 +46,8 @@ def guarding(module: str | None, callers: native_writes.Unguarded | None) -> Ite
         if module is not None:
             _watch()
             _check_beforehand(callers or native_writes.Unguarded())
-        yield
+        with contextlib.nullcontext() if _thread.plugin is None else _guarding_native_code(module, callers):
+            yield
     finally:
         _thread.module, _thread.made = outer
         if outer[1] is None:
@@ -60,6 +62,30 @@ def importing_plugin(name: str | None) -> Iterator[None]:
         yield
     finally:
         _thread.plugin = outer
+
+
+_native_guards: list[tuple[str | None, list[str]]] = []
+"""The imports under way for a plugin, each with the files that `_check_beforehand` has allowed it."""
+
+
+@contextlib.contextmanager
+def _guarding_native_code(module: str | None, callers: native_writes.Unguarded | None) -> Iterator[None]:
+    """It covers every thread, since a library may write on one of its own."""
+    outer = _native_guards[-1] if _native_guards else (None, [])
+    own = module, [it.path for it in callers.files if it.path] if callers else []
+    _hand_over(outer[0], own)
+    _native_guards.append(own)
+    try:
+        yield
+    finally:
+        _native_guards.remove(own)
+        _hand_over(module, _native_guards[-1] if _native_guards else (None, []))
+
+
+def _hand_over(module: str | None, following: tuple[str | None, list[str]]) -> None:
+    for path in NativeFiles.protect_all_but(None if following[0] is None else following[1]):
+        with contextlib.suppress(StateError):  # The verdict stands, and ends the task.
+            _refuse(f"empty, remove or replace {path} in native code", module)
 
 
 def _check_beforehand(callers: native_writes.Unguarded) -> None:
@@ -110,8 +136,8 @@ def _check_command(event: str, args: tuple[Any, ...]) -> None:
         _check_change(os.path.realpath(path), "open")
 
 
-def _refuse(harm: str) -> NoReturn:
-    module = str(_thread.module)
+def _refuse(harm: str, module: str | None = None) -> NoReturn:
+    module = str(module or _thread.module)
     refusal.refuse(
         f"The caller has imported {module}, and a worker that imports it again would {harm}. Do that in a "
         "function, and not at import. If it is meant to happen in each process, add "

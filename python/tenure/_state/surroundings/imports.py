@@ -124,6 +124,7 @@ def recording(name: str, *, is_job: bool) -> Iterator[None]:
 
 
 def forget_failed(name: str) -> None:
+    _repeated.discard(name)  # Otherwise a second try would run without the guard on files.
     for table in (_starts, _effects, _values, _written):
         table.pop(name, None)
 
