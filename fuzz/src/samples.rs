@@ -184,6 +184,7 @@ fn messages() -> Vec<Message> {
         Message::Define(template()),
         Message::Run(Attempt {
             terms: tenure_core::Terms::default(),
+            ancestors: tenure_core::Ancestors::default(),
             may_be_evicted: true,
             is_backup: false,
             is_sole_reader: true,

@@ -7,7 +7,6 @@
 //! Invariant: a child's lease ends no later than its parent's. Each level's is shorter by as long as a lease is fresh, so a
 //! fresh parent's children need no word of their own. Those of any other parent *lag*, and each answer says by how much.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
@@ -15,7 +14,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::signal::SlotId;
 use crate::timing::{LEASE, SUSPECT_AFTER, TICK};
-use crate::{AttemptId, Message, NodeId, TaskId, Terms, Time};
+use crate::{Ancestors, AttemptId, Message, NodeId, TaskId, Terms, Time};
 
 /// It ends before the submitter could suspect this node, even if that is noticed a tick late.
 const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
@@ -40,6 +39,8 @@ pub(crate) struct Leases {
     parents: BTreeMap<SlotId, Parent>,
     /// Those that have been given up. Their submitters may not wait for them, so their children's leases are not renewed.
     revoked: BTreeSet<SlotId>,
+    /// Those that are orphans.
+    orphans: BTreeSet<SlotId>,
     parent_of: BTreeMap<TaskId, SlotId>,
 }
 
@@ -63,13 +64,28 @@ struct Lease {
     eager_until: Time,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Parent {
     pub terms: Terms,
     /// If not, its children's leases depend on nothing.
     pub is_leased: bool,
     /// One of its children has failed for good.
     pub has_failed_child: bool,
+    /// Its children's ancestors, of which it is the last.
+    pub line: Ancestors,
+    pub driver: NodeId,
+    /// A dead node had some of its descendants, and has been forgotten.
+    pub may_have_orphans: bool,
+    /// Present once it has ended and its submitter has died or fallen silent.
+    pub orphan: Option<Orphan>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Orphan {
+    /// When the lease from its job's driver ends, or at first the last from its dead submitter.
+    lease_ends: Time,
+    /// A submitter that has rejoined after a verdict no longer answers for it, so that node's new leases do not count.
+    has_lost_submitter: bool,
 }
 
 impl Lease {
@@ -94,7 +110,13 @@ impl Leases {
     }
 
     fn end_at_level_0(&self, id: SlotId) -> Time {
-        self.by_submitter.get(&id.submitter).map_or_else(Time::default, |lease| lease.end_for(id.attempt))
+        let end =
+            self.by_submitter.get(&id.submitter).map_or_else(Time::default, |it| it.end_for(id.attempt));
+        match self.parents.get(&id).and_then(|parent| parent.orphan) {
+            Some(Orphan { lease_ends, has_lost_submitter: true }) => lease_ends,
+            Some(Orphan { lease_ends, .. }) => lease_ends.max(end),
+            None => end,
+        }
     }
 
     /// Asks for a lease, unless one will be fresh for long yet or has been asked for.
@@ -168,6 +190,10 @@ impl Leases {
     /// The machine has been suspended for at least `slept`, so every lease is older than it seems.
     pub fn on_resumed(&mut self, slept: Duration, now: Time) {
         self.resumed = now;
+        for id in &self.orphans {
+            let orphan = self.parents.get_mut(id).and_then(|it| it.orphan.as_mut()).expect("it is indexed");
+            orphan.lease_ends = orphan.lease_ends.earlier_by(slept);
+        }
         for lease in self.by_submitter.values_mut() {
             (lease.fresh_until, lease.was_late) = (now, false);
             lease.lagging.values_mut().chain([&mut lease.end]).for_each(|end| *end = end.earlier_by(slept));
@@ -187,12 +213,15 @@ impl Leases {
 
     // Children
 
-    pub fn add_child(&mut self, id: SlotId, parent: Parent, child: TaskId, cx: &mut Context) {
+    /// Call it before the attempt's first child is added.
+    pub fn add_parent(&mut self, id: SlotId, parent: Parent, cx: &mut Context) {
+        let lessor = nearest_lessor(&parent, cx);
+        self.parents.insert(id, parent);
+        lessor.inspect(|&node| self.renew(node, cx));
+    }
+
+    pub fn add_child(&mut self, id: SlotId, child: TaskId) {
         self.parent_of.insert(child, id);
-        if let Entry::Vacant(entry) = self.parents.entry(id) {
-            entry.insert(parent);
-            origin_of_children(id, parent, cx).inspect(|&(submitter, _)| self.renew(submitter, cx));
-        }
     }
 
     pub fn on_child_failed(&mut self, child: TaskId) {
@@ -208,6 +237,7 @@ impl Leases {
     pub fn remove_parent(&mut self, id: SlotId) {
         self.parents.remove(&id);
         self.revoked.remove(&id);
+        self.orphans.remove(&id);
     }
 
     /// The attempt has been given up. Its children are told only once its worker has exited, and then a few at a time.
@@ -217,22 +247,48 @@ impl Leases {
         }
     }
 
-    /// Its children may run on without a lease from its submitter.
-    pub fn release_children(&mut self, id: SlotId) {
-        self.parents.entry(id).and_modify(|parent| parent.is_leased = false);
+    /// The submitter of an attempt that has ended has had its verdict. Call it before that node's lease is forgotten.
+    pub fn lose_submitter(&mut self, id: SlotId) {
+        let lease_ends = self.end_at_level_0(id);
+        if let Some(orphan) = self.make_orphan(id) {
+            *orphan = Orphan { lease_ends, has_lost_submitter: true };
+        }
+    }
+
+    pub fn make_orphan(&mut self, id: SlotId) -> Option<&mut Orphan> {
+        let parent = self.parents.get_mut(&id)?;
+        self.orphans.insert(id);
+        Some(parent.orphan.get_or_insert_default())
+    }
+
+    /// The driver has answered the request that was made at `asked`.
+    pub fn on_granted_to_orphan(&mut self, id: SlotId, asked: Time, now: Time) {
+        if let Some(orphan) = self.parents.get_mut(&id).and_then(|parent| parent.orphan.as_mut())
+            && (self.resumed..=now).contains(&asked)
+        {
+            orphan.lease_ends = orphan.lease_ends.max(asked + LEASE);
+        }
+    }
+
+    pub fn on_descendants_lost(&mut self, id: SlotId) {
+        self.parents.entry(id).and_modify(|parent| parent.may_have_orphans = true);
     }
 
     pub fn end_confinement(&mut self, id: SlotId) {
         self.parents.entry(id).and_modify(|parent| parent.terms.is_confined = false);
     }
 
-    pub fn parent(&self, id: SlotId) -> Option<Parent> {
-        self.parents.get(&id).copied()
+    pub fn parent(&self, id: SlotId) -> Option<&Parent> {
+        self.parents.get(&id)
     }
 
-    pub fn parent_of(&self, child: TaskId) -> Option<(SlotId, Parent)> {
+    pub fn parent_of(&self, child: TaskId) -> Option<(SlotId, &Parent)> {
         let id = *self.parent_of.get(&child)?;
         Some((id, self.parent(id)?))
+    }
+
+    pub fn ancestors_of(&self, child: TaskId) -> Ancestors {
+        self.parent_of(child).map(|(_, parent)| parent.line.clone()).unwrap_or_default()
     }
 
     pub fn has_confined_parent(&self, child: TaskId) -> bool {
@@ -242,18 +298,18 @@ impl Leases {
     /// What an attempt of a task that is owned here takes from its parent. Its runner was last granted a lease at `granted`.
     pub fn terms_for(&self, task: TaskId, runner: NodeId, granted: Time, cx: &Context) -> Terms {
         let Some((id, parent)) = self.parent_of(task) else { return Terms::default() };
-        let (is_confined, origin) = (parent.terms.is_confined, origin_of_children(id, parent, cx));
+        let (is_confined, lessor) = (parent.terms.is_confined, nearest_lessor(parent, cx));
         if !parent.is_leased {
             return Terms { is_confined, ..Terms::default() };
         }
-        let covers = |(node, _)| self.by_submitter.get(&node).is_none_or(|lease| lease.covers_children);
-        let lag = if !self.revoked.contains(&id) && (runner == cx.me.node || origin.is_none_or(covers)) {
+        let covers = |node| self.by_submitter.get(&node).is_none_or(|lease| lease.covers_children);
+        let lag = if !self.revoked.contains(&id) && (runner == cx.me.node || lessor.is_none_or(covers)) {
             ((granted + LEASE) - (self.end_at_level_0(id) + FRESH_FOR)).min(LEASE)
         } else {
             LEASE
         };
         let (level, lag_ms) = (parent.terms.level.saturating_add(1), lag.as_micros().div_ceil(1000) as u32);
-        Terms { level, lag_ms, origin, is_confined }
+        Terms { level, lag_ms, is_confined }
     }
 
     /// Whether a lease that is granted now might lag for some child. It does not while all is well.
@@ -277,8 +333,9 @@ impl Leases {
     }
 }
 
-fn origin_of_children(id: SlotId, parent: Parent, cx: &Context) -> Option<(NodeId, AttemptId)> {
-    if id.submitter == cx.me.node { parent.terms.origin } else { Some((id.submitter, id.attempt)) }
+/// The node that sent here the attempt, or its nearest ancestor to have come from another node.
+fn nearest_lessor(parent: &Parent, cx: &Context) -> Option<NodeId> {
+    parent.line.names().iter().map(|it| it.task.owner.node).rfind(|&node| node != cx.me.node)
 }
 
 fn lagged(end: Time, lag_ms: u32) -> Time {

@@ -406,8 +406,8 @@ impl Node {
         if let Departure::MayReturn { .. } = departure {
             self.runner.retain_unsettled(node, &mut services.cx);
         }
-        self.runner.on_submitter_gone(node, services);
         self.part_descendants_from(node);
+        self.runner.on_submitter_gone(node, &mut self.services);
         self.sweeps.remove(&node);
         let services = &mut self.services;
         self.owners.strike_holder(node, departure, services.cx.now);

@@ -3,6 +3,7 @@
 //! Every attempt is remembered until its runner has ended it, or has had its verdict. What may run on after that, or
 //! beside a later attempt, is in `rivals`.
 
+pub(crate) mod guardian;
 mod rivals;
 mod supervised;
 mod sweeps;
@@ -21,6 +22,7 @@ use crate::{
     Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, ProcessId,
     Profile, RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
 };
+use guardian::Guardian;
 use rivals::Rivals;
 use supervised::Supervised;
 use sweeps::Sweeps;
@@ -31,6 +33,7 @@ pub(crate) struct Placement {
     pub outages: Outages,
     pub supervised: Supervised,
     pub sweeps: Sweeps,
+    pub guardian: Guardian,
     rivals: Rivals,
     outstanding: Outstanding,
     defined: Map<NodeId, Defined>,
@@ -48,6 +51,7 @@ impl Placement {
             outages,
             supervised,
             sweeps,
+            guardian: Guardian::default(),
             rivals,
             outstanding,
             defined,

@@ -4,7 +4,8 @@
 //! runner says that nothing of it is left, when a [sweep](super::sweeps) shows that, or when its lease has ended.
 //!
 //! Invariant: a rival that is over by its lease has been given up. So its outcome does not count, and its runner hears of that
-//! before it gets another lease.
+//! before it gets another lease. Unless its runner has answered for all its descendants, it has also been revoked at
+//! [the driver](super::guardian).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
@@ -13,11 +14,15 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 
 use super::Placement;
+use super::guardian::send_if_alive;
 use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
-use crate::timing::{HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
-use crate::{AttemptId, ChildOrder, Map, Member, Message, NodeId, Outcome, OwnerId, TaskId, Terms, Time};
+use crate::timing::{ASK_GUARDIAN_EVERY, HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
+use crate::{
+    AttemptId, AttemptName, ChildOrder, Map, Member, Message, NodeId, OrphanMessage, Outcome, OwnerId,
+    TaskId, Terms, Time,
+};
 
 type Key = (TaskId, AttemptId);
 
@@ -52,11 +57,20 @@ struct Grant {
 #[derive(Clone, Copy, Debug)]
 struct Rival {
     runner: NodeId,
+    driver: NodeId,
     has_children: bool,
     /// It raised, and its task was retried. So its descendants may reopen files that the retry's have finished.
     is_repeated: bool,
     state: State,
     loss: Option<Loss>,
+    revocation: Revocation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Revocation {
+    /// The driver is not asked before then.
+    Due(Time),
+    Confirmed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,14 +94,6 @@ fn of_task(task: TaskId) -> RangeInclusive<Key> {
 }
 
 impl Rivals {
-    fn enter(&mut self, runner: NodeId, key: Key) -> &mut Rival {
-        self.all.entry(key).or_insert_with(|| {
-            self.by_runner.insert((runner, key.1), key.0);
-            self.timed.insert(key);
-            Rival { runner, has_children: false, is_repeated: false, state: State::Outstanding, loss: None }
-        })
-    }
-
     fn remove(&mut self, key: Key) {
         if let Some(rival) = self.all.remove(&key) {
             self.by_runner.remove(&(rival.runner, key.1));
@@ -116,6 +122,25 @@ impl Rivals {
 }
 
 impl Placement {
+    /// An attempt that is not a rival yet must be outstanding.
+    fn enter_rival(&mut self, runner: NodeId, key: Key) -> &mut Rival {
+        let Rivals { all, by_runner, timed, .. } = &mut self.rivals;
+        all.entry(key).or_insert_with(|| {
+            by_runner.insert((runner, key.1), key.0);
+            timed.insert(key);
+            let (_, job, _) = self.outstanding[&runner].describe(key.1).expect("it is outstanding");
+            Rival {
+                runner,
+                driver: job.driver(),
+                has_children: false,
+                is_repeated: false,
+                state: State::Outstanding,
+                loss: None,
+                revocation: Revocation::Due(Time::default()),
+            }
+        })
+    }
+
     // Leases
 
     pub fn grant_lease(&mut self, runner: NodeId, covers_children: bool, leases: &Leases, cx: &mut Context) {
@@ -150,7 +175,7 @@ impl Placement {
         let Some(is_void) = self.outstanding.get(&runner).and_then(|lanes| lanes.is_void(attempt)) else {
             return false;
         };
-        let rival = *self.rivals.enter(runner, (task, attempt));
+        let rival = *self.enter_rival(runner, (task, attempt));
         !is_void && !self.has_lease_ended(rival, cx)
     }
 
@@ -164,7 +189,7 @@ impl Placement {
                     self.let_end_by(cx.now + HICCUP, rival.runner, key, cx.now);
                 }
                 State::Outstanding | State::Ended => self.give_up(key, cx),
-                State::Counted => self.rivals.enter(rival.runner, key).is_repeated = true,
+                State::Counted => self.enter_rival(rival.runner, key).is_repeated = true,
                 State::Void { .. } | State::GivenUp(_) => {}
             }
         }
@@ -174,7 +199,7 @@ impl Placement {
     pub fn let_end_by(&mut self, due: Time, runner: NodeId, key: Key, now: Time) {
         self.void(runner, key.1);
         self.rivals.confined.remove(&key);
-        if let Rival { state: state @ State::Outstanding, .. } = self.rivals.enter(runner, key) {
+        if let Rival { state: state @ State::Outstanding, .. } = self.enter_rival(runner, key) {
             *state = State::Void { due, children_due: now };
         }
     }
@@ -223,7 +248,7 @@ impl Placement {
     /// A worker has died, and no outcome of its tasks is of any use.
     pub(super) fn give_up_for(&mut self, owner: OwnerId, cx: &mut Context) {
         let outstanding: Vec<_> = self.attempts().filter(|(.., task)| task.owner == owner).collect();
-        outstanding.into_iter().for_each(|(runner, id, task)| _ = self.rivals.enter(runner, (task, id)));
+        outstanding.into_iter().for_each(|(runner, id, task)| _ = self.enter_rival(runner, (task, id)));
         let first = (TaskId::of_first_output(owner.result(crate::Seq(0))), AttemptId(0));
         let theirs = self.rivals.all.range(first..).take_while(|((task, _), _)| task.owner == owner);
         for (key, state) in theirs.map(|(&key, rival)| (key, rival.state)).collect::<Vec<_>>() {
@@ -261,12 +286,15 @@ impl Placement {
     }
 
     /// The task's parent has ended, and no word will ever come of the descendants that were lost.
-    pub fn forget_lost_descendants(&mut self, task: TaskId, now: Time) {
+    /// Returns whether there were any.
+    pub fn forget_lost_descendants(&mut self, task: TaskId, now: Time) -> bool {
+        let before = self.rivals.all.len();
         for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
             if rival.loss.is_some_and(|loss| loss.lease_ends <= now) {
                 self.rivals.remove(key);
             }
         }
+        self.rivals.all.len() < before
     }
 
     // Confinement
@@ -307,7 +335,7 @@ impl Placement {
         if let Some(task) = self.task_of(runner, attempt)
             && !self.rivals.unanswered.contains(&(runner, attempt))
         {
-            self.rivals.enter(runner, (task, attempt)).has_children = true;
+            self.enter_rival(runner, (task, attempt)).has_children = true;
         }
     }
 
@@ -328,13 +356,42 @@ impl Placement {
         }
     }
 
-    pub fn on_all_ended(&mut self, runner: NodeId, attempt: AttemptId) {
+    pub fn on_all_ended(&mut self, runner: NodeId, attempt: AttemptId, may_have_orphans: bool, cx: &Context) {
         self.rivals.unanswered.remove(&(runner, attempt));
         let Some(&task) = self.rivals.by_runner.get(&(runner, attempt)) else { return };
-        match self.rivals.enter(runner, (task, attempt)) {
+        match self.enter_rival(runner, (task, attempt)) {
             // Its outcome is withheld, and may yet count.
             rival @ Rival { state: State::Outstanding, .. } => rival.has_children = false,
+            rival if may_have_orphans => {
+                rival.loss = Some(Loss { runner: cx.me, lease_ends: cx.now, covers_children: false });
+                self.rivals.by_runner.remove(&(runner, attempt));
+                self.rivals.confined.remove(&(task, attempt));
+                self.rivals.changed.push_back(task);
+            }
             _ => self.rivals.remove((task, attempt)),
+        }
+    }
+
+    pub fn on_revoked(
+        &mut self,
+        AttemptName { task, attempt }: AttemptName,
+        leases: &Leases,
+        cx: &mut Context,
+    ) {
+        if let Some(rival @ Rival { state: State::GivenUp(_), .. }) =
+            self.rivals.all.get_mut(&(task, attempt))
+        {
+            rival.revocation = Revocation::Confirmed;
+            self.review_rival((task, attempt), self.terms(task, cx.me.node, leases, cx).level, cx);
+        }
+    }
+
+    /// The task's owner has gone. If its driver has too, no answer will come, and nothing here can run the task again.
+    pub fn skip_revocations_if_driver_is_dead(&mut self, task: TaskId, cx: &Context) {
+        for (_, rival) in self.rivals.all.range_mut(of_task(task)) {
+            if rival.driver != cx.me.node && cx.roster.peer(rival.driver).is_none() {
+                rival.revocation = Revocation::Confirmed;
+            }
         }
     }
 
@@ -353,7 +410,7 @@ impl Placement {
         let Grant { ends, covers_children, .. } = self.rivals.grants.remove(&dead.node).unwrap_or_default();
         self.rivals.unanswered.retain(|&(runner, _)| runner != dead.node);
         for key in self.all_on(dead.node) {
-            let rival = self.rivals.enter(dead.node, key);
+            let rival = self.enter_rival(dead.node, key);
             rival.loss = Some(Loss { runner: dead, lease_ends: ends, covers_children });
             if !matches!(rival.state, State::Ended | State::Counted) {
                 rival.state = State::Outstanding;
@@ -369,7 +426,7 @@ impl Placement {
     pub fn on_own_verdict(&mut self, cx: &mut Context) {
         for (runner, attempt, task) in self.attempts().collect::<Vec<_>>() {
             if runner != cx.me.node {
-                self.rivals.enter(runner, (task, attempt));
+                self.enter_rival(runner, (task, attempt));
                 self.give_up((task, attempt), cx);
             }
         }
@@ -450,6 +507,7 @@ impl Placement {
 
     pub(super) fn tick_rivals(&mut self, cx: &mut Context) {
         self.sweeps.tick(cx);
+        self.guardian.tick(cx);
         if !self.rivals.timed.is_empty() {
             self.rivals.cursor.get_or_insert(Unbounded);
         }
@@ -470,6 +528,14 @@ impl Placement {
         !self.rivals.changed.is_empty()
     }
 
+    fn revoke(&mut self, key @ (task, attempt): Key, cx: &mut Context) {
+        let rival = self.rivals.all.get_mut(&key).expect("it is a rival");
+        if matches!(rival.revocation, Revocation::Due(due) if due <= cx.now) {
+            rival.revocation = Revocation::Due(cx.now + ASK_GUARDIAN_EVERY);
+            send_if_alive(rival.driver, OrphanMessage::Revoke(AttemptName { task, attempt }), cx);
+        }
+    }
+
     /// Removes the rival if it is over. Its [level](Terms::level) is at least `level`.
     fn review_rival(&mut self, key: Key, level: u32, cx: &mut Context) {
         let rival = self.rivals.all[&key];
@@ -479,9 +545,15 @@ impl Placement {
             State::Void { due, .. } if due <= cx.now => return self.give_up(key, cx),
             State::Void { due, children_due } if children_due <= cx.now && !is_over => {
                 let order = ChildOrder::CancelUnconfinable;
-                self.rivals.enter(rival.runner, key).state =
+                self.enter_rival(rival.runner, key).state =
                     State::Void { due, children_due: cx.now + PING_AFTER };
                 return cx.send(rival.runner, Message::ToChildren { attempt: key.1, order });
+            }
+            // The driver hears before the lease ends, in case this node dies meanwhile.
+            State::GivenUp(at)
+                if rival.revocation != Revocation::Confirmed && (is_over || cx.now - at >= SUSPECT_AFTER) =>
+            {
+                return self.revoke(key, cx);
             }
             _ if !is_over => return,
             State::GivenUp(_) => {}

@@ -290,8 +290,8 @@ impl fmt::Debug for TaskId {
     }
 }
 
-/// A reading of one machine's monotonic clock. It never crosses the network.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// A reading of one machine's monotonic clock. It means nothing to another machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time {
     pub micros: u64,
 }

@@ -68,6 +68,7 @@ impl Message {
             Self::Located { need: Need::Copy | Need::Value, answer: Answer::Finished, .. } => {
                 Err(Violation("an answer without the value that was asked for"))
             }
+            Self::Orphan(crate::OrphanMessage::AskLease { ancestors, .. }) => ancestors.check_limits(),
             Self::TakeCopy(_, location) => location.check_limits(),
             Self::Load(Load { others, blocked, fetching, backfill, .. }) => require(
                 [others, blocked, fetching, backfill].into_iter().all(|&amount| amount <= LOAD_LIMIT),
@@ -92,6 +93,12 @@ impl FromHead {
             Self::Policy(accounts) => accounts.check_limits(),
             _ => Ok(()),
         }
+    }
+}
+
+impl crate::Ancestors {
+    fn check_limits(&self) -> Result<(), Violation> {
+        require(self.names().len() <= Self::MOST, "too many ancestors")
     }
 }
 
@@ -185,6 +192,7 @@ impl Attempt {
         require(self.task.seq.first_output().kind() == ResultKind::Output, "a task's number out of range")?;
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
         let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
+        self.ancestors.check_limits()?;
         require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;
         self.inputs.iter().try_for_each(|input| match input {
             Input::Inline(_) => Ok(()),

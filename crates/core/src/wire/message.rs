@@ -220,7 +220,12 @@ pub enum Message {
     /// Kill the attempt, and cancel its descendants by force, so that the task can run again. Answered by `AllEnded`.
     GiveUp(AttemptId),
     /// Neither the attempt nor any of its descendants can run any more.
-    AllEnded(AttemptId),
+    AllEnded {
+        attempt: AttemptId,
+        /// Except for any [orphans](crate::OrphanMessage) that a dead node has left, which only the driver can stop.
+        may_have_orphans: bool,
+    },
+    Orphan(crate::OrphanMessage),
     ToChildren {
         attempt: AttemptId,
         order: ChildOrder,
@@ -362,6 +367,7 @@ pub struct Attempt {
     pub ancestry: Option<Arc<Ancestry>>,
     pub rank: Rank,
     pub terms: Terms,
+    pub ancestors: crate::Ancestors,
 }
 
 /// What keeps an attempt from overlapping another of its task, or of an ancestor.
@@ -371,8 +377,6 @@ pub struct Terms {
     pub level: u32,
     /// As in [`Message::Lease`], for the last that was sent.
     pub lag_ms: u32,
-    /// Its nearest ancestor that another node sent to its submitter. That node gives it up if its submitter cannot.
-    pub origin: Option<(NodeId, AttemptId)>,
     /// See [`Assignment::is_confined`](crate::Assignment::is_confined).
     pub is_confined: bool,
 }

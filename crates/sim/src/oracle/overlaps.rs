@@ -71,7 +71,7 @@ impl Oracle {
                 continue;
             }
             let earlier = if one.1 < two.1 { &ours } else { &theirs };
-            let is_left = self.is_left_running(&earlier[..earlier.len() - depth], env);
+            let is_left = self.is_left_running(&earlier[..earlier.len() - depth]);
             ensure!(
                 env.exemptions.grant(is_left.then_some(Exemption::ChildLeftRunning), call.id),
                 OneAttemptAtATime,
@@ -86,23 +86,14 @@ impl Oracle {
     }
 
     /// Whether the first of these runs is no longer the last one's to stop. Each is a child of the next.
-    fn is_left_running(&self, line: &[Link], env: &Env) -> bool {
+    fn is_left_running(&self, line: &[Link]) -> bool {
         let has_counted = |&link: &Link| run_of(link).was_heard;
-        // Its runner cannot tell whether every ancestor has finished, and promise 5 then comes first.
-        let has_lost_submitter = |&(call, number): &Link| {
-            let run = run_of((call, number));
-            let path = [run.worker.node, call.id.owner.node].map(Site::Node);
-            let is_lost = self.history.declared_at(call.id.owner.node).is_some()
-                || self.history.stopped.contains_key(&call.id.owner.node)
-                || env.troubles.worst_delay(&path, run.began, env.now()) >= 2 * LEASE;
-            run.has_finished && is_lost && !crate::is_driver(call.id.owner)
-        };
         // Somebody else has read its result.
         let is_rebuild = |&(call, number): &Link| (0..number).any(|it| has_counted(&(call, it)));
         let Some((top, below)) = line.split_last().filter(|(_, below)| !below.is_empty()) else {
             return false;
         };
-        has_counted(top) || below[1..].iter().any(has_lost_submitter) || below.iter().any(is_rebuild)
+        has_counted(top) || below.iter().any(is_rebuild)
     }
 
     /// The nodes on which the task's lease depends, besides its runner.

@@ -214,3 +214,51 @@ fn a_crashed_task_waits_for_a_grandchild_that_is_out_of_reach() {
     job(Task { max_retries: Some(1), ..ancestor(true) }, [pause(4, 60), Fault::CrashWorker(1)])
         .check(|report| ends_after_the_fault(report, 24.0..26.0));
 }
+
+/// The child on node 3 has returned, and the grandchild is still wanted for all that its node can tell.
+#[test]
+fn an_orphans_child_never_runs_again_once_an_ancestor_has() {
+    for seconds in [40, 60, 90] {
+        let slow = Task { steps: [&ancestor(false).steps[..], &[sleep(90.0)]].concat().into(), ..task([]) };
+        job(slow, cut_off(&[3, 4], seconds).into_iter().chain([crash(1, Manner::Silent), NO_HEAD])).check(
+            |report| {
+                saw(report, "task: run again", 1..=1);
+                assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
+            },
+        );
+    }
+}
+
+/// A task on node 1 or 2 that reads its great-grandchild, which takes 80 s. The tasks between only pass the handle up.
+fn distant_ancestor() -> Task {
+    let pass_up = |slot, child, steps: &[Step]| {
+        task_on(slot, [&[submit(child, &[], &[])], steps].concat(), value(SMALL, &[steps.len()]))
+    };
+    let leaf = task_on(5, [Step::WriteFile, sleep(80.0)], value(SMALL, &[]));
+    let child = pass_up(3, pass_up(4, leaf, &[]), &[get(0)]);
+    Task { steps: [Step::WriteFile, submit(child, &[], &[]), get(0), get(1)].into(), ..task([]) }
+}
+
+#[test]
+fn an_orphans_child_runs_on_under_the_drivers_lease() {
+    for faults in [vec![crash(3, Manner::Plain)], vec![crash(3, Manner::Silent), NO_HEAD]] {
+        job(distant_ancestor(), faults).check(|report| {
+            ends_after_the_fault(report, 77.0..78.0);
+            saw(report, "task: run again", ..1);
+        });
+    }
+}
+
+/// The oracle would see the two great-grandchildren overlap.
+#[test]
+fn it_is_stopped_however_much_later_an_ancestor_runs_again() {
+    let dies = |slot| Fault::CrashNode { slot, manner: Manner::Plain, restart_after: Duration::from_secs(1) };
+    for (later, fault) in [(0.0, dies(1)), (40.0, dies(1)), (40.0, Fault::CrashWorker(1))] {
+        let mut script = job(Task { max_retries: Some(1), ..distant_ancestor() }, [dies(3)]);
+        script.0.nodes[5].resources.cpu *= 2;
+        script.at(FAULT_AT + later, fault).check(|report| {
+            ends_after_the_fault(report, later + 80.0..later + 83.0);
+            assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
+        });
+    }
+}

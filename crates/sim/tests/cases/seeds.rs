@@ -27,7 +27,9 @@ fn the_first_seeds_keep_every_promise_with_doubted_values() {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_tasks_that_write_files() {
-    (0..300).for_each(|seed| drop(passes(&Plan::with_writers(seed))));
+    (0..300)
+        .chain([7_703_582, 7_704_178, 7_705_239])
+        .for_each(|seed| drop(passes(&Plan::with_writers(seed))));
 }
 
 #[test]

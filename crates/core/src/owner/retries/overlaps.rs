@@ -102,11 +102,12 @@ pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
 /// An attempt's outputs are being accepted, which may take a while. From now on no other attempt's descendants are freed, or
 /// they would reopen the finished task's files. A confined attempt may finish, since it may be filling a file that it created.
 pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, services: &mut Services) {
-    let (task, Services { cx, placement, .. }) = (winner.task, services);
+    let (task, Services { cx, leases, placement, .. }) = (winner.task, services);
     placement.give_up_ended_besides((task, winner.id), cx);
     if state.tasks.run(task.seq).confined.is_empty() {
         return;
     }
+    state.tasks.task(task.seq).has_finished_confined |= leases.has_confined_parent(task);
     let due = cx.now + repeats::patience(state, task.seq, &placement.policy);
     let Run { attempts, confined, .. } = state.tasks.run(task.seq);
     for &(node, attempt) in attempts.iter().filter(|(_, it)| confined.contains(it)) {

@@ -97,7 +97,8 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
     }
     // Away from its home, a call only finds that its state is lost.
     if !placement.has_rivals(id) || may_race(task) || task.template.home.is_some() {
-        return Admission::Ordinary;
+        let is_confined = task.has_finished_confined && may_be_confined(task);
+        return if is_confined { Admission::Confined } else { Admission::Ordinary };
     }
     if may_be_confined(task) && placement.are_rivals_silent(id, cx) {
         Admission::Confined

@@ -87,6 +87,8 @@ pub(super) struct Task {
     pub depth: u32,
     /// One of its attempts has submitted tasks, which a backup attempt would submit again.
     pub has_submitted: bool,
+    /// It finished while its parent was confined, and the parent's rivals may still be running when it is rebuilt.
+    pub has_finished_confined: bool,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
@@ -372,6 +374,7 @@ impl Tasks {
                 depth,
                 made_on: None,
                 has_submitted: false,
+                has_finished_confined: false,
                 head_start,
                 site: call.site,
                 run: None,

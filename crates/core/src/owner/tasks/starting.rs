@@ -586,6 +586,7 @@ fn send(
         id,
         task: name,
         terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
+        ancestors: services.leases.ancestors_of(name),
         template: task.template.id,
         args: task.args.clone(),
         follows: leader.map(|(_, attempt)| attempt),
