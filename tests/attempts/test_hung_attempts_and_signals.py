@@ -44,7 +44,7 @@ def test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs(cluste
         rows = query.remote()
         await_both_nodes()
         try:
-            print(tenure.get(rows, timeout={20 if first == "polls" else 70}))
+            print(tenure.get(rows, timeout=70))
         except (ConnectionError, tenure.exceptions.GetTimeoutError) as error:
             print("raised" if isinstance(error, ConnectionError) else "timeout")
         """,
@@ -154,8 +154,3 @@ def test_mirrors_leave_a_nodes_disk_to_its_tasks(site, puts):
     site.watch(lambda: sum(it["disk_bytes"] for it in members(site) if it["cpus"]) >= 3 * puts * MIB, 20)
     driver.go_on()
     assert driver.read() == 100_000_000, driver.output()[-400:]
-
-
-OPEN_CASES = {
-    "test_a_task_whose_second_attempt_raises_ends_although_its_first_hangs[polls-lasts]": "R112?",
-}

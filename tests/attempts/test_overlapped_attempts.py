@@ -10,7 +10,7 @@ pytestmark = REPRODUCTION
 
 @pytest.mark.parametrize("first", ["hangs", "polls", "works"])
 def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(overlapping, first):
-    """A first attempt that polls for ever looks like one that works, which alone can remove its scratch folder."""
+    """A first attempt that only waits is stopped, but not at once, since it alone can remove its scratch folder."""
     program, _ = overlapping(
         """
         import threading
@@ -37,7 +37,7 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
         if CASE == "works":
             tenure.wait([paths], timeout=12)
             (SIGNS / "finish").touch()
-        ready, _ = tenure.wait([paths], timeout=15 if CASE == "polls" else 70)
+        ready, _ = tenure.wait([paths], timeout=70)
         print(tenure.get(paths) if ready else "timeout")
         """,
         first,
@@ -46,6 +46,23 @@ def test_with_default_options_a_task_ends_after_its_second_attempt_has_raised(ov
     assert outcome == "paths"
 
 
-OPEN_CASES = {
-    "test_with_default_options_a_task_ends_after_its_second_attempt_has_raised[polls]": "R112?",
-}
+@pytest.mark.parametrize("case", ["sleeps-raises", "polls-writes"])
+def test_a_sound_first_attempt_that_waits_for_long_is_not_stopped_after_a_pause(overlapping, case):
+    """The second attempt raises, or is ended for its write."""
+    program, _ = overlapping(
+        """
+        @tenure.remote
+        def simulate():
+            attempt = begin()
+            open(SIGNS / "output", "x" if "raises" in CASE else "w").close()
+            for pause in [35] if "sleeps" in CASE else [0.1] * 350:
+                time.sleep(pause if attempt == 1 else 0)
+            return attempt
+
+        attempt = simulate.remote()
+        await_both_nodes()
+        print(tenure.get(attempt))
+        """,
+        case,
+    )
+    assert program.succeed().strip() == "1"

@@ -55,8 +55,8 @@ pub enum Event {
     },
     /// A signal has stopped the worker for this long, which is a second or more. It is repeated while that lasts.
     Frozen(ProcessId, Duration),
-    /// Neither the worker nor any of its subprocesses has run at all for this long. It is repeated while that lasts.
-    Stalled(ProcessId, Duration),
+    /// The worker and its subprocesses have only waited for this long. It is repeated while that lasts.
+    Stalled(ProcessId, Duration, crate::IdleWait),
     /// The machine is nearly out of memory. These are the bytes of each worker, with its subprocesses.
     MemoryLow(Vec<(ProcessId, u64)>),
 

@@ -14,7 +14,9 @@ use super::{Runner, time_limits};
 use crate::context::Context;
 use crate::signal::{KillReason, Signal, SlotId};
 use crate::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
-use crate::{BackupRule, Caller, Message, OwnerId, ProcessId, RunState, TaskId, TaskSeq, Time, Warning};
+use crate::{
+    BackupRule, Caller, IdleWait, Message, OwnerId, ProcessId, RunState, TaskId, TaskSeq, Time, Warning,
+};
 
 const PARENTS_REMEMBERED: usize = 1024;
 
@@ -83,24 +85,24 @@ impl Runner {
         stoppable.map(move |worker| (worker.id, now - worker.since))
     }
 
-    pub fn on_stalled(&mut self, process: ProcessId, span: Duration, cx: &mut Context) {
+    pub fn on_stalled(&mut self, process: ProcessId, span: Duration, wait: IdleWait, cx: &mut Context) {
         let Some(worker) = self.pool.get(process) else { return };
         let Some(id) = self.stoppable(worker, cx.now) else { return };
         let (slot, span) = (self.slots.slot(id), span.min(cx.now - worker.since.max(worker.resumed)));
-        if slot.stall_limit.is_some_and(|limit| span >= limit) {
+        if slot.stall_limit.is_some_and(|(limit, of)| span >= limit && wait == of) {
             let (task, seconds) = (slot.template.name.clone(), span.as_secs() as u32);
             let warning = Warning::Hung { task, node: cx.me.node, seconds };
             cx.send(slot.template.job.id.driver(), Message::Warn(warning));
             cx.signal(Signal::Kill(process, KillReason::Stopped));
         } else if span >= STALL_PATIENCE {
-            let state = RunState::Stalled { for_ms: span.as_millis().try_into().unwrap_or(u32::MAX) };
+            let state = RunState::Stalled { for_ms: span.as_millis().try_into().unwrap_or(u32::MAX), wait };
             cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state });
         }
     }
 
-    pub(super) fn limit_stall(&mut self, id: SlotId, for_ms: u32) {
+    pub(super) fn limit_stall(&mut self, id: SlotId, for_ms: u32, wait: IdleWait) {
         if self.slots.get(id).is_some() {
-            self.slots.slot(id).stall_limit = Some(Duration::from_millis(for_ms.into()));
+            self.slots.slot(id).stall_limit = Some((Duration::from_millis(for_ms.into()), wait));
         }
     }
 

@@ -286,8 +286,19 @@ pub enum RunState {
     Waiting,
     /// It has submitted a task, or is a backup attempt that was about to. So its task must have no backup.
     Submitting,
-    /// Neither its worker nor any subprocess has run at all for this long. It is repeated while that lasts.
-    Stalled { for_ms: u32 },
+    /// It has only waited for this long. This is repeated while that lasts.
+    Stalled { for_ms: u32, wait: IdleWait },
+}
+
+/// How a worker and its subprocesses spend the time in which they do no work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IdleWait {
+    /// None of their threads has run at all.
+    Blocked,
+    /// The same, but one is in a sleep, which will end by itself.
+    Sleeping,
+    /// They wake now and then, and use next to no CPU.
+    Polling,
 }
 
 /// What a submitter cannot work out for itself about a runner.
@@ -597,6 +608,7 @@ pub enum Stop {
     /// If it is found again to have stalled for this long, its worker is killed and it is handed back.
     IfStalled {
         for_ms: u32,
+        wait: IdleWait,
     },
 }
 

@@ -5,6 +5,8 @@
 //!
 //! Nor has it while a subprocess that this task started is outside its process group. That one would outlive the kill,
 //! beside the next attempt.
+//!
+//! A worker that wakes but uses next to no CPU is reported as polling, which is far weaker evidence of a hang.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -15,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use tenure_core::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
-use tenure_core::{Event, ProcessId};
+use tenure_core::{Event, IdleWait, ProcessId};
 use tokio::sync::oneshot;
 
 use super::usage;
@@ -31,6 +33,10 @@ const LONGEST_GAP: Duration = STALL_CHECK_EVERY.saturating_mul(2);
 
 /// A node hears that a task has begun a little after it has, so a subprocess of that task may seem older by this much.
 const START_MARGIN: Duration = Duration::from_secs(1);
+
+/// A worker polls if it uses less than this share of a CPU, besides two ticks of the kernel's count.
+const POLLING_SHARE: f64 = 0.02;
+const TWO_TICKS: Duration = Duration::from_millis(20);
 
 type Readings = FxHashMap<ProcessId, Reading>;
 
@@ -51,6 +57,9 @@ struct Reading {
     still_for: Duration,
     /// The time up to which `still_for` has been counted.
     counted_to: Instant,
+    is_sleeping: bool,
+    /// For how long it has used too little CPU to be working, and how much it had used before that.
+    idle: Option<(Duration, Duration)>,
 }
 
 impl StallWatch {
@@ -88,12 +97,20 @@ impl StallWatch {
         (self.reading, self.readings) = (None, readings.unwrap_or_default());
         let pauses = self.readings.values().filter_map(Reading::next_check_after);
         self.next_check = pauses.map(|pause| now + pause).fold(self.next_check, Instant::min);
-        let stalled = self.readings.iter().filter(|(_, reading)| !reading.stall().is_zero());
-        events.extend(stalled.map(|(&process, reading)| Event::Stalled(process, reading.stall())));
+        events.extend(self.readings.iter().filter_map(|(&process, reading)| reading.report(process)));
     }
 }
 
 impl Reading {
+    fn report(&self, process: ProcessId) -> Option<Event> {
+        let (span, wait) = match self.still_for {
+            Duration::ZERO => (self.idle?.0.saturating_sub(MARGIN), IdleWait::Polling),
+            _ if self.is_sleeping => (self.stall(), IdleWait::Sleeping),
+            _ => (self.stall(), IdleWait::Blocked),
+        };
+        (!span.is_zero()).then_some(Event::Stalled(process, span, wait))
+    }
+
     fn stall(&self) -> Duration {
         self.still_for.saturating_sub(MARGIN)
     }
@@ -110,7 +127,16 @@ fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl F
     let began = clock();
     let first = |pid, task_age| {
         let own = fingerprint([pid])?;
-        Some(Reading { pid, task_age, own, subprocesses: None, still_for: Duration::ZERO, counted_to: began })
+        Some(Reading {
+            pid,
+            task_age,
+            own,
+            subprocesses: None,
+            still_for: Duration::ZERO,
+            counted_to: began,
+            is_sleeping: false,
+            idle: None,
+        })
     };
     let mut readings: Readings =
         watched.iter().filter_map(|&(process, pid, age)| Some((process, first(pid, age)?))).collect();
@@ -130,6 +156,8 @@ fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl F
             continue;
         }
         reading.subprocesses = fingerprint(family.iter().map(usage::Process::pid));
+        reading.is_sleeping = family.iter().map(usage::Process::pid).chain([reading.pid]).any(is_sleeping);
+        reading.idle = usage::cpu_time(reading.pid, family).map(|cpu| idle(before.get(process), cpu, began));
         let is_same =
             |it: &&Reading| reading.subprocesses.is_some() && reading.subprocesses == it.subprocesses;
         match same_as_before(process, reading).filter(is_same) {
@@ -138,6 +166,21 @@ fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl F
         }
     }
     readings
+}
+
+/// [`Reading::idle`], for a worker that has used so much `cpu` by `now`.
+fn idle(before: Option<&Reading>, cpu: Duration, now: Instant) -> (Duration, Duration) {
+    let Some(&Reading { idle: Some((span, cpu_before)), counted_to, .. }) = before else {
+        return (Duration::ZERO, cpu);
+    };
+    let span = span + LONGEST_GAP.min(now - counted_to);
+    let is_idle = cpu.abs_diff(cpu_before) <= span.mul_f64(POLLING_SHARE) + TWO_TICKS;
+    if is_idle { (span, cpu_before) } else { (Duration::ZERO, cpu) }
+}
+
+/// Whether a process's first thread is in a system call that only lets time pass.
+fn is_sleeping(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/wchan")).is_ok_and(|waits_in| waits_in.contains("nanosleep"))
 }
 
 /// A number that changes whenever a thread of one of these processes runs, begins or ends.

@@ -27,6 +27,8 @@ pub struct Process {
     group: u32,
     /// Tells it from a later process with the same pid.
     start_ticks: u64,
+    /// With that of the children which it has reaped.
+    cpu_ticks: u64,
 }
 
 /// The usage of each of these workers, by its pid. It may block for long.
@@ -53,6 +55,12 @@ pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
     found
 }
 
+/// The CPU time that a worker and its subprocesses have used. `None` once the worker has exited.
+pub fn cpu_time(worker: u32, subprocesses: &[Process]) -> Option<Duration> {
+    let ticks = Process::read(worker)?.cpu_ticks + subprocesses.iter().map(|it| it.cpu_ticks).sum::<u64>();
+    Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
+}
+
 /// Forked processes share pages, which must count once. That is slow to work out, so a lone worker is spared it.
 fn total_bytes(worker: u32, subprocesses: &[Process]) -> Option<u64> {
     if subprocesses.is_empty() {
@@ -75,7 +83,8 @@ impl Process {
             return None;
         }
         let (parent, group) = (field(4)?.parse().ok()?, field(5)?.parse().ok()?);
-        Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()? })
+        let cpu_ticks = (14..=17).map(|number| field(number)?.parse::<u64>().ok()).sum::<Option<_>>()?;
+        Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()?, cpu_ticks })
     }
 
     pub fn pid(&self) -> u32 {

@@ -2,14 +2,18 @@
 //!
 //! A task that waits on purpose looks the same as one on a sick machine. So the stall must be far longer than any whole
 //! run of its function, and there must be a sound node to go to. If it stalls there too, it is probably meant to.
+//!
+//! An attempt that has lived through its node's silence may await an answer that was lost meanwhile. If no confined attempt can
+//! finish in its place, it is stopped on less evidence, so that the silence looks like a crash.
 
 use std::time::Duration;
 
+use super::overlaps;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::Phase;
 use crate::services::Services;
 use crate::timing::STALL_PATIENCE;
-use crate::{AttemptId, Message, NodeId, Stop, TaskSeq};
+use crate::{AttemptId, IdleWait, Message, NodeId, Stop, TaskSeq};
 
 /// A task's limit grows by this factor with each node on which it has stalled: 20 s, 10 minutes, 5 hours.
 const LIMIT_GROWTH: u32 = 30;
@@ -20,6 +24,7 @@ pub(in crate::owner) fn on_stalled(
     runner: NodeId,
     attempt: AttemptId,
     for_ms: u32,
+    wait: IdleWait,
     Services { cx, placement, .. }: &mut Services,
 ) {
     if state.tasks.phase(seq) != Some(Phase::Placed(runner, attempt))
@@ -32,11 +37,17 @@ pub(in crate::owner) fn on_stalled(
     let growth = LIMIT_GROWTH.saturating_pow(stalled_on.len() as u32);
     let limit = STALL_PATIENCE.saturating_mul(growth).max(placement.policy.far_too_long(&template));
     stalled_on.insert(runner);
-    // It may await an answer that was lost while its node was silent, and no confined attempt can finish in its place.
-    let can_replace = run.is_unconfinable || placement.policy.can_replace(&template, &stalled_on);
+    let may_await_lost_answer = run.is_unconfinable && overlaps::has_overlapped(run, attempt);
+    let is_unusual = placement.policy.can_replace(&template, &stalled_on);
+    let can_replace = match wait {
+        IdleWait::Sleeping => is_unusual,
+        IdleWait::Blocked => is_unusual || may_await_lost_answer,
+        // Many sound tasks poll, so there must also be a failure that the attempt keeps from being reported.
+        IdleWait::Polling => may_await_lost_answer && run.has_failed_confined,
+    };
     if Duration::from_millis(for_ms.into()) >= limit && can_replace {
         run.constrain().stalled_on = stalled_on;
         placement.policy.on_stalled(runner, cx.now);
-        cx.send(runner, Message::Stop { attempt, how: Stop::IfStalled { for_ms } });
+        cx.send(runner, Message::Stop { attempt, how: Stop::IfStalled { for_ms, wait } });
     }
 }

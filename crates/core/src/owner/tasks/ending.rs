@@ -44,6 +44,8 @@ pub(in crate::owner) fn on_ended(
         state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(state, seq, ended.id, &outcome);
         state.tasks.run(seq).is_unconfinable |= matches!(outcome, Outcome::Unconfinable { .. });
+        state.tasks.run(seq).has_failed_confined |=
+            matches!(outcome, Outcome::Unconfinable { has_failed: true });
     } else if ended.is_void {
         services.placement.give_up((ended.task, ended.id), &mut services.cx);
     } else {

@@ -138,6 +138,8 @@ pub(super) struct Run {
     pub confined: Vec<AttemptId>,
     /// One of them has failed, so it waits until it can run alone.
     pub is_unconfinable: bool,
+    /// That one raised or crashed by itself, and was not ended by its confinement.
+    pub has_failed_confined: bool,
     /// While it stays in this phase, it waits for its earlier attempts.
     pub held_back_in: Option<Phase>,
     /// If it fails, the driver need not be warned that nobody read the failure.
@@ -499,6 +501,7 @@ impl Tasks {
             longest_out: Duration::ZERO,
             confined: Vec::new(),
             is_unconfinable: false,
+            has_failed_confined: false,
             held_back_in: None,
             is_acknowledged: false,
             is_shelved: false,

@@ -285,7 +285,7 @@ impl Thread {
             Step::Stall { ref runs, span } if runs.contains(&earlier_runs) => {
                 client.stall = scene.env.now()..scene.env.now() + span;
                 for so_far in (1..).map(|checks| checks * STALL_CHECK_EVERY).take_while(|&it| it < span) {
-                    let event = Event::Stalled(client.id.process, so_far);
+                    let event = Event::Stalled(client.id.process, so_far, tenure_core::IdleWait::Blocked);
                     scene.env.agenda.after(so_far, Action::Tell(client.id.node, event));
                 }
                 self.set_alarm(Some(span), scene.env)
