@@ -18,7 +18,7 @@ Unless a row has a figure or a seed, its option was rejected by reasoning and wa
 | | A length for each attempt in each answer. | Costs a word for each task twice a second, and each level loses up to 0.5 s, so a deep chain has none left. |
 | | **Each level has 1.15 s less, and an answer lists only the children of stale parents.** | Chosen. It lists nothing while all is well. The proof holds for 12 levels. |
 | What happens to the children of an attempt that has returned, when its lease ends? | Cancel them. | The value may have been accepted, and a live owner's handle would then read as cancelled. |
-| | **Hold them until the submitter says `GiveUp` or grants a lease.** | Chosen. If the submitter is dead they run on, unless a sweep names their ancestor, since promise 5 comes first. |
+| | **Hold them until the submitter says `GiveUp` or grants a lease.** | Chosen. If the submitter is dead or silent, [the driver decides](orphans.md), which mended the three overlaps among the seeds below. |
 | When may a killed node's task run again? | At the verdict, as in the trial. | Its child on a paused node runs on. This is now a planted bug. |
 | | After the lease. | A kill would cost 25 s and not 0.1 s. |
 | | **After a sweep of all nodes, unless the lease said that there were no children.** | Chosen. |

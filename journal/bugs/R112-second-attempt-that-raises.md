@@ -1,4 +1,4 @@
-# R112: A task fails for good if its second attempt raises because of the first (open)
+# R112: A task fails for good if its second attempt raises because of the first
 
 Found by a tester, in the review of fb957a63.
 
@@ -53,3 +53,5 @@ The first needs its attempt to be stopped. The second needs it to go on, since o
 
 **The simulator's seeds still fail** (9513177, 9517984, 9521046 and 9526861). In each, the task waits up to 8 s for an attempt on a silent node, as the guide says, and `NoStarvation` allows 5 s.
 A wait of 4 s was built and undone. All four seeds passed with it, but a task whose first attempt held its lock through a pause of 5 s failed for good, and is right with 8 s.
+
+**Closed** under leases: [a first attempt that only polls is now stopped](../orphans.md#a-first-attempt-that-waits-after-its-confined-twin-has-failed-r112). One with `backup=False` has asked never to be.

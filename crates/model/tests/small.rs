@@ -31,3 +31,11 @@ fn a_handle_that_was_handed_on_outlives_any_node() {
 fn an_abandoned_attempt_keeps_its_cover() {
     check("suspect", &[Trouble::Suspicion]);
 }
+
+#[test]
+fn no_two_attempts_write_one_file_through_a_cut_or_a_stall() {
+    for trouble in [Trouble::Cut, Trouble::Stall] {
+        check("file", &[trouble]);
+        check("no-file", &[trouble]);
+    }
+}

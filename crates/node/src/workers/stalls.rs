@@ -143,7 +143,9 @@ fn read(watched: &[(ProcessId, u32, Duration)], before: &Readings, clock: impl F
     let same_as_before =
         |process: &ProcessId, now: &Reading| before.get(process).filter(|it| it.own == now.own);
     let may_be_still = |(process, now): &(&ProcessId, &mut Reading)| {
-        same_as_before(process, now).is_some() || !is_in(now.pid, 'R')
+        // On a busy machine, a worker that polls is often found waiting for a CPU.
+        let was_idle = before.get(process).and_then(|it| it.idle).is_some_and(|(span, _)| !span.is_zero());
+        same_as_before(process, now).is_some() || was_idle || !is_in(now.pid, 'R')
     };
     let still: Vec<_> = readings.iter_mut().filter(may_be_still).collect();
     let pids: Vec<_> = still.iter().map(|(_, reading)| reading.pid).collect();

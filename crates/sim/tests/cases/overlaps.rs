@@ -222,7 +222,8 @@ fn an_orphans_child_never_runs_again_once_an_ancestor_has() {
         let slow = Task { steps: [&ancestor(false).steps[..], &[sleep(90.0)]].concat().into(), ..task([]) };
         job(slow, cut_off(&[3, 4], seconds).into_iter().chain([crash(1, Manner::Silent), NO_HEAD])).check(
             |report| {
-                saw(report, "task: run again", 1..=1);
+                // Both are the top task's: one that is confined, and then an ordinary one.
+                saw(report, "task: run again", 2..=2);
                 assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
             },
         );
