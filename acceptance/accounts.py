@@ -176,21 +176,31 @@ class Firm(Cluster):
         return self.drivers.submit(drive, self.address, account, job, *arguments)
 
     def cpu_seconds(self) -> dict[int, float]:
-        """Of each of the nodes' processes."""
+        """Of each of the nodes' processes, with its children that have ended."""
         seconds = {}
         for process in (process for node in self.nodes for process in node.processes()):
             with contextlib.suppress(psutil.NoSuchProcess):
-                seconds[process.pid] = sum(process.cpu_times()[:2])
+                seconds[process.pid] = sum(process.cpu_times()[:4])
         return seconds
 
-    def workers_cpus_during(self, wait: Callable[[], Any]) -> tuple[Any, float]:
-        """Returns what `wait` does, and how many CPUs the workers used meanwhile."""
-        start, before = time.monotonic(), self.cpu_seconds()
-        result, nodes = wait(), {node.process.pid for node in self.nodes}
-        used = sum(
-            after - before.get(pid, 0) for pid, after in self.cpu_seconds().items() if pid not in nodes
-        )
-        return result, used / (time.monotonic() - start)
+    def seconds_by_use(self) -> dict[str, float]:
+        """How the nodes' cores have been used so far."""
+        cores, times = sorted(os.sched_getaffinity(0))[: 2 * len(self.nodes)], psutil.cpu_times(percpu=True)
+        nodes = sum(sum(psutil.Process(node.process.pid).cpu_times()[:2]) for node in self.nodes)
+        children = sum(sum(child.cpu_times()[:2]) for child in psutil.Process().children())
+        seconds = {
+            "workers": sum(self.cpu_seconds().values()) - nodes,
+            "nodes": nodes,
+            "head_and_drivers": children - nodes,
+            "idle": sum(times[core].idle + times[core].iowait for core in cores),
+        }
+        return seconds | {"other_programs": len(cores) * time.monotonic() - sum(seconds.values())}
+
+    def cpus_during(self, wait: Callable[[], Any]) -> tuple[Any, dict[str, float]]:
+        """Returns what `wait` does, and how many CPUs went to each use meanwhile."""
+        start, before = time.monotonic(), self.seconds_by_use()
+        result, seconds = wait(), time.monotonic() - start
+        return result, {use: (it - before[use]) / seconds for use, it in self.seconds_by_use().items()}
 
 
 def mean_cpus(log: Path, start: float, seconds: float) -> float:
@@ -246,15 +256,18 @@ def urgent(firm: Firm, options: argparse.Namespace) -> Figures:
     idle = firm.start("what-if", service, seconds, 4 * cpus).result()
     batch = firm.start("rates", long_tasks, cpus * int(seconds / 2 + 8), 2, log, False)
     time.sleep(3)
-    _, cpus_alone = firm.workers_cpus_during(lambda: time.sleep(10))
-    beside, cpus_of_both = firm.workers_cpus_during(firm.start("what-if", service, seconds, 4 * cpus).result)
+    _, cpus_alone = firm.cpus_during(lambda: time.sleep(10))
+    beside, cpus_of_both = firm.cpus_during(firm.start("what-if", service, seconds, 4 * cpus).result)
     assert not batch.done()
     batch.result()
+    gains = {
+        use: round((cpus_of_both[use] - it) / cpus_alone["workers"], 3) for use, it in cpus_alone.items()
+    }
     quantiles = {"idle_ms": idle, "beside_ms": beside}
     return {
         name: {f"p{at}": round(1000 * sorted(times)[at * (len(times) - 1) // 100], 1) for at in (50, 99, 100)}
         for name, times in quantiles.items()
-    } | {"bursts": len(beside), "batch_loss": round(1 - cpus_of_both / cpus_alone, 3)}
+    } | {"bursts": len(beside), "batch_loss": -gains.pop("workers"), "lost_to": gains}
 
 
 def shares(firm: Firm, options: argparse.Namespace) -> Figures:
