@@ -15,7 +15,7 @@ Two spinning processes on one core, one at the workers' niceness of 5:
 |---|---|---|
 | niceness 19 | 95.7% | |
 | `SCHED_IDLE` | 98.9% | **Chosen.** The kernel also takes such a CPU for idle when it places a thread that wakes. |
-| `cpu.weight` | not measured | **Not built.** The test machine's CPU controller is bound to cgroup v1, so there is no `cpu.weight` to delegate. |
+| `cpu.weight` | not measured | Used only by a node that could not leave the idle class. [It was slower](#where-the-batchs-loss-goes). |
 
 An ordinary user gets `EPERM` on leaving the idle class, unless `RLIMIT_NICE` allows its niceness. The node tries that once on a thread
 of its own, and the systemd unit sets the limit. Without it, replacing every worker that has yielded would make a batch import again after
@@ -57,21 +57,35 @@ tenth under, so it is a fortieth while accounts compete.
 | Production's share of the CPU time on a full fleet, in its first three seconds | 90% by the third | 85%, 99%, 99%. Loaded: 72%, 89%, 86%, and without `CAP_SYS_NICE` 72%, 87%, 93%. |
 | Its time, against its time alone | 1.15 | 1.05. Loaded: 0.66 and 1.22, where the time alone was 1.7 to 2.3 times the usual. No other task ran twice. |
 | The slowest 1% of bursts of 16 tasks of 3 ms, beside a batch, and idle | 100 ms more | 28 ms and 25. Loaded: 42 and 32, then 44 and 66. |
-| What the batch loses beyond the service's CPU time | 5% | **Not met in any run.** See below. |
+| What the batch loses beyond the service's CPU time | 5% | 4.1% in one run. See below. |
 | 16 CPUs between six drivers, one driver, and a double share that workers submit, over any 10 s | 4, 4 and 8 | 3.91 to 3.95, 3.92 to 3.96, 7.83 to 7.87 |
 | A cap of 6 for four jobs, with a head and then with none | within 10% | 5.92, and 5.90 to 5.91 |
 | 2,000 simulated nodes: accounts of 200 drivers, of one, and of ten with a double share | within 10% | 0.997 to 1.007 of their shares |
 | The same, with caps of 500 and 50 for 100 drivers, and with no head | within 10% | 0.996 to 1.000, and never above |
 
-The batch's loss was first taken from its total time, less 3 ms for each urgent task: 9.6%, and 16% loaded. That also counts an uneven last
-round of its 2 s tasks, up to 7%, and the service's driver. The benchmark now compares the workers' CPU time, which has only been run loaded: 36%.
-The likely cause is that the kernel moves other programs' threads to a CPU that runs only the idle class. That has not been confirmed, and the figure needs
-a quiet machine.
-
 Across two environments on one core, production had 96% of the two tasks' CPU time. With no policy, an empty task cost the driver's
 node 15.0 to 19.9 µs of CPU, against 15.5 to 21.7 before (five loaded runs each), so a change of under a fifth would not have shown.
 
 The simulated fleet's tasks all come from drivers, and there a starved task takes no longer.
+
+## Where the batch's loss goes
+
+The first two figures were faults of the benchmark. The first, 9.6%, came from the batch's total time, and so counted an uneven last round of its 2 s tasks.
+The second compared the workers' CPU time, and gave 16% on quiet cores and 36% on busy ones. It read that time after the service had ended, when the service's
+workers had exited, so all their work counted as lost. The benchmark now includes ended children, and says where the rest went.
+
+These are single runs of 15 s, with the head and the drivers on the nodes' four cores, while the machine's other cores were busy.
+
+| How workers yield | The batch's loss | To the nodes | To the head and drivers | Idle | A burst's median and slowest 1%, ms |
+|---|---|---|---|---|---|
+| **The idle class** | 4.1% | 1.9% | 1.5% | 0.5% | 23 and 31 |
+| A control group of the least weight | 6.0% | 1.4% | 1.1% | 3.5% | 30 and 39 |
+
+On an idle cluster a burst took 20 ms, and 26 for the slowest 1%. So the loss is mostly the runtime's own work for tasks of 3 ms.
+
+We had expected the group to win. The likely reason that it lost is that the kernel places a waking thread on a CPU that runs only the idle class, but takes a CPU
+that runs a light group for busy. The group's advantage is that leaving it needs no privilege, so it is kept for nodes that lack one.
+The test machine's CPU controller is of version 1, so the group was run with `cpu.shares`. The three writes for version 2 have not been run.
 
 ## Chains that starved within a job
 

@@ -4,6 +4,7 @@ Tasks wait at gates, so each test shows an order or an outcome. `acceptance/acco
 """
 
 import os
+import re
 import resource
 import time
 from pathlib import Path
@@ -36,22 +37,21 @@ def holding(gate, count=1, **options):
 
 # Running beside
 
+MODEL_WITH_A_SOLVER = """
+    @tenure.remote(max_retries=0)
+    def model():
+        threading.Thread(target=hold, args=["thread"], daemon=True).start()
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as solver:
+            note("solver", solver.pid)
+            return hold("research")
+
+    print(tenure.get(model.remote()))
+    """
+
 
 def test_a_task_yields_with_its_threads_and_subprocesses_and_loses_no_work(firm, trace):
     firm.start()
-    research = firm.job(
-        """
-        @tenure.remote(max_retries=0)
-        def model():
-            threading.Thread(target=hold, args=["thread"], daemon=True).start()
-            with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as solver:
-                note("solver", solver.pid)
-                return hold("research")
-
-        print(tenure.get(model.remote()))
-        """,
-        account="research",
-    )
+    research = firm.job(MODEL_WITH_A_SOLVER, account="research")
     pids = [trace.wait_for("research").pid, trace.wait_for("solver").pid]
     production = firm.job(holding("production"), account="production")
     assert classes(trace.wait_for("production").pid) == {os.SCHED_OTHER}
@@ -61,6 +61,39 @@ def test_a_task_yields_with_its_threads_and_subprocesses_and_loses_no_work(firm,
     production.succeed()
     if os.geteuid() == 0 or resource.getrlimit(resource.RLIMIT_NICE)[0] >= 15:
         eventually(lambda: all(classes(pid) == {os.SCHED_OTHER} for pid in pids), "them to be restored")
+    trace.open("research")
+    assert research.succeed() == "research\n"
+    assert trace.count("research") == 1
+
+
+@pytest.fixture
+def delegated_group():
+    """Beneath this process's own, and marked as systemd does."""
+    own = re.search(r":cpu(?:,\w+)?:/(.*)", Path("/proc/self/cgroup").read_text())
+    if own is None or os.geteuid() or not os.access(parent := Path("/sys/fs/cgroup/cpu", own[1]), os.W_OK):
+        pytest.skip("it needs root, and a writable CPU controller of version 1")
+    (group := parent / f"tenure-test-{os.getpid()}").mkdir()
+    os.setxattr(group, "user.delegate", b"1")
+    yield group
+    for folder in [*group.glob("tenure-yielding-*"), group]:
+        eventually(lambda it=folder: not (it / "tasks").read_text(), "the node's processes to end")
+        folder.rmdir()
+
+
+def test_an_unprivileged_node_has_tasks_yield_by_a_delegated_groups_weight(delegated_group, firm, trace):
+    enter = ["sh", "-c", f'echo $$ > {delegated_group}/cgroup.procs && exec "$@"', "sh"]
+    firm.start(prefix=[*enter, "prlimit", "--nice=0", "setpriv", "--bounding-set=-sys_nice"])
+    (light,) = delegated_group.glob("tenure-yielding-*")
+    research = firm.job(MODEL_WITH_A_SOLVER, account="research")
+    pids = {trace.wait_for("research").pid, trace.wait_for("solver").pid}
+    production = firm.job(holding("production"), account="production")
+    trace.wait_for("production")
+    eventually(lambda: set(map(int, (light / "cgroup.procs").read_text().split())) == pids, "them to yield")
+    assert (light / "cpu.shares").read_text() == "2\n"
+    assert all(classes(pid) == {os.SCHED_OTHER} for pid in pids)
+    trace.open("production")
+    production.succeed()
+    eventually(lambda: not (light / "tasks").read_text(), "them to be restored")
     trace.open("research")
     assert research.succeed() == "research\n"
     assert trace.count("research") == 1

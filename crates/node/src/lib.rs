@@ -11,6 +11,7 @@
 mod agent;
 mod alarm;
 mod calendar;
+mod control_groups;
 mod disk;
 mod disk_watch;
 mod driver;

@@ -5,6 +5,8 @@ use std::{fs, io};
 
 use tenure_core::MemoryReading;
 
+use crate::control_groups::{MOUNT, memberships, own_group};
+
 #[derive(Debug)]
 pub struct Memory {
     /// Those with a limit.
@@ -51,9 +53,8 @@ const LAYOUTS: [Layout; 2] = [
 
 impl Memory {
     pub fn discover() -> Self {
-        let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
         let machine_bytes = machine().map_or(u64::MAX, |reading| reading.total_bytes);
-        Self::within(Path::new("/sys/fs/cgroup"), &memberships, machine_bytes)
+        Self::within(Path::new(MOUNT), &memberships(), machine_bytes)
     }
 
     fn within(mount: &Path, memberships: &str, machine_bytes: u64) -> Self {
@@ -141,11 +142,8 @@ fn machine() -> Option<MemoryReading> {
 /// A limit may be on any ancestor. In a container only the top one is mounted, which this finds too.
 fn enclosing_groups(mount: &Path, memberships: &str) -> Vec<Group> {
     let mut groups = Vec::new();
-    for line in memberships.lines() {
-        let [_, controllers, path] = line.splitn(3, ':').collect::<Vec<_>>()[..] else { continue };
-        let is_named = |layout: &&Layout| controllers.split(',').any(|name| name == layout.controller);
-        let Some(layout) = LAYOUTS.iter().find(is_named) else { continue };
-        for ancestor in Path::new(path.trim_start_matches('/')).ancestors() {
+    for layout in &LAYOUTS {
+        for ancestor in own_group(memberships, layout.controller).into_iter().flat_map(Path::ancestors) {
             groups.push(Group { path: mount.join(layout.controller).join(ancestor), layout });
         }
     }

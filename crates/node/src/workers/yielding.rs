@@ -2,8 +2,10 @@
 //!
 //! Such a thread gets about 1% of a CPU that another worker wants, and loses it as soon as that one wakes. Unlike SIGSTOP,
 //! this interrupts no system call. It counts only within a session, and `sessions` does the rest.
+//!
+//! A node that could not take a worker out of that class again uses a control group instead, if it has been delegated one.
 
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 use std::{fs, mem};
@@ -11,6 +13,7 @@ use std::{fs, mem};
 use rustc_hash::FxHashMap;
 use tenure_store::set_idle_class;
 
+use super::light_group::LightGroup;
 use super::sessions::{NiceSessions, session_of};
 use super::usage;
 use crate::wire::WORKER_NICENESS;
@@ -19,6 +22,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Yielding {
+    group: Option<Arc<LightGroup>>,
     /// To the thread that sees to subprocesses and sessions, which would take too long for the node's own.
     orders: Option<mpsc::Sender<Order>>,
     /// The workers that were last seen to pre-empt others, and when.
@@ -35,8 +39,20 @@ enum Order {
 }
 
 impl Yielding {
+    /// The group is the second choice, since the kernel then spreads a burst over the CPUs more slowly (journal/accounts.md).
+    pub fn choose_method() -> Self {
+        let group = if can_leave_idle_class() { None } else { LightGroup::create() };
+        Self { group: group.map(Arc::new), ..Self::default() }
+    }
+
+    pub fn can_be_undone(&self) -> bool {
+        self.group.is_some() || can_leave_idle_class()
+    }
+
     pub fn set(&mut self, worker: u32, yields: bool) {
-        set_threads(worker, yields);
+        if self.group.is_none() {
+            set_threads(worker, yields);
+        }
         self.send(Order::Set { worker, yields });
     }
 
@@ -56,7 +72,11 @@ impl Yielding {
     fn send(&mut self, order: Order) {
         let orders = self.orders.get_or_insert_with(|| {
             let (orders, taken) = mpsc::channel();
-            let _ = thread::Builder::new().name("tenure-yielding".into()).spawn(move || serve(&taken));
+            let group = self.group.as_ref().map(Arc::downgrade);
+            let _ = thread::Builder::new().name("tenure-yielding".into()).spawn(move || match group {
+                Some(group) => serve_by_group(&taken, &group),
+                None => serve_by_class(&taken),
+            });
             orders
         });
         // The thread could not be started. The next order tries again.
@@ -67,7 +87,7 @@ impl Yielding {
 }
 
 /// Whether this process may take a worker out of that class again. That needs `CAP_SYS_NICE`, or a high enough `RLIMIT_NICE`.
-pub fn can_undo_yielding() -> bool {
+fn can_leave_idle_class() -> bool {
     let trial = thread::Builder::new().spawn(|| {
         let _ = rustix::process::nice(WORKER_NICENESS);
         set_idle_class(0, true).and_then(|()| set_idle_class(0, false)).is_ok()
@@ -75,7 +95,21 @@ pub fn can_undo_yielding() -> bool {
     trial.is_ok_and(|trial| trial.join().unwrap_or(false))
 }
 
-fn serve(orders: &mpsc::Receiver<Order>) {
+/// The reference is weak, so that the node has removed the group by the time that it exits.
+fn serve_by_group(orders: &mpsc::Receiver<Order>, group: &Weak<LightGroup>) {
+    while let Ok(first) = orders.recv()
+        && let Some(group) = group.upgrade()
+    {
+        let change =
+            |order| if let Order::Set { worker, yields } = order { Some((worker, yields)) } else { None };
+        let changes: FxHashMap<_, _> =
+            [first].into_iter().chain(orders.try_iter()).filter_map(change).collect();
+        changes.iter().for_each(|(&worker, &yields)| group.set(worker, yields));
+        set_subprocesses(&changes, |pid, yields| group.set(pid, yields));
+    }
+}
+
+fn serve_by_class(orders: &mpsc::Receiver<Order>) {
     // Each yielding worker, with its subprocesses.
     let mut yielding = FxHashMap::<u32, Vec<u32>>::default();
     let (mut favoured, mut nice, mut pause) = (Vec::new(), NiceSessions::default(), Duration::MAX);
@@ -93,8 +127,10 @@ fn serve(orders: &mpsc::Receiver<Order>) {
                 }
             }
         }
-        set_subprocesses(&changes, &mut yielding);
-        yielding.retain(|worker, _| fs::exists(format!("/proc/{worker}")).unwrap_or(false));
+        yielding.extend(set_subprocesses(&changes, set_threads));
+        yielding.retain(|worker, _| {
+            changes.get(worker) != Some(&false) && fs::exists(format!("/proc/{worker}")).unwrap_or(false)
+        });
         let processes =
             yielding.iter().flat_map(|(worker, subprocesses)| subprocesses.iter().chain([worker]));
         let sessions = processes.filter_map(|&pid| Some((session_of(pid)?, pid)));
@@ -109,17 +145,17 @@ fn serve(orders: &mpsc::Receiver<Order>) {
     }
 }
 
-fn set_subprocesses(changes: &FxHashMap<u32, bool>, yielding: &mut FxHashMap<u32, Vec<u32>>) {
+/// Returns the subprocesses of each of these workers.
+fn set_subprocesses(changes: &FxHashMap<u32, bool>, set: impl Fn(u32, bool)) -> Vec<(u32, Vec<u32>)> {
     if changes.is_empty() {
-        return;
+        return Vec::new();
     }
+    let mut found = Vec::new();
     for (worker, subprocesses) in usage::subprocesses(&changes.keys().copied().collect::<Vec<_>>()) {
-        subprocesses.iter().for_each(|process| set_threads(process.pid(), changes[&worker]));
-        yielding.remove(&worker);
-        yielding.extend(
-            changes[&worker].then(|| (worker, subprocesses.iter().map(usage::Process::pid).collect())),
-        );
+        subprocesses.iter().for_each(|process| set(process.pid(), changes[&worker]));
+        found.push((worker, subprocesses.iter().map(usage::Process::pid).collect()));
     }
+    found
 }
 
 /// New threads and processes inherit the class from the thread that starts them.
