@@ -189,7 +189,11 @@ impl Liveness {
     }
 
     pub fn strike(&mut self, node: NodeId) {
-        self.lives.remove(&node);
+        // A cut can hold up a member's last heartbeats until long after its death.
+        if let Some(life) = self.lives.remove(&node) {
+            self.overload.on_death(&life.peer.address.ip());
+            self.lasting_overload.on_death(&life.peer.address.ip());
+        }
     }
 
     pub fn note_inbound_lag(&mut self, waited: Duration, now: Time) {

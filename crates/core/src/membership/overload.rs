@@ -38,6 +38,11 @@ impl<Peer: Ord> Overload<Peer> {
         self.late.insert(peer, now);
     }
 
+    /// Its late answer did not show that it was alive after all.
+    pub fn on_death(&mut self, peer: &Peer) {
+        self.late.remove(peer);
+    }
+
     /// Call it on every tick. `count_peers` says how many could have answered within the given time.
     pub fn review(&mut self, count_peers: impl FnOnce(Duration) -> usize, now: Time) {
         self.late.retain(|_, at| now - *at < WINDOW);
