@@ -69,7 +69,7 @@ struct Fit {
     needs: Resources,
     unfit_share: f64,
     answering: usize,
-    /// The most that have been live at once.
+    /// The most that have been answering at once. A machine that restarts before its verdict is in the roster twice.
     most_nodes: usize,
     /// When none of them was last seen to be answering.
     all_down_at: Time,
@@ -207,7 +207,7 @@ impl Strikes {
             needs: needs.clone(),
             unfit_share,
             answering,
-            most_nodes: self.fit.most_nodes.max(fitting),
+            most_nodes: self.fit.most_nodes.max(answering),
             all_down_at: if answering == 0 { now } else { self.fit.all_down_at },
         };
     }
