@@ -44,6 +44,8 @@ pub(super) struct Caps {
 #[derive(Clone, Debug, Default)]
 struct Quota {
     cpu: u64,
+    /// What the running tasks hold. They keep it when the quota is lowered.
+    used: u64,
     /// How many of the running and queued attempts need each amount of CPU.
     attempts: BTreeMap<u64, u64>,
     /// The most that they have lately needed in all and singly, and when.
@@ -59,7 +61,12 @@ impl Quota {
         self.attempts.iter().map(|(cpu, count)| cpu * count).sum()
     }
 
+    fn most_in_use(&self) -> u64 {
+        self.cpu.max(self.used)
+    }
+
     fn review(&mut self, used: u64, cpus: u64, now: Time) {
+        self.used = used;
         let needed = self.needed().min(cpus);
         if needed >= self.peak.0 || now - self.peak.2 >= WANTED_FOR {
             self.peak = (needed, self.attempts.keys().next_back().copied().unwrap_or(0), now);
@@ -93,6 +100,11 @@ impl Caps {
         self.accounts.get(account).map(|it| it.cpu)
     }
 
+    /// The most CPU that the account's tasks can be using here.
+    pub fn most_in_use_by(&self, account: &str) -> Option<u64> {
+        self.accounts.get(account).map(Quota::most_in_use)
+    }
+
     /// The account's quota, if its submitters should know that it holds their attempts back.
     pub fn lasting_limit_on(&self, account: &str) -> Option<u64> {
         let quota = self.accounts.get(account)?;
@@ -101,7 +113,7 @@ impl Caps {
 
     /// The CPU that attempts need and may not have.
     pub fn held_back(&self) -> u64 {
-        self.accounts.values().map(|it| it.needed().saturating_sub(it.cpu)).sum()
+        self.accounts.values().map(|it| it.needed().saturating_sub(it.most_in_use())).sum()
     }
 
     pub fn needs_ticks(&self) -> bool {

@@ -120,7 +120,7 @@ impl Classes {
                 *by_account.entry(&class.capped).or_default() += cpu;
             }
         }
-        let limit = |account: &Option<Arc<str>>| self.caps.quota_of(account.as_ref()?);
+        let limit = |account: &Option<Arc<str>>| self.caps.most_in_use_by(account.as_ref()?);
         let taken: u64 =
             by_account.iter().map(|(it, &cpu)| limit(it).map_or(cpu, |most| cpu.min(most))).sum();
         let Some(quota) = lowest.capped.as_ref().and_then(|it| self.caps.lasting_limit_on(it)) else {
