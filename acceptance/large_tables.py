@@ -189,6 +189,36 @@ def many_results(options: Options) -> Outcome:
     )
 
 
+@tenure.remote
+def count_arguments(*values: bytes) -> int:
+    return len(values)
+
+
+@tenure.remote
+def read_all(refs: list[tenure.ObjectRef]) -> int:
+    return len(tenure.get(refs))
+
+
+@case("no node declared dead")
+def many_handles(options: Options) -> Outcome:
+    """One task has a million inputs, and then one reads a list of as many handles. Control: a hundredth."""
+    count = options.scaled(10_000 if options.control else 1_000_000, BATCH)
+    site = Site(nodes=1, cpus=3, store_bytes=GIB)
+    refs = make_results(count, 8)
+    with Probe(echo.remote) as as_inputs:
+        inputs = refs[:1_000_000]
+        assert tenure.get(count_arguments.remote(*inputs)) == len(inputs)
+        time.sleep(2)
+    with Probe(echo.remote) as in_list:
+        assert tenure.get(read_all.remote(refs)) == count
+        time.sleep(8)  # A verdict may follow.
+    dead = site.nodes_declared_dead()
+    return not dead, (
+        f"slowest other call {as_inputs.slowest_s:.2f} s with {len(inputs):,} inputs, "
+        f"{in_list.slowest_s:.2f} s with a list of {count:,}, {dead} nodes declared dead"
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME", help="default: all of\n" + "\n".join(CASES))

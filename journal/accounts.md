@@ -112,3 +112,10 @@ sits out any longer: 1,616 chains ended before, and 1,599 after.
 
 A node whose workers submit for several jobs has one window and one figure of load for each runner. If a capped job's tasks wait on a runner,
 that looks busy to the others, which still send tasks there but recall none for it.
+
+## A quota that cannot be taken back
+
+**A capped task that waited 29 s under cuts.** The head chose the silent runner to give up its part of the cap, again and again, since that one was most in debt. The runner that was to get the part
+had nothing for as long as the cut lasted, while others kept theirs. In the allocator's own test it waited 90 rounds of 100. A runner that has kept too much for 2 s is now left out, and the others take turns
+with the rest: it waits 9 rounds, as with no silence. A runner with long tasks is treated alike. We infer that this was the cause on the real machines, and did not repeat that run.
+Turns are still 5 to 9 s long where there are more runners than CPUs in the cap.

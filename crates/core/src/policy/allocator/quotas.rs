@@ -24,6 +24,10 @@ const TURN_ROUNDS: i64 = 4;
 /// A runner that is owed this many rounds of a task goes before all others. Otherwise a wide task might never start.
 const OVERDUE_ROUNDS: i64 = 8;
 
+/// A runner that has kept more than its target for this long is silent, or has long tasks. The others then take turns with
+/// the rest of the cap. Otherwise whichever was to get that part would have nothing for as long.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+
 /// How much of each node is allocated to each capped account's jobs.
 pub(super) type Allocated = BTreeMap<(NodeId, Arc<str>), u64>;
 
@@ -43,6 +47,8 @@ struct Holder {
     sent: Option<(u64, Time)>,
     /// By how much it has had less than its fair part, summed over the rounds.
     credit: i64,
+    /// Since when it has held more than its target.
+    over_since: Option<Time>,
 }
 
 /// One holder during a division.
@@ -113,8 +119,7 @@ impl Quotas {
             if parts.iter().map(|it| it.holder.reported.usable).sum::<u64>() >= cap {
                 self.saturated.insert(account.clone());
             }
-            set_fair_parts(cap, &mut parts, is_round_over);
-            set_targets(cap, &mut parts);
+            divide(cap, &mut parts, is_round_over, now);
             let mut room = cap.saturating_sub(parts.iter().map(|it| it.holder.held()).sum());
             let quotas = parts.iter_mut().filter_map(|it| Some((it.node, it.next_quota(&mut room, now)?)));
             advice.extend(quotas.map(|(node, quota)| (node, Advice::Quota(account.clone(), quota))));
@@ -162,6 +167,26 @@ fn set_targets(cap: u64, parts: &mut [Part]) {
     }
 }
 
+/// Sets every target. Stuck runners get theirs from the whole cap, so that they go on giving back what they can.
+fn divide(cap: u64, parts: &mut [Part], is_round_over: bool, now: Time) {
+    let is_stuck = |it: &Part| it.holder.over_since.is_some_and(|since| now - since >= STUCK_AFTER);
+    let rest = cap.saturating_sub(parts.iter().filter(|it| is_stuck(it)).map(|it| it.holder.held()).sum());
+    // A task that is too wide for the rest must still be able to save up for its turn.
+    let divides_rest = rest < cap && parts.iter().all(|it| is_stuck(it) || it.step() <= rest);
+    set_fair_parts(cap, parts, is_round_over && !divides_rest);
+    set_targets(cap, parts);
+    if divides_rest {
+        parts.sort_by_key(is_stuck);
+        let (others, _) = parts.split_at_mut(parts.partition_point(|it| !is_stuck(it)));
+        others.iter_mut().for_each(|it| it.target = 0);
+        set_fair_parts(rest, others, is_round_over);
+        set_targets(rest, others);
+    }
+    for Part { holder, target, .. } in parts {
+        holder.over_since = (holder.held() > *target).then(|| holder.over_since.unwrap_or(now));
+    }
+}
+
 impl Holder {
     fn held(&self) -> u64 {
         self.reported.held.max(self.sent.map_or(0, |(quota, _)| quota))
@@ -205,6 +230,15 @@ mod tests {
 
     /// Each runner wants so many CPUs, for tasks so wide. Returns their quotas after each of 100 rounds, in CPUs.
     fn play<const N: usize>(cap: u64, runners: [(u64, u64); N]) -> Vec<[u64; N]> {
+        play_with_silence(cap, runners, None)
+    }
+
+    /// The `silent` runner hears nothing after its first quota.
+    fn play_with_silence<const N: usize>(
+        cap: u64,
+        runners: [(u64, u64); N],
+        silent: Option<usize>,
+    ) -> Vec<[u64; N]> {
         let rules = AccountRules { cap: Some(cap * UNIT), ..AccountRules::DEFAULT };
         let (accounts, mut quotas) = (Accounts([(Arc::default(), rules)].into()), Quotas::default());
         let mut uses = runners.map(|(wanted, widest)| CapUse {
@@ -218,6 +252,9 @@ mod tests {
             let mut most = uses.clone().map(|it| it.quota);
             for (NodeId(node), advice) in quotas.review(&accounts, &Allocated::new(), at_ms(ms)) {
                 let (Advice::Quota(_, quota), node) = (advice, node as usize) else { unreachable!() };
+                if silent == Some(node) && uses[node].quota > 0 {
+                    continue;
+                }
                 (uses[node].quota, uses[node].held, most[node]) = (quota, quota, most[node].max(quota));
             }
             assert!(most.iter().sum::<u64>() <= cap * UNIT, "whichever message arrives first");
@@ -232,6 +269,19 @@ mod tests {
         assert!(rounds.iter().all(|it| it.iter().sum::<u64>() == 2));
         for node in 0..5 {
             assert!((35..=45).contains(&rounds.iter().map(|it| it[node]).sum::<u64>()), "{rounds:?}");
+        }
+    }
+
+    #[test]
+    fn the_others_take_turns_with_what_a_silent_runner_leaves() {
+        fn longest_wait<const N: usize>(rounds: Vec<[u64; N]>) -> usize {
+            (0..N).flat_map(|node| rounds.split(move |it| it[node] > 0)).map(<[_]>::len).max().unwrap()
+        }
+        for cap in [2, 3] {
+            let usual = longest_wait(play(cap - 1, [(2, 1); 3]));
+            let wait = longest_wait(play_with_silence(cap, [(2, 1); 4], Some(0)));
+            println!("with a cap of {cap}: {wait} rounds, against {usual}");
+            assert!(wait <= usual + TURN_ROUNDS as usize + STUCK_AFTER.as_secs() as usize);
         }
     }
 
