@@ -21,6 +21,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [confined-attempts](confined-attempts.md) | The kernel ends an attempt at its lease, and confines one that overlaps. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [orphans](orphans.md) | The driver decides whether the children of a lost submitter run. When a first attempt that only waits is stopped. |
+| [seeds-and-exemptions](seeds-and-exemptions.md) | What nine failing seeds showed, and how four of the oracle's exemptions were tightened. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |
 | [items-apart](items-apart.md) | Reference counts prove that an item of a batch is private, or it is copied. |

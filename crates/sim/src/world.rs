@@ -329,7 +329,13 @@ impl<'plan> World<'plan> {
                 }
             }
 
-            Effect::Reply(process, reply) => machine.post(process, reply, env),
+            Effect::Reply(process, reply) => {
+                if matches!(reply, tenure_core::Reply::Retire) {
+                    oracle.history.life_mut(OwnerId { node, process }).leaves_its_table =
+                        machine.core.will_inherit(process);
+                }
+                machine.post(process, reply, env)
+            }
             Effect::Spawn(process, job) => machine.spawn(process, job, env, oracle)?,
             Effect::Kill(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");

@@ -22,6 +22,7 @@ pub(super) struct Attempts {
     pub runs: Vec<Run>,
     /// When its owner last heard that an attempt had ended. A runner may keep an outcome back for a verdict.
     pub end_heard: Time,
+    pub ends_heard: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,15 +48,17 @@ pub(super) struct Run {
     pub has_finished: bool,
     /// ...and that has reached its owner's node.
     pub was_heard: bool,
+    pub heard_at: Time,
 }
 
 impl Attempts {
     /// An outcome has reached the owner's node.
     pub fn hear(&mut self, runner: NodeId, outcome: &Outcome, now: Time) {
-        self.end_heard = now;
+        (self.end_heard, self.ends_heard) = (now, self.ends_heard + 1);
         let run = self.runs.iter_mut().rfind(|run| run.worker.node == runner && run.has_finished);
-        if let Some(run) = run {
-            run.was_heard |= matches!(outcome, Outcome::Returned { .. } | Outcome::Raised { .. });
+        if let Some(run) = run.filter(|run| !run.was_heard) {
+            run.was_heard = matches!(outcome, Outcome::Returned { .. } | Outcome::Raised { .. });
+            run.heard_at = now;
         }
     }
 
@@ -83,7 +86,7 @@ impl Oracle {
     /// Whether another attempt of the task overlapped this worker's, as far as the task's owner could tell. A retry or
     /// a rebuild only follows the earlier runs.
     pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
-        let (Attempts { runs, end_heard, sent }, now) = (&*call.attempts.borrow(), env.now());
+        let (Attempts { runs, end_heard, sent, .. }, now) = (&*call.attempts.borrow(), env.now());
         let own = runs.iter().rposition(|run| run.worker == worker);
         let began = own.map_or(now, |own| runs[own].began);
         let overlaps = |rival: &Run| {

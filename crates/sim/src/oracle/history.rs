@@ -33,6 +33,8 @@ pub struct Life {
     pub is_doomed: bool,
     /// It was killed to stop one task. As an owner it lives on, and `died` is when its node closed its table.
     pub is_inherited: bool,
+    /// Its node has asked it to retire, and means to keep its table.
+    pub leaves_its_table: bool,
     /// When its inherited table came to an end.
     pub table_closed: Option<Time>,
     /// It exited because its node had no more use for it.
@@ -140,6 +142,7 @@ impl History {
                 died: None,
                 is_doomed: false,
                 is_inherited: false,
+                leaves_its_table: false,
                 table_closed: None,
                 was_retired: false,
                 died_with_node: false,

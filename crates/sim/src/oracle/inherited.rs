@@ -73,7 +73,8 @@ impl Oracle {
 
     pub fn lost_inherited_with_node(&mut self, owner: OwnerId, now: Time) {
         self.end_inherited(owner, now);
-        self.history.life_mut(owner).died_with_node = true;
+        let life = self.history.life_mut(owner);
+        (life.died_with_node, life.was_retired) = (true, false);
     }
 
     fn end_inherited(&mut self, owner: OwnerId, now: Time) {

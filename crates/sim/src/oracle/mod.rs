@@ -67,6 +67,7 @@ pub struct Call {
     parents_run: usize,
     /// How many runs it had had when one of its values was first seen.
     runs_when_read: Cell<Option<u32>>,
+    first_read: Cell<Option<Time>>,
     pub task: Arc<Task>,
     pub inputs: Vec<ResultId>,
     pub carried: Vec<ResultId>,
@@ -134,6 +135,8 @@ struct Entry {
     handed_out: Option<Digest>,
     rotten_on: Vec<NodeId>,
     keepers: Keepers,
+    /// The borrowed input of which this is its owner's own copy. No process knows it by this name.
+    stands_for: Option<ResultId>,
 }
 
 struct Read {
@@ -225,6 +228,7 @@ impl Oracle {
             parent,
             parents_run: parents_run.unwrap_or_default(),
             runs_when_read: Cell::default(),
+            first_read: Cell::default(),
             task,
             inputs,
             carried,
@@ -324,6 +328,7 @@ impl Oracle {
             is_confined,
             has_finished: false,
             was_heard: false,
+            heard_at: Time::default(),
         };
         env.coverage.add("task: run confined", is_confined.into());
         call.attempts.borrow_mut().runs.push(run);
@@ -360,7 +365,9 @@ impl Oracle {
         self.stopped(task, worker, env.now());
         if matches!(ending, Ending::Returned { .. } | Ending::Raised { .. }) {
             let is_local = task.owner.node == worker.node;
-            self.update_run(task, worker, |run| (run.has_finished, run.was_heard) = (true, is_local));
+            self.update_run(task, worker, |run| {
+                (run.has_finished, run.was_heard, run.heard_at) = (true, is_local, env.now())
+            });
         }
         self.history.has_had_mishap |= matches!(ending, Ending::NoRoom(_));
         match ending {
@@ -487,6 +494,7 @@ impl Oracle {
                 None => {
                     if let Some(call) = entry.call.as_ref().filter(|it| it.runs_when_read.get().is_none()) {
                         call.runs_when_read.set(Some(call.runs.get()));
+                        call.first_read.set(Some(env.now()));
                     }
                     seen.extend(&value.inputs)
                 }

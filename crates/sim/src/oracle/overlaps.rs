@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use tenure_core::timing::{LEASE, SUSPECT_AFTER};
-use tenure_core::{BackupRule, NodeId, OwnerId, Time};
+use tenure_core::timing::{HICCUP, LEASE, SUSPECT_AFTER};
+use tenure_core::{BackupRule, NodeId, OwnerId};
 
 use super::attempts::Run;
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
+use crate::shell::Machines;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -107,16 +108,56 @@ impl Oracle {
         let least = LEASE.saturating_sub(2 * SUSPECT_AFTER * lessors.len() as u32);
         let dead_for = lessors.iter().filter_map(|it| Some(env.now() - *self.history.stopped.get(it)?)).max();
         let path: Vec<_> = lessors.iter().copied().chain([runner]).map(Site::Node).collect();
+        // A child's lease may lag from the start, by up to its whole length.
+        let sent = call.attempts.borrow().sent.iter().find(|sent| sent.to == runner).map(|sent| sent.at);
+        let since = env.ago(env.now() - sent.unwrap_or(call.submitted) + LEASE);
         lessors.iter().any(|&it| self.history.declared_at(it).is_some())
-            || dead_for.unwrap_or_default() + env.troubles.worst_delay(&path, Time::default(), env.now())
-                >= least
+            || dead_for.unwrap_or_default() + env.troubles.worst_delay(&path, since, env.now()) >= least
     }
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
-    pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
-        // The winner's children, or a rebuild, may be waiting for this attempt.
-        let has_lost = call.attempts.borrow().runs.iter().any(|run| run.is_confined && run.was_heard);
-        has_lost || self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
+    pub(super) fn may_be_given_up(
+        &self,
+        call: &Call,
+        worker: OwnerId,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        self.is_loser_awaited(call, machines)
+            || self.may_be_void(call, worker)
+            || self.may_have_lost_ancestor(call, env)
+    }
+
+    /// Whether a confined run has won, and its descendants or a rebuild wait for the others. Those may otherwise finish.
+    fn is_loser_awaited(&self, call: &Call, machines: &Machines) -> bool {
+        let attempts = call.attempts.borrow();
+        let mut winners = attempts.runs.iter().enumerate().filter(|(_, it)| it.is_confined && it.was_heard);
+        winners.any(|(number, winner)| {
+            let is_run_again = machines.is_pending(call.id)
+                || attempts.sent.iter().any(|sent| sent.at >= winner.heard_at)
+                || attempts.runs.iter().any(|run| run.began >= winner.heard_at);
+            is_run_again || self.has_left_descendants((call, number))
+        })
+    }
+
+    /// Whether the run ended before all of its descendants were known to have.
+    fn has_left_descendants(&self, link @ (call, number): Link) -> bool {
+        let ended = run_of(link).ended.expect("it has finished");
+        let descends = |it: &Call| self.ancestor_runs(it).any(|(it, run)| (it.id, run) == (call.id, number));
+        let was_over = |it: &Call| {
+            it.first_read.get().is_some_and(|at| at <= ended)
+                || it
+                    .attempts
+                    .borrow()
+                    .runs
+                    .last()
+                    .is_some_and(|it| it.was_heard && it.heard_at + HICCUP <= ended)
+        };
+        let had_attempt_out = |it: &Call| {
+            let attempts = it.attempts.borrow();
+            attempts.ends_heard < attempts.sent.len() || attempts.end_heard > ended
+        };
+        self.calls.iter().any(|it| descends(it) && (!was_over(it) || had_attempt_out(it)))
     }
 
     /// A follower's attempt does not count if its leader's does not.
@@ -163,8 +204,31 @@ impl Oracle {
             was_silent(node, env.ago(within))
                 || self.history.stopped.get(&node) > Some(&env.ago(2 * LEASE + within))
         };
-        let is_needless = self.ancestor_runs(call).any(|it| run_of(it).is_confined && may_have_lost(it));
+        // The ancestor's owner has it cancelled as soon as the winner's outcome comes.
+        let path: Vec<_> = self.lessors(call).into_iter().map(Site::Node).collect();
+        let has_just_won = |run: &Run| {
+            run.was_heard
+                && env.now() - run.heard_at
+                    <= within + env.troubles.worst_delay(&path, run.heard_at, env.now())
+        };
+        let has_just_lost = |(ancestor, number): Link| {
+            ancestor
+                .attempts
+                .borrow()
+                .runs
+                .iter()
+                .enumerate()
+                .any(|(it, run)| it != number && has_just_won(run))
+        };
+        let is_needless = self.ancestor_runs(call).any(|it| run_of(it).is_confined && has_just_lost(it));
+        // A dead driver grants no lease, and its job ends only at its verdict.
+        let driver = call.job.driver();
+        let is_driver_dead = call.parent.is_some()
+            && self.history.stopped.get(&driver).is_some_and(|&stopped| {
+                self.history.declared_at(driver).is_none_or(|at| at < stopped || at > env.ago(within))
+            });
         (must_run_alone && (is_any_silent || is_needless))
+            || is_driver_dead
             || self.lessors(call).iter().skip(1).any(is_lessor_silent)
     }
 }

@@ -68,7 +68,19 @@ impl Oracle {
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);
+        referenced.extend(self.input_snapshots_of(pending));
         referenced
+    }
+
+    /// Their owners' own copies of the tasks' borrowed inputs, which a rebuild holds in their place.
+    fn input_snapshots_of(&self, tasks: &[Rc<Call>]) -> impl Iterator<Item = ResultId> {
+        self.results.iter().filter_map(move |(&snapshot, entry)| {
+            let input = entry.stands_for?;
+            tasks
+                .iter()
+                .any(|it| it.id.owner == snapshot.owner && it.inputs.contains(&input))
+                .then_some(snapshot)
+        })
     }
 
     fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
@@ -101,7 +113,9 @@ impl Oracle {
         env: &Env,
     ) -> Option<Exemption> {
         let is_recent = |end: Time| env.now() - end <= RECLAIM_LIMIT;
-        let mut nodes = self.nodes_that_had(result);
+        // A task holds its owner's copy of an input for as long as it holds the input.
+        let original = self.results.get(&result).and_then(|it| it.stands_for);
+        let mut nodes = self.nodes_that_had(original.unwrap_or(result));
         nodes.extend(copies.iter().map(|&(node, _)| node));
         let mut sites: Vec<_> = nodes.iter().copied().map(Site::Node).collect();
         let awaits_node = is_recent(env.troubles.hindered_until(&sites));
@@ -231,6 +245,7 @@ impl Oracle {
         for call in pending.iter().rev() {
             if call.outputs().any(|output| live.contains(&output)) {
                 live.extend(with_inside(call.handles().collect()));
+                live.extend(self.input_snapshots_of(std::slice::from_ref(call)));
             }
         }
         live

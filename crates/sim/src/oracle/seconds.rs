@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tenure_core::{CopyPurpose, Message, NodeId, ResultId, Time};
+use tenure_core::timing::ORPHANS_KEPT_FOR;
+use tenure_core::{Checksum, CopyId, CopyPurpose, Message, NodeId, ResultId, Time};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
@@ -18,16 +19,17 @@ const REPLACED_WITHIN: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(super) struct Keepers {
     nodes: Vec<NodeId>,
-    has_left_owner: bool,
+    /// The value of which another node has taken a second copy.
+    second: Option<Checksum>,
 }
 
 impl Oracle {
     pub(super) fn note_keepers(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match *message {
             Message::CopyTaken { purpose, copy, is_taken: true } if purpose != CopyPurpose::Mirror => {
-                let keepers = &mut self.results.entry(copy.result).or_default().keepers;
+                let keepers = self.keepers_of(copy);
                 keepers.nodes.push(from);
-                keepers.has_left_owner |= purpose == CopyPurpose::Second;
+                keepers.second = (purpose == CopyPurpose::Second).then_some(copy.checksum).or(keepers.second);
             }
             Message::Free(copy) | Message::Spare(copy) => {
                 let Some(entry) = self.results.get_mut(&copy.result) else { return };
@@ -36,11 +38,18 @@ impl Oracle {
             // A dropped value's copies are spare, and wait on disk until the owner has fetched one.
             Message::Park(ref copies) => {
                 for copy in copies {
-                    self.results.entry(copy.result).or_default().keepers.nodes.push(to);
+                    self.keepers_of(*copy).nodes.push(to);
                 }
             }
             _ => {}
         }
+    }
+
+    fn keepers_of(&mut self, copy: CopyId) -> &mut Keepers {
+        let entry = self.results.entry(copy.result).or_default();
+        entry.stands_for =
+            self.values.get(&copy.checksum).map(|it| it.result).filter(|&it| it != copy.result);
+        &mut entry.keepers
     }
 
     /// `result` cannot be read, because a rebuild of `origin` has been refused. If that task is deterministic, there should
@@ -85,33 +94,36 @@ impl Oracle {
     }
 
     fn has_lost_both_copies(&self, result: ResultId, env: &Env) -> bool {
-        let Some(entry) = self.results.get(&result).filter(|it| it.keepers.has_left_owner) else {
-            return false;
-        };
         let (history, owner) = (&self.history, result.owner.node);
         // An owner that has fetched its copy has declared the second spare.
-        if entry.keepers.nodes.is_empty() {
+        let Some(entry) = self.results.get(&result).filter(|it| !it.keepers.nodes.is_empty()) else {
             return false;
-        }
-        // Other nodes keep a silent driver's values only for a time, and only while they have room.
-        if history.declared_at(owner).is_some() {
-            return true;
-        }
-        let makers = entry.makers.iter().map(|&(node, _)| node);
+        };
+        let Some(value) = entry.keepers.second.map(|it| &self.values[&it]) else { return false };
+        // The node of the rebuild that differed never had the value.
+        let makers = entry.makers.iter().filter(|it| it.1 == value.digest).map(|it| it.0);
         let keepers: FxHashSet<_> = entry.keepers.nodes.iter().copied().chain(makers).collect();
-        let lost_at =
-            |&node: &NodeId| history.stopped.get(&node).copied().into_iter().chain(history.declared_at(node));
-        let losses: Vec<Vec<Time>> = keepers.iter().map(|node| lost_at(node).collect()).collect();
+        let lost_at = |node| history.stopped.get(&node).copied().into_iter().chain(history.declared_at(node));
         let is_too_soon = |first: Time, second: Time| {
             let path = [Site::Head, Site::Node(owner)];
             first <= second
                 && second - first <= REPLACED_WITHIN + env.troubles.worst_delay(&path, first, second)
         };
-        let are_close =
-            |one: &[Time], other: &[Time]| one.iter().any(|&a| other.iter().any(|&b| is_too_soon(a, b)));
-        let mut pairs = (0..losses.len()).flat_map(|i| (0..losses.len()).map(move |j| (i, j)));
         // A damaged copy is found only when it is read, which may be when the other is lost.
-        let has_rotted = keepers.iter().any(|node| entry.rotten_on.contains(node));
-        has_rotted || pairs.any(|(i, j)| i != j && are_close(&losses[i], &losses[j]))
+        let is_lost_unseen =
+            |node| entry.rotten_on.contains(&node) || self.may_have_dropped_orphans(node, owner, env);
+        let are_lost = |one, other| {
+            is_lost_unseen(one) && (is_lost_unseen(other) || lost_at(other).next().is_some())
+                || lost_at(one).any(|first| lost_at(other).any(|second| is_too_soon(first, second)))
+        };
+        keepers.iter().any(|&one| keepers.iter().any(|&other| one != other && are_lost(one, other)))
+    }
+
+    /// A node keeps a silent driver's values only for a time, and only while it has room.
+    fn may_have_dropped_orphans(&self, node: NodeId, driver: NodeId, env: &Env) -> bool {
+        let history = &self.history;
+        history.first_declared_at(driver).zip(history.outlawed_until(driver)).is_some_and(|(from, until)| {
+            until.min(env.now()) - from >= ORPHANS_KEPT_FOR || history.disk_was_full(node, from)
+        })
     }
 }

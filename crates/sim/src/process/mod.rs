@@ -222,7 +222,8 @@ impl Process {
             Reply::Retire => {
                 let must_go = self.worker.has_declined && self.client.has_met_fault;
                 if !self.client.has_named_more() && self.threads.is_empty() || must_go {
-                    if self.worker.has_declined {
+                    if self.worker.has_declined || scene.oracle.history.life(self.client.id).leaves_its_table
+                    {
                         scene.oracle.inherited(self.client.id, scene.env);
                     }
                     return self.die(Death::Retired, scene);
