@@ -429,14 +429,14 @@ def test_it_keeps_alive_neither_a_dropped_value_nor_a_weakly_held_one():
     assert not caller.modules["first"].SEEN
 
 
-def test_the_scan_covers_plain_objects_where_this_python_allows_it():
+def test_the_scan_covers_plain_objects():
     class Plain:
         pass
 
     vars(instance := Plain())
     parts = _native.Parts(({}, [1], instance, compare, types.CellType(), {1}))
     assert not parts.have_changed()
-    assert parts.scanned_count() == (5 if sys.version_info < (3, 13) else 0)
+    assert parts.scanned_count() == 6
 
 
 def test_a_busy_machine_causes_no_warning_of_a_small_variable(monkeypatch):
@@ -450,6 +450,7 @@ def test_a_busy_machine_causes_no_warning_of_a_small_variable(monkeypatch):
 
 
 def test_a_slow_check_warns_once_and_names_the_variable(monkeypatch):
+    monkeypatch.setenv("TENURE_WATCH_PAGES", "0")
     monkeypatch.setattr(slow_checks, "_has_warned", False)
     source = "import numpy; SMALL = [1]; HISTORY = numpy.zeros(1 << 20)"
     with warnings.catch_warnings(record=True, action="always") as caught:

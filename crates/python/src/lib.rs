@@ -37,6 +37,7 @@ mod reads;
 mod resources;
 mod roster;
 mod session;
+mod signs;
 mod sites;
 mod template;
 mod text;
@@ -71,6 +72,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Worker>()?;
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
+    module.add_class::<signs::Signs>()?;
     module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;
     module.add_function(wrap_pyfunction!(agents::ask_agents, module)?)?;

@@ -2,21 +2,24 @@
 
 #![allow(unsafe_code)]
 
+mod layout;
+mod pages;
 mod scan;
 
 use std::ffi::{c_int, c_void};
+use std::ops::Range;
 use std::ptr;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use pyo3::exceptions::PyTypeError;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
-use self::scan::Scan;
-
-/// An empty scan, if this interpreter allows one.
-static EMPTY_SCAN: PyOnceLock<Option<Scan>> = PyOnceLock::new();
+use self::layout::Layouts;
+pub use self::pages::{Look, stop_watching as stop_watching_pages};
+use self::scan::{Scan, Span};
 
 /// The parts that some objects had: what the collector sees of each, and a dict's keys too.
 #[pyclass(module = "tenure._native")]
@@ -26,13 +29,7 @@ pub struct Parts {
     /// The first holder's parts, then the second's, and so on. They are kept so that no address is used again.
     parts: Vec<Py<PyAny>>,
     /// Made at a check that has found no change.
-    shortcut: Mutex<Option<Shortcut>>,
-}
-
-struct Shortcut {
-    scan: Scan,
-    /// The holders that it does not cover, each with the position of its first part.
-    others: Vec<(usize, usize)>,
+    scan: Mutex<Option<Box<Scan>>>,
 }
 
 struct Holder {
@@ -42,70 +39,101 @@ struct Holder {
     tag: usize,
     is_dict: bool,
     traverse: Option<ffi::traverseproc>,
-    part_count: usize,
+    /// The positions of its own among the parts.
+    parts: Range<usize>,
     /// `unset_slots` of it. The collector skips those, and so would miss a value's move from one slot to another.
     unset_slots: usize,
+    /// For an array or the like, its memory with the hashes that that had.
+    memory: Option<Arc<Vec<(Span, u64)>>>,
 }
 
 #[pymethods]
 impl Parts {
     #[new]
     fn new(objects: Bound<'_, PyTuple>) -> PyResult<Self> {
-        EMPTY_SCAN.get_or_try_init(objects.py(), || Scan::new(objects.py()))?;
+        Layouts::prepare(objects.py())?;
         let mut parts = Self::default();
         objects.iter().for_each(|object| parts.add(0, &object));
         Ok(parts)
     }
 
-    fn add(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
+    pub fn add(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
         let (py, mut holder, first) = (object.py(), Holder::of(object, tag), self.parts.len());
         holder.visit(py, &mut |part| {
             // SAFETY: its holder has a reference to it.
             self.parts.push(unsafe { Bound::from_borrowed_ptr(py, part) }.unbind());
             true
         });
-        holder.part_count = self.parts.len() - first;
+        holder.parts = first..self.parts.len();
         self.holders.push(holder);
-        *self.shortcut.get_mut() = None;
+        *self.scan.get_mut() = None;
     }
 
-    /// It runs no Python code, so no other thread runs meanwhile.
-    fn have_changed(&self, py: Python<'_>) -> bool {
-        let mut shortcut = self.shortcut.lock();
-        if let Some(Shortcut { scan, others }) = &*shortcut
-            && scan.is_unchanged(py)
-        {
-            return others.iter().any(|&(at, first)| self.holders[at].has_changed(py, &self.parts[first..]));
+    /// For an exact `numpy.ndarray` whose memory is no mapped file.
+    fn add_array(this: &Bound<'_, Self>, tag: usize, array: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = array.py();
+        if !array.get_type().is(py.import("numpy")?.getattr("ndarray")?) {
+            return Err(PyTypeError::new_err("Only an array has such a footprint."));
         }
-        let have_changed = self.changed_holders(py).next().is_some();
-        *shortcut = if have_changed { None } else { self.new_shortcut(py) };
-        have_changed
+        let (dtype, item_bytes) = (array.getattr("dtype")?, array.getattr("itemsize")?.extract()?);
+        let has_objects = dtype.getattr("hasobject")?.is_truthy()?;
+        // SAFETY: it is an array, and no Python code runs while its memory is read.
+        let memory = unsafe {
+            let spans = layout::extents_of_array(array, item_bytes).into_iter().flat_map(Span::over);
+            spans.map(|it| (it, it.hash())).collect()
+        };
+        // The memory has the addresses of these, so they must not be used again.
+        let cells = has_objects.then(|| array.call_method0("tolist")).transpose()?;
+        let kept = [dtype, array.getattr("base")?].into_iter().chain(cells).map(Bound::unbind);
+        let this = &mut *this.try_borrow_mut()?;
+        let first = this.parts.len();
+        this.parts.extend(kept);
+        let (parts, memory) = (first..this.parts.len(), Some(Arc::new(memory)));
+        this.holders.push(Holder { parts, memory, ..Holder::of(array, tag) });
+        *this.scan.get_mut() = None;
+        Ok(())
+    }
+
+    /// For a native object that has its whole state in its own fields, as a decimal context does.
+    fn add_fields(&mut self, tag: usize, object: &Bound<'_, PyAny>) {
+        // SAFETY: the fields last as long as the object.
+        let memory = Span::over(layout::fields_of(object)).map(|it| (it, unsafe { it.hash() })).collect();
+        self.holders.push(Holder { memory: Some(Arc::new(memory)), ..Holder::of(object, tag) });
+        *self.scan.get_mut() = None;
+    }
+
+    fn have_changed(&self, py: Python<'_>) -> bool {
+        self.differ(py, &mut Look::default())
     }
 
     /// How many holders the scan covered at the last check.
     fn scanned_count(&self) -> usize {
-        self.shortcut.lock().as_ref().map_or(0, |it| self.holders.len() - it.others.len())
+        self.scan.lock().as_ref().map_or(0, |it| self.holders.len() - it.uncovered_count())
+    }
+
+    /// Whether checks read only the pages that the kernel reports as written.
+    fn watches_pages(&self) -> bool {
+        self.scan.lock().as_ref().is_some_and(|it| it.watches_pages())
+    }
+
+    #[staticmethod]
+    fn can_watch_pages() -> bool {
+        pages::are_available()
     }
 
     /// Each holder's tag, with the number of its parts.
     fn sizes(&self) -> Vec<(usize, usize)> {
-        self.holders.iter().map(|holder| (holder.tag, holder.part_count)).collect()
+        self.holders.iter().map(|holder| (holder.tag, holder.parts.len())).collect()
     }
 
-    fn changed_tags(&self, py: Python<'_>) -> Vec<usize> {
-        self.changed_holders(py).map(|holder| holder.tag).collect()
+    pub fn changed_tags(&self, py: Python<'_>) -> Vec<usize> {
+        self.holders.iter().filter(|it| it.has_changed(py, &self.parts)).map(|it| it.tag).collect()
     }
 
     /// A copy with only the holders that have one of these tags, and the parts that those had.
     fn only(&self, py: Python<'_>, tags: Vec<usize>) -> Self {
         let tags: rustc_hash::FxHashSet<usize> = tags.into_iter().collect();
-        let mut kept = Self::default();
-        for (holder, parts) in self.each().filter(|(holder, _)| tags.contains(&holder.tag)) {
-            let (object, class) = (holder.object.clone_ref(py), holder.class.clone_ref(py));
-            kept.holders.push(Holder { object, class, ..*holder });
-            kept.parts.extend(parts.iter().map(|part| part.clone_ref(py)));
-        }
-        kept
+        self.filtered(py, |tag| tags.contains(&tag))
     }
 
     fn __traverse__(&self, visit: pyo3::PyVisit<'_>) -> Result<(), pyo3::PyTraverseError> {
@@ -115,27 +143,43 @@ impl Parts {
 }
 
 impl Parts {
-    fn each(&self) -> impl Iterator<Item = (&Holder, &[Py<PyAny>])> {
-        let mut rest = &self.parts[..];
-        self.holders
-            .iter()
-            .map(move |holder| (holder, rest.split_off(..holder.part_count).unwrap_or_default()))
-    }
-
-    fn changed_holders(&self, py: Python<'_>) -> impl Iterator<Item = &Holder> {
-        self.each().filter(move |(holder, parts)| holder.has_changed(py, parts)).map(|(holder, _)| holder)
-    }
-
-    fn new_shortcut(&self, py: Python<'_>) -> Option<Shortcut> {
-        let (mut scan, mut others, mut first) = (EMPTY_SCAN.get(py)?.as_ref()?.emptied(), Vec::new(), 0);
-        for (at, holder) in self.holders.iter().enumerate() {
-            // SAFETY: `self` keeps the holder and its parts, and outlives the scan.
-            if !unsafe { scan.add(holder.object.bind(py)) } {
-                others.push((at, first));
-            }
-            first += holder.part_count;
+    pub fn filtered(&self, py: Python<'_>, is_kept: impl Fn(usize) -> bool) -> Self {
+        let mut kept = Self::default();
+        for holder in self.holders.iter().filter(|it| is_kept(it.tag)) {
+            let (object, class) = (holder.object.clone_ref(py), holder.class.clone_ref(py));
+            let parts = kept.parts.len()..kept.parts.len() + holder.parts.len();
+            kept.holders.push(Holder { object, class, parts, memory: holder.memory.clone(), ..*holder });
+            kept.parts.extend(self.parts[holder.parts.clone()].iter().map(|part| part.clone_ref(py)));
         }
-        Some(Shortcut { scan, others })
+        kept
+    }
+
+    /// It runs no Python code, so no other thread runs meanwhile.
+    pub fn differ(&self, py: Python<'_>, look: &mut Look) -> bool {
+        let mut scan = self.scan.lock();
+        if let Some(scan) = scan.as_mut().filter(|it| !it.is_worn()) {
+            return scan.finds_a_change(look, |holder| self.holders[holder].has_changed(py, &self.parts));
+        }
+        let have_changed = self.holders.iter().any(|it| it.has_changed(py, &self.parts));
+        *scan = (!have_changed).then(|| Box::new(self.new_scan(py)));
+        have_changed
+    }
+
+    fn new_scan(&self, py: Python<'_>) -> Scan {
+        let mut scan = Scan::new();
+        for (at, holder) in self.holders.iter().enumerate() {
+            // SAFETY: `self` keeps the holder and its parts, and outlives the scan. `layout` gives the order.
+            let mut add = |span, hash| unsafe { scan.add(at, span, hash) };
+            if let Some(memory) = &holder.memory {
+                memory.iter().for_each(|&(span, hash)| add(span, Some(hash)));
+                continue;
+            }
+            let list = |extent| Span::over(extent).for_each(|span| add(span, None));
+            if !Layouts::get(py).is_some_and(|it| it.extents_of(holder.object.bind(py), list)) {
+                scan.leave_out(at);
+            }
+        }
+        scan
     }
 }
 
@@ -158,15 +202,20 @@ impl Holder {
                 is_dict: ffi::PyDict_Check(address) != 0,
                 traverse: std::mem::transmute::<*mut c_void, Option<ffi::traverseproc>>(slot)
                     .filter(|_| has_more),
-                part_count: 0,
+                parts: 0..0,
+                memory: None,
                 unset_slots: unset_slots(object),
             }
         }
     }
 
-    /// `parts` starts with those that it had.
+    /// `parts` has those of all holders.
     fn has_changed(&self, py: Python<'_>, parts: &[Py<PyAny>]) -> bool {
-        let mut known = parts[..self.part_count].iter();
+        if let Some(memory) = &self.memory {
+            // SAFETY: the array is alive, and each span is read only if those that lead to it are unchanged.
+            return memory.iter().any(|(span, hash)| unsafe { span.hash() } != *hash);
+        }
+        let mut known = parts[self.parts.clone()].iter();
         !self.visit(py, &mut |part| known.next().is_some_and(|it| it.as_ptr() == part))
             || known.len() > 0
             || (self.unset_slots != 0 && self.unset_slots != unset_slots(self.object.bind(py)))

@@ -146,7 +146,8 @@ class _Function:
 
     def _end_with_task(self) -> None:
         if (sending := self.sending) is not None:
-            sending.watch, self.sending = Watch(), None  # It refers to the task's values.
+            # They refer to the task's values.
+            sending.watch, sending.signs, self.sending = Watch(), None, None
         if (known := self._pickled) is not None and known.code.has_handles:
             expiry.expire_soon(self)
 
@@ -264,6 +265,25 @@ class RemoteFunction(Generic[Handles_co]):
         if shape not in self._function.accepted_shapes:
             self._function.check_call(shape, args, kwargs)
         client = _session.current or _session.client()
+        if (known := self._template) is not None and (signs := (sending := known[1]).signs) is not None:
+            is_usual = not (puts.by_handle or sending.keys or caller.reader.keys)
+            if (
+                sending is self._function.sending
+                and client.defined(known[0])
+                and (is_usual or (signs.hold() and self._suits(sending, (*args, *kwargs.values()))))
+            ):
+                handles: Handles_co = sending.submit(client.submit, known[0], args, kwargs, signs.hold)
+                if handles is not NotImplemented:
+                    return handles
+            sending.signs = None
+        return self._check_and_submit(client, args, kwargs)
+
+    def _suits(self, sending: Sending, arguments: tuple[object, ...]) -> bool:
+        if sending.keys or (caller.reader.keys and sending.has_state):
+            keys.check(sending.keys, arguments)
+        return not puts.by_handle or self._function.has_variables_for(arguments, sending)
+
+    def _check_and_submit(self, client: Client, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Handles_co:
         if (code := sender.current) is not None:
             code.note_call()
         handles: Handles_co = NotImplemented
@@ -277,14 +297,14 @@ class RemoteFunction(Generic[Handles_co]):
                 self._function.note_user(self)
                 if self._function.expires and classes.running is not None:
                     loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            if known[1].keys or (caller.reader.keys and known[1].has_state):
-                keys.check(known[1].keys, (*args, *kwargs.values()))
-            if not puts.by_handle or self._function.has_variables_for((*args, *kwargs.values()), known[1]):
+            if self._suits(known[1], (*args, *kwargs.values())):
                 check = known[1].is_current
                 check = check if new_from is None else functools.partial(check, new_from)
                 handles = known[1].submit(client.submit, known[0], args, kwargs, check)
                 if handles is NotImplemented and new_from is None:
                     new_from = next(numbers)
+                elif new_from is None:
+                    known[1].note_full_check()
         return handles
 
     def map(

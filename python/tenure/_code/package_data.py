@@ -11,7 +11,7 @@ from collections.abc import Iterator
 
 from tenure._code import local, outputs, parcels, rewrites
 from tenure._code.parcels import Archive
-from tenure._native import file_checksum
+from tenure._native import Signs, file_checksum
 
 RESTART = "Call tenure.shutdown() and tenure.init() to run the new one."
 _NOT_DATA = (*local.CODE_SUFFIXES, ".pyc", "/")
@@ -87,6 +87,12 @@ class PackageData:
                 self.changed.add(os.path.dirname(path) + "/")
                 self.changed.update({path} & self._folders_and_links)
         return self._due < 0 or len(self.changed) != count
+
+    def note_signs(self, signs: Signs) -> None:
+        for watcher in filter(None, signs.add_variables(vars(self), "_watcher")):
+            watcher.note_signs(signs)
+        if self._due < 0:
+            signs.spend()
 
     def warnings(self) -> Iterator[str]:
         self.is_any_written()

@@ -10,7 +10,7 @@ it is *late*: only the calls made after that can import it.
 import json
 from typing import NamedTuple
 
-from tenure._native import Client
+from tenure._native import Client, Signs
 
 KEY = "pins"
 LISTED_PREFIX = "first/"
@@ -44,6 +44,11 @@ def enter(pins: Pins) -> None:
 def follow_driver(client: Client) -> None:
     global _driver
     _driver = client
+
+
+def note_signs(signs: Signs) -> None:
+    signs.add_variables(globals(), "_driver")
+    signs.add_variables(globals(), "_current") if _driver is None else signs.add_call(now(), now)
 
 
 def known() -> Pins:

@@ -5,6 +5,8 @@ import os
 import struct
 import threading
 
+from tenure._native import Signs
+
 IN_OPEN = 0x20
 _IN_MODIFY = 0x2
 _IN_MOVED_CREATE_DELETE = 0x3C0
@@ -18,7 +20,7 @@ class Watcher:
     def __init__(self) -> None:
         self._folders: dict[int, set[str]] = {}
         self._process, self._lock = os.getpid(), threading.RLock()
-        self._descriptor = -1
+        self._descriptor, self._read_count = -1, 0
         with contextlib.suppress(ImportError, AttributeError, OSError):
             import ctypes
 
@@ -41,6 +43,12 @@ class Watcher:
             self._folders.setdefault(watch, set()).add(folder)
             return watch >= 0
 
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, there has been no event."""
+        signs.add_variables(vars(self), "_read_count")
+        if self._descriptor >= 0:
+            signs.add_descriptor(self._descriptor)
+
     def events(self) -> set[tuple[str, bool]]:
         """Since it was last asked: each path, and whether its name has come or gone."""
         found: set[tuple[str, bool]] = set()
@@ -49,7 +57,7 @@ class Watcher:
         with self._lock:
             try:
                 while self._descriptor >= 0 and (events := os.read(self._descriptor, 4096)):
-                    at = 0
+                    at, self._read_count = 0, self._read_count + 1
                     while at < len(events):
                         watch, kind, length = _EVENT.unpack_from(events, at)
                         at += _EVENT.size + length

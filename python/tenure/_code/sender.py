@@ -35,7 +35,7 @@ from tenure._code.package_data import PackageData
 from tenure._code.parcels import Archive, exceeds
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._code.sources import FOLDER_PREFIX, LOADED_PREFIX, MADE_BY_HAND, Source
-from tenure._native import Client, file_checksum
+from tenure._native import Client, Signs, file_checksum
 
 _MODULE_LIMIT_BYTES = 64 << 20
 _NOT_IN_WORKING_DIR = (
@@ -55,6 +55,8 @@ class Sender:
 
     def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
         self._client = client
+        self._until_stopped = Signs()
+        """Functions keep this, where a reference to the sender would keep the store open."""
         self._outputs = outputs.Outputs()
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
@@ -83,6 +85,7 @@ class Sender:
 
     def stop(self) -> None:
         """Call it once the client is closed."""
+        self._until_stopped.spend()
         self._reloads.stop()
         self._data.stop()
         if self._thread is not threading.current_thread():
@@ -296,6 +299,16 @@ class Sender:
                     self._freeze(name, spec)
             if name not in self.frozen:
                 self._client.offer(key, b"null")
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, `note_call` has nothing to do."""
+    if (sender := current) is None:
+        signs.add_variables(globals(), "current")
+    else:
+        signs.include(sender._until_stopped)
+        signs.add_length(reloads.suspects, 0)
+        sender._data.note_signs(signs)
 
 
 def _is_made_by_hand(module: object) -> bool:

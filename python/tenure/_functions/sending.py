@@ -1,11 +1,13 @@
 """The pickle of a task's function, with all that a worker must load before it."""
 
+import copyreg
 import io
 import itertools
 import math
 import operator
 import os
 import pickle
+import threading
 import weakref
 from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType, ModuleType
@@ -18,11 +20,11 @@ from tenure._code import sender
 from tenure._functions import loaded
 from tenure._interpreter import expiry, lazy_annotations, singletons
 from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, Parts, Signs
 from tenure._script_globals import anchors, cached_results, keys, namespaces, puts, slices
 from tenure._script_globals.arguments import callers_namespace, purpose
 from tenure._script_globals.watch import Watch
-from tenure._state import parts, references, subclasses, surroundings
+from tenure._state import caller, parts, references, subclasses, surroundings
 from tenure._state.digests import caches
 from tenure._values import classes as _classes
 from tenure._values import reach, script_reducers, stand_ins, wrappers
@@ -32,6 +34,7 @@ from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
+_MOST_CHECKS_BETWEEN_SIGNS = 64
 
 numbers = itertools.count()
 
@@ -124,6 +127,9 @@ class Sending:
         self.mentioned = frozenset[str]()
         """All the names and strings in the code of those."""
         self.is_outdated = False
+        self.signs: Signs | None = None
+        """While these hold, nothing has changed that a call would look for."""
+        self._check_count = 0
         self.may_be_reset = False
         """Whether the running task's own code changes a global that this function's code changes too."""
         self._bases: list[weakref.ref[type]] = []
@@ -148,9 +154,35 @@ class Sending:
         is_current = is_current and script_reducers.current() is self.reducers
         is_current = is_current and not (self.globals.names and self.globals.lacks_anchors())
         if is_current and self._bases:
-            is_current = subclasses.under(_alive(self._bases)) == _alive(self._subclasses)
+            is_current = _are_all_subclasses(self._bases, self._subclasses)
         self.is_outdated |= not is_current
         return is_current
+
+    def note_full_check(self) -> None:
+        """A call has made every check. Signs cost several of those, so they are made ever more rarely."""
+        self._check_count = count = self._check_count + 1
+        if count > 1 and (count.bit_count() == 1 or count % _MOST_CHECKS_BETWEEN_SIGNS == 0):
+            signs = self._take_signs()
+            # They must hold on both sides of a check, or another thread may have changed something between.
+            if self.is_current() and signs.hold():
+                self.signs = signs
+
+    def _take_signs(self) -> Signs:
+        threads = Parts((vars(threading)["_active"],))
+        signs = Signs(is_alone=sum(not it.name.startswith("tenure") for it in threading.enumerate()) == 1)
+        signs.add_parts(threads)
+        sender.note_signs(signs)
+        self.watch.note_signs(signs)
+        if loaded.is_worker:
+            signs.add_call(puts.given_to_the_running_task(), puts.given_to_the_running_task)
+        if self.snapshot is not None:
+            caller.note_signs(signs, self.snapshot)
+            surroundings.note_signs(signs)
+            self.globals.note_signs(signs)
+            signs.add_parts(Parts((copyreg.dispatch_table,)))
+            if self._bases:
+                signs.add_call(True, _are_all_subclasses, self._bases, self._subclasses)
+        return signs
 
     def submit(self, submit: Callable[..., Any], *args: object) -> Any:
         """The arguments that `submit` pickles may rely on what this pickle of the function has."""
@@ -189,6 +221,10 @@ class Sending:
         found = subclasses.under(bases)
         self._bases, self._subclasses = list(map(weakref.ref, bases)), list(map(weakref.ref, found))
         return found
+
+
+def _are_all_subclasses(bases: list[weakref.ref[type]], found: list[weakref.ref[type]]) -> bool:
+    return subclasses.under(_alive(bases)) == _alive(found)
 
 
 def _alive(classes: list[weakref.ref[type]]) -> list[type]:

@@ -75,6 +75,11 @@ class Globals:
             self._put_count = count
         return len(self._wanted) > len(self._anchored)
 
+    def note_signs(self, signs: _native.Signs) -> None:
+        if self.names:
+            signs.add_variables(vars(_of_puts), "count")
+            signs.add_length(self._wanted, len(self._anchored))
+
     def stand_ins(self, kept: list[object], arguments: object) -> StandIns:
         """For what the arguments' code keeps. An argument itself is a copy, and so are all its parts."""
         if not reach.mutable_among(reach.objects_in(kept)):

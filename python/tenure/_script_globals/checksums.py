@@ -7,19 +7,22 @@ import io
 import pickle
 import sys
 import weakref
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from types import CodeType, FunctionType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure._native import Buffer, ObjectRef, hash_pieces
+from tenure._native import Buffer, ObjectRef, Parts, Signs, hash_pieces
+from tenure._state.digests import footprints
 from tenure._values import reach, wrappers
 from tenure._values.mapped_files import check_readable
 from tenure._values.pickling import FunctionPickler
 
 _DEEPEST = 10_000
 _LONG_COLUMN = 1000
+_LOOKS_BEFORE_FOOTPRINTS = 2
+"""Most watches are asked only once."""
 _WITH_A_FULL_TEXT = {datetime.date, datetime.timedelta, decimal.Decimal}
 
 _Memo = dict[int, tuple[int, object]]
@@ -33,6 +36,10 @@ class Checksums:
         """It counts by its `id`, so it must stay alive."""
         self._views = weakref.WeakValueDictionary[int, Any]()
         """Those of the store that were unwritten at first. A strong reference would pin one there."""
+        self._footprints: Signs | None = None
+        """While these hold, the groups that `_covered` numbers are unchanged."""
+        self._covered = frozenset[int]()
+        self._look_count = 0
 
     def pass_over_state_of(self, obj: object) -> list[str]:
         """Returns the attributes that its reducer passes on as they are. The caller is to watch those."""
@@ -46,19 +53,59 @@ class Checksums:
 
     def add(self, values: list[object]) -> list[object]:
         """Returns the functions, classes and modules in them."""
-        memo, reader = self._passed_over.copy(), _Reader(self._views, is_first=True)
-        self._groups.append((values, memo, reader.checksum_of(values, memo)))
-        self._code += reader.code
-        return reader.code
+        code: list[object] = []
+        for is_bulk in (True, False):  # One logger must not cause a table to be read at each call.
+            if group := [it for it in values if footprints.may_have_one(it) is is_bulk]:
+                memo, reader = self._passed_over.copy(), _Reader(self._views, is_first=True)
+                self._groups.append((group, memo, reader.checksum_of(group, memo)))
+                code += reader.code
+        self._code += code
+        return code
 
     def differ(self) -> bool | None:
         """`None` if a reducer raises."""
+        self._look_count += 1
         try:
-            return any(
-                _Reader(self._views).checksum_of(it, memo) != first for it, memo, first in self._groups
-            )
+            if (signs := self._footprints) is not None and signs.hold():
+                return self._any_differs(but=self._covered)
+            if self._look_count < _LOOKS_BEFORE_FOOTPRINTS:
+                return self._any_differs(but=())
+            signs, covered = self._take_footprints()
+            if self._any_differs(but=()):
+                return True
+            if signs.hold():  # Otherwise they may be of other values than those that were read.
+                self.forget_footprints()
+                self._covered, self._footprints = covered, signs
+            return False
         except Exception:
             return None
+
+    def _any_differs(self, but: Container[int]) -> bool:
+        groups = (it for number, it in enumerate(self._groups) if number not in but)
+        return any(_Reader(self._views).checksum_of(it, memo) != first for it, memo, first in groups)
+
+    def _take_footprints(self) -> tuple[Signs, frozenset[int]]:
+        signs, covered = Signs(), set[int]()
+        for number, (values, _, _) in enumerate(self._groups):
+            parts = Parts(())
+            if all(footprints.add(parts, 0, it) for it in values):
+                signs.add_parts(parts)
+                covered.add(number)
+        return signs, frozenset(covered)
+
+    def footprints(self) -> Signs | None:
+        """`None` unless they cover every value."""
+        return self._footprints if len(self._covered) == len(self._groups) else None
+
+    def forget_footprints(self) -> None:
+        if (signs := self._footprints) is not None:
+            self._footprints = None
+            signs.spend()
+
+    def expire(self) -> None:
+        """A frame may have dropped a column, which its footprint keeps alive."""
+        if (signs := self._footprints) is not None and not signs.hold():
+            self.forget_footprints()
 
 
 def checksum_of(value: object, left_out: Iterable[object] = ()) -> int:

@@ -1,6 +1,6 @@
 """Tells, at every call, whether the caller has changed some variables, or anything that their pickle has.
 
-Python reports no writes, so each look reads everything. A value is one of three things:
+A value is one of three things:
 
 - A constant, which is compared by its identity.
 - Taken apart, if the garbage collector sees all its parts. Native code compares those by identity.
@@ -21,8 +21,7 @@ import time
 import types
 import warnings
 from collections.abc import Callable, Iterable
-from itertools import chain, repeat
-from operator import is_not
+from itertools import chain
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -30,7 +29,7 @@ from cloudpickle import cloudpickle
 
 from tenure._code import sender
 from tenure._interpreter import lazy_annotations
-from tenure._native import Parts
+from tenure._native import Parts, Signs
 from tenure._script_globals.checksums import Checksums
 from tenure._state import references
 from tenure._values import quoted, reach, wrappers
@@ -39,7 +38,6 @@ _SLOW_S = 10
 _QUICK_S = 0.001
 _FEW_PARTS = 1000
 """A look at fewer is not timed, since reading the clock would slow a small call."""
-_ABSENT = object()
 
 _IMMUTABLE = {
     *(classmethod, frozenset, property, staticmethod, tuple),
@@ -72,18 +70,15 @@ class Watch:
     def _clear(self) -> None:
         self._found: list[Any] = []
         """The values that are yet to be searched."""
-        self._variables: tuple[list[dict[str, Any]], list[str], list[object]] = [], [], []
         self._parts, self._part_count = Parts(()), 0
+        self._signs = Signs()
+        """The variables and the parts."""
+        self._signs.add_parts(self._parts)
         self._checksums: Checksums | None = None
         self._probes: list[Callable[[], bool]] = []
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
-        namespaces, known, values = self._variables
-        for name in names:
-            namespaces.append(namespace)
-            known.append(name)
-            values.append(value := dict.get(namespace, name, _ABSENT))
-            self._found.append(value)
+        self._found += self._signs.add_variables(namespace, *names)
 
     def add_probe(self, has_changed: Callable[[], bool]) -> None:
         self._probes.append(has_changed)
@@ -194,31 +189,45 @@ class Watch:
         if self._probes and any(it() for it in self._probes):
             return True
         if self.is_quick:
-            return self._has_other_parts()
+            return self._signs.have_changed() or self._is_spent
         start_s, checksums = time.thread_time(), self._checksums
-        is_changed = self._has_other_parts() or (checksums is not None and checksums.differ() is not False)
+        is_changed = self._signs.have_changed() or (checksums is not None and checksums.differ() is not False)
         _note_cost(time.thread_time() - start_s)
         return is_changed or self._is_spent
 
     def has_surely_changed(self) -> bool:
         """For another thread than the caller's, on which a reducer may raise."""
         checksums = self._checksums
-        return self._has_other_parts() or (checksums is not None and checksums.differ() is True)
+        is_changed = self._is_spent or self._signs.have_changed()
+        return is_changed or (checksums is not None and checksums.differ() is True)
 
-    def _has_other_parts(self) -> bool:
-        namespaces, names, values = self._variables
-        is_assigned = any(map(is_not, map(dict.get, namespaces, names, repeat(_ABSENT)), values))
-        return is_assigned or self._parts.have_changed() or self._is_spent
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, `has_changed` is false."""
+        signs.include(self._signs)
+        if self._is_spent:
+            signs.spend()
+        footprints = Signs() if self._checksums is None else self._checksums.footprints()
+        if footprints is None or not (self.is_quick or Parts.can_watch_pages()):  # It may have to warn.
+            signs.add_call(False, self.has_changed)
+            return
+        signs.include(footprints)
+        for probe in self._probes:
+            signs.add_call(False, probe)
 
     def spend(self) -> None:
         """From now on it reports a change."""
         self._is_spent = True
+        self._signs.spend()
+        if self._checksums is not None:
+            self._checksums.forget_footprints()
         self._clear()
 
     def expire(self) -> bool:
         """For `expiry`. A view that the program has dropped must not pin its object until the next call."""
-        if self._has_other_parts():
+        if self._signs.have_changed():
             self.spend()
+        elif self._checksums is not None:
+            self._checksums.expire()
         return not self._is_spent and sender.current is not None
 
 

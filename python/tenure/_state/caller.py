@@ -8,7 +8,7 @@ from types import ModuleType
 from typing import Any, ParamSpec, TypeVar
 
 from tenure._interpreter import expiry
-from tenure._native import checksum
+from tenure._native import Parts, Signs, checksum
 from tenure._state import copies, declarations, digests, history, modules, proof, references, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
 
@@ -26,6 +26,17 @@ def current() -> Snapshot:
     if (taken := _taken) is not None and taken.is_current():
         return taken.snapshot
     return _take()
+
+
+def note_signs(signs: Signs, snapshot: Snapshot) -> None:
+    """While those hold, `current` returns this snapshot."""
+    with _lock:
+        if (taken := _taken) is None or taken.snapshot is not snapshot:
+            return signs.spend()
+        if taken.signs is None or not taken.signs.hold():
+            taken.renew_signs()
+        assert taken.signs is not None
+        signs.include(taken.signs)
 
 
 def setup(function: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
@@ -77,6 +88,27 @@ def _stamp() -> tuple[object, ...]:
 class _Taken:
     def __init__(self, snapshot: Snapshot, stamp: object) -> None:
         self.snapshot, self._stamp = snapshot, stamp
+        self.signs: Signs | None = None
+
+    def renew_signs(self) -> None:
+        """They stand for each test of `is_current`."""
+        self.spend_signs()
+        signs = Signs()
+        for module in modules, history, declarations:
+            signs.add_variables(vars(module), "version")
+        signs.add_variables(vars(proof.worker), "snapshot")
+        signs.add_length(sys.modules, len(sys.modules))
+        signs.add_parts(Parts((_set_ups, digests.clearings, *modules.lazy)))
+        for each in reader, _sender, _later_globals:
+            each.note_signs(signs)
+        if not self.is_current():
+            signs.spend()
+        self.signs = signs
+
+    def spend_signs(self) -> None:
+        """Functions keep them, and must not keep the objects that they watch."""
+        if self.signs is not None:
+            self.signs.spend()
 
     def is_current(self) -> bool:
         if (
@@ -129,6 +161,8 @@ def scope() -> digests.Scope:
 
 def _let_go() -> None:
     global _taken, _sender
+    if _taken is not None:
+        _taken.spend_signs()
     _taken, _sender = None, sent.Sender()
     reader.clear()
 
@@ -144,6 +178,8 @@ def _take() -> Snapshot:
     with _lock:
         if (last := _taken) is not None and last.is_current():
             return last.snapshot
+        if last is not None:
+            last.spend_signs()
         _taken, job = None, _settled_modules()
         stamp, given = _stamp(), proof.worker.snapshot or EMPTY
         # Modules that this worker has not loaded are still as its own caller had them.

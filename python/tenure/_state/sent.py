@@ -7,6 +7,7 @@ from enum import Enum
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure._native import Signs
 from tenure._script_globals.watch import Watch
 from tenure._state import common_parts, copies, declarations, digests, filling, history, modules, references
 from tenure._state.history import LAST
@@ -60,6 +61,10 @@ class Sender:
     def has_changed(self) -> bool:
         """The digests show all other changes."""
         return any(it.has_changed() for it in self._with_script_code) if self._with_script_code else False
+
+    def note_signs(self, signs: Signs) -> None:
+        for watch in self._with_script_code:
+            watch.note_signs(signs)
 
     def values(
         self, job: dict[str, ModuleType], scope: digests.Scope, read: Mapping[str, digests.ModuleDigest]

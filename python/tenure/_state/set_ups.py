@@ -4,7 +4,7 @@ import sys
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure._native import checksum
+from tenure._native import Signs, checksum
 from tenure._script_globals.watch import Watch
 from tenure._state import copies, history, modules, references, surroundings
 from tenure._state.modules import Place
@@ -49,6 +49,10 @@ class LaterGlobals:
 
     def has_changed(self) -> bool:
         return bool(self._watches) and any(it.has_changed() for _, it in list(self._watches.values()))
+
+    def note_signs(self, signs: Signs) -> None:
+        for _, watch in list(self._watches.values()):
+            watch.note_signs(signs)
 
     def changed(self) -> dict[str, copies.Copy | None]:
         """One that is gone, or cannot be pickled, is `None`. A task that reads it then gets a `NameError`."""

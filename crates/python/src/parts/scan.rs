@@ -1,117 +1,264 @@
-//! A quick proof that some objects have not changed: machine words that still have the values they had.
+//! A quick proof that some objects have not changed: memory that still has the contents it had.
 //!
-//! A word may also change for a harmless reason, as when a dict is given a value that it has already. So a
-//! difference here proves nothing, and `Parts` then asks each object. This depends on the interpreter's layout.
+//! Memory may also change for a harmless reason, as when a dict is given a value that it has already. So a difference here
+//! proves nothing, and the object itself is then asked. A large scan reads only the pages that have been written.
 
-use std::ffi::c_void;
-use std::{ptr, slice};
+use std::ops::Range;
+use std::{iter, mem, ptr, slice};
 
-use pyo3::ffi;
-use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyTuple, PyType};
+use xxhash_rust::xxh3::xxh3_64;
 
-const WORD: usize = size_of::<usize>();
-const MANAGED_DICT: std::ffi::c_ulong = 1 << 4;
+use super::layout::{Extent, WORD};
+use super::pages::{self, Look, PAGE_BYTES, Watch, Written};
 
-/// Offsets in words.
-const CLASS: usize = 1;
-const BASIC_SIZE: usize = 4;
-const ITEM_SIZE: usize = 5;
-const LIST_LENGTH: usize = 2;
-const LIST_ITEMS: usize = 3;
-const BEFORE_MANAGED_DICT: usize = 3;
-const BEFORE_INLINE_VALUES: usize = 4;
+/// Rough costs. They choose between two exact ways to check, so a wrong one only costs time.
+const BYTES_PER_NS: usize = 16;
+const ASKING_A_HOLDER_NS: usize = 20;
+const COUNTING_FAULTS_NS: usize = 1000;
+const BEGINNING_A_WATCH_NS: usize = 1_000_000;
+/// Making a scan or a watch takes about as long as this many checks.
+const CHECKS_PER_PREPARATION: usize = 12;
 
+/// Memory within one page.
+#[derive(Clone, Copy)]
+pub struct Span {
+    address: usize,
+    /// The position of its words, or of its hash, among those that the scan knows.
+    known: u32,
+    bytes: u16,
+    is_hashed: bool,
+    /// Whether its page may have memory to which threads outside Python write.
+    is_exposed: bool,
+}
+
+impl Span {
+    pub fn over(Extent { mut address, bytes, is_pooled }: Extent) -> impl Iterator<Item = Self> {
+        let end = address + bytes;
+        iter::from_fn(move || {
+            let bytes = (end - address).min(PAGE_BYTES - address % PAGE_BYTES);
+            let is_exposed = !is_pooled && bytes < PAGE_BYTES;
+            let span = Self { address, known: 0, bytes: bytes as u16, is_hashed: false, is_exposed };
+            address += bytes;
+            (bytes > 0).then_some(span)
+        })
+    }
+
+    /// # Safety
+    /// Its memory is still allocated.
+    pub unsafe fn hash(&self) -> u64 {
+        // SAFETY: the caller vouches for it.
+        xxh3_64(unsafe {
+            slice::from_raw_parts(ptr::with_exposed_provenance(self.address), self.bytes.into())
+        })
+    }
+
+    /// # Safety
+    /// Its memory is still allocated, and consists of words.
+    unsafe fn words(&self) -> &[u64] {
+        // SAFETY: the caller vouches for it.
+        unsafe {
+            slice::from_raw_parts(ptr::with_exposed_provenance(self.address), usize::from(self.bytes) / WORD)
+        }
+    }
+
+    fn page(&self) -> usize {
+        self.address - self.address % PAGE_BYTES
+    }
+
+    fn cost_ns(&self) -> usize {
+        1 + usize::from(self.bytes) / BYTES_PER_NS
+    }
+}
+
+/// Holders are known by their numbers.
+#[derive(Default)]
 pub struct Scan {
-    /// Addresses, each with a number of words. A list's own span comes before that of its items.
-    spans: Vec<(usize, usize)>,
-    words: Vec<usize>,
-    /// The function with which the collector traverses the instances of any class that is written in Python.
-    traverse_of_subclasses: usize,
-    /// The built-in classes whose instances change a word of their own whenever they change, or are lists.
-    flat_classes: Vec<usize>,
-    is_3_11: bool,
+    spans: Vec<Span>,
+    /// The holder of each span. They are in order.
+    holders: Vec<u32>,
+    known: Vec<u64>,
+    /// The holders that it does not cover.
+    others: Vec<u32>,
+    cost_ns: usize,
+    /// The time spent on reading all the spans.
+    spent_ns: usize,
+    /// What the holders cost at each check that were once covered, and what they have cost in all.
+    loss_ns: usize,
+    lost_ns: usize,
+    is_watch_wanted: Option<bool>,
+    pages: Option<Pages>,
+}
+
+struct Pages {
+    watch: Watch,
+    /// The numbers of the watched spans, in the order of their pages.
+    by_page: Vec<u32>,
+    unwatched: Vec<u32>,
+    /// Whether no watched span is exposed.
+    may_count_faults: bool,
+    /// The kernel's list as of the last check that found no change.
+    version: u64,
+    /// The spans to read for as long as that list stays the same, in order.
+    due: Vec<u32>,
+    reading_ns: usize,
 }
 
 impl Scan {
-    /// `None` from Python 3.13 on, where a dict's version misses assignments to an object's attributes.
-    pub fn new(py: Python<'_>) -> PyResult<Option<Self>> {
-        if py.version_info() >= (3, 13) {
-            return Ok(None);
-        }
-        let subclass = py.get_type::<PyType>().call1(("Subclass", PyTuple::empty(py), PyDict::new(py)))?;
-        let (builtins, types) = (py.import("builtins")?, py.import("types")?);
-        let built_in = ["object", "dict", "list", "property", "classmethod", "staticmethod"];
-        let others = ["CellType", "FunctionType", "SimpleNamespace"];
-        let classes = built_in.map(|it| builtins.getattr(it)).into_iter();
-        let classes = classes.chain(others.map(|it| types.getattr(it)));
-        Ok(Some(Self {
-            spans: Vec::new(),
-            words: Vec::new(),
-            // SAFETY: it is a class, and is alive.
-            traverse_of_subclasses: unsafe { slot(subclass.as_ptr().cast(), ffi::Py_tp_traverse) }.addr(),
-            flat_classes: classes.map(|it| Ok(it?.as_ptr().addr())).collect::<PyResult<_>>()?,
-            is_3_11: py.version_info() < (3, 12),
-        }))
+    pub fn new() -> Self {
+        Self { is_watch_wanted: pages::is_wanted(), ..Self::default() }
     }
 
-    /// An empty scan for the same interpreter. Unlike `new`, it runs no Python code.
-    pub fn emptied(&self) -> Self {
-        Self { spans: Vec::new(), words: Vec::new(), flat_classes: self.flat_classes.clone(), ..*self }
-    }
-
-    /// False if words cannot show the object's changes.
-    ///
     /// # Safety
-    /// The object and its parts must stay alive for as long as the scan is used.
-    pub unsafe fn add(&mut self, object: &Bound<'_, PyAny>) -> bool {
-        let (class, words) = (object.get_type_ptr(), object.as_ptr().cast::<usize>().cast_const());
-        // SAFETY: the offsets are those of Python 3.11 and 3.12, and lie in the object or in its header.
-        unsafe {
-            let mut base = class;
-            while slot(base, ffi::Py_tp_traverse).addr() == self.traverse_of_subclasses {
-                base = slot(base, ffi::Py_tp_base).cast();
-            }
-            if !self.flat_classes.contains(&base.addr()) || *class.cast::<usize>().add(ITEM_SIZE) != 0 {
-                return false;
-            }
-            if ffi::PyType_GetFlags(class) & MANAGED_DICT != 0 {
-                let dict = words.sub(BEFORE_MANAGED_DICT);
-                let has_inline_values =
-                    if self.is_3_11 { *words.sub(BEFORE_INLINE_VALUES) != 0 } else { *dict & 1 != 0 };
-                if has_inline_values {
-                    return false;
-                }
-                self.add_span(dict, 1);
-            }
-            self.add_span(words.add(CLASS), *class.cast::<usize>().add(BASIC_SIZE) / WORD - CLASS);
-            if ffi::PyList_Check(object.as_ptr()) != 0 && *words.add(LIST_LENGTH) > 0 {
-                self.add_span(*words.add(LIST_ITEMS).cast::<*const usize>(), *words.add(LIST_LENGTH));
+    /// The memory is allocated whenever the holder's earlier spans are unchanged, for as long as the scan is used.
+    pub unsafe fn add(&mut self, holder: usize, span: Span, hash: Option<u64>) {
+        let known = u32::try_from(self.known.len()).expect("no process has 32 GB of references");
+        match hash {
+            Some(hash) => self.known.push(hash),
+            // SAFETY: the caller vouches for it.
+            None => self.known.extend_from_slice(unsafe { span.words() }),
+        }
+        self.spans.push(Span { known, is_hashed: hash.is_some(), ..span });
+        self.holders.push(holder as u32);
+        self.cost_ns += span.cost_ns();
+    }
+
+    pub fn leave_out(&mut self, holder: usize) {
+        self.others.push(holder as u32);
+    }
+
+    pub fn uncovered_count(&self) -> usize {
+        self.others.len()
+    }
+
+    pub fn watches_pages(&self) -> bool {
+        self.pages.is_some()
+    }
+
+    /// Whether harmless changes have slowed it so much that a new one would pay.
+    pub fn is_worn(&self) -> bool {
+        self.lost_ns > BEGINNING_A_WATCH_NS + 4 * CHECKS_PER_PREPARATION * self.cost_ns
+    }
+
+    /// `has_changed` asks a holder itself. Neither may run Python code.
+    pub fn finds_a_change(&mut self, look: &mut Look, has_changed: impl Fn(usize) -> bool) -> bool {
+        self.lost_ns += self.loss_ns;
+        if self.others.iter().any(|&it| has_changed(it as usize)) {
+            return true;
+        }
+        if self.pages.is_none() && self.should_watch() {
+            self.is_watch_wanted = Some(false);
+            self.pages = pages::are_available().then(|| self.begin_watch()).flatten();
+            *look = Look::new(look.trusts_fault_count); // What it has heard leaves out the new pages.
+        }
+        if let Some(mut pages) = self.pages.take() {
+            let may_count = look.trusts_fault_count && pages.may_count_faults;
+            let is_quicker = may_count || pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
+            let found = if is_quicker {
+                let written = pages.watch.written(look, may_count, pages.version, pages.reading_ns);
+                written.map(|it| self.read_written(&mut pages, it, &has_changed))
+            } else {
+                Some(self.read(0..self.spans.len(), &has_changed))
+            };
+            if let Some(found) = found {
+                self.pages = Some(pages);
+                return found;
             }
         }
-        true
+        self.spent_ns += self.cost_ns;
+        self.read(0..self.spans.len(), &has_changed)
     }
 
-    unsafe fn add_span(&mut self, start: *const usize, length: usize) {
-        self.spans.push((start.expose_provenance(), length));
-        // SAFETY: the caller has found that many words there.
-        self.words.extend_from_slice(unsafe { slice::from_raw_parts(start, length) });
+    fn should_watch(&self) -> bool {
+        let has_paid = self.spent_ns > BEGINNING_A_WATCH_NS + CHECKS_PER_PREPARATION * self.spans.len();
+        self.is_watch_wanted.unwrap_or(has_paid && self.cost_ns > COUNTING_FAULTS_NS)
     }
 
-    pub fn is_unchanged(&self, _: Python<'_>) -> bool {
-        let mut rest = &self.words[..];
-        self.spans.iter().all(|&(address, length)| {
-            let known = rest.split_off(..length).unwrap_or_default();
-            // SAFETY: the objects are alive. A list's items are read only once its length and their address
-            // have been found unchanged.
-            let now =
-                unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<usize>(address), length) };
-            known.iter().zip(now).fold(0, |difference, (known, now)| difference | (known ^ now)) == 0
+    fn begin_watch(&self) -> Option<Pages> {
+        let span = |number: &u32| &self.spans[*number as usize];
+        let mut all: Vec<u32> = (0..self.spans.len() as u32).collect();
+        all.sort_by_cached_key(|it| span(it).page());
+        let (watch, ranges) = Watch::begin(all.iter().map(|it| span(it).page()))?;
+        let exposed_ns: usize = self.spans.iter().filter(|it| it.is_exposed).map(Span::cost_ns).sum();
+        let may_count_faults = exposed_ns < watch.asking_ns;
+        let (by_page, unwatched) = all.into_iter().partition(|it| {
+            let range = ranges.get(ranges.partition_point(|range| range.end <= span(it).address));
+            range.is_some_and(|range| range.contains(&span(it).address))
+                && !(may_count_faults && span(it).is_exposed)
+        });
+        Some(Pages {
+            watch,
+            by_page,
+            unwatched,
+            may_count_faults,
+            version: 0,
+            due: Vec::new(),
+            reading_ns: 0,
         })
     }
-}
 
-unsafe fn slot(class: *mut ffi::PyTypeObject, slot: std::ffi::c_int) -> *mut c_void {
-    // SAFETY: the caller gives a live class.
-    unsafe { ffi::PyType_GetSlot(class, slot) }
+    fn read_written(
+        &mut self,
+        pages: &mut Pages,
+        written: Written,
+        has_changed: &impl Fn(usize) -> bool,
+    ) -> bool {
+        let Written::Others { version, now, meanwhile } = written else {
+            return self.read(pages.due.iter().map(|&it| it as usize), has_changed);
+        };
+        let mut due = self.spans_in(&now, &pages.by_page);
+        let reading_ns = due.iter().map(|&it| self.spans[it as usize].cost_ns()).sum();
+        due.extend(&pages.unwatched);
+        due.sort_unstable();
+        let has_found = match meanwhile {
+            None => self.read(0..self.spans.len(), has_changed),
+            Some(ranges) => {
+                let mut suspects = self.spans_in(&ranges, &pages.by_page);
+                suspects.extend(&due);
+                suspects.sort_unstable();
+                self.read(suspects.into_iter().map(|it| it as usize), has_changed)
+            }
+        };
+        if !has_found {
+            (pages.version, pages.due, pages.reading_ns) = (version, due, reading_ns);
+        }
+        has_found
+    }
+
+    fn spans_in(&self, ranges: &[Range<usize>], by_page: &[u32]) -> Vec<u32> {
+        let before = |address| by_page.partition_point(|&it| self.spans[it as usize].page() < address);
+        ranges.iter().flat_map(|it| &by_page[before(it.start)..before(it.end)]).copied().collect()
+    }
+
+    /// `numbers` are in order, and include every span that may have changed.
+    fn read(&mut self, numbers: impl Iterator<Item = usize>, has_changed: &impl Fn(usize) -> bool) -> bool {
+        for number in numbers {
+            let span = &self.spans[number];
+            let known = &self.known[span.known as usize..];
+            // SAFETY: its holder's earlier spans are unchanged, or else it has been emptied.
+            let is_same = unsafe {
+                if span.is_hashed {
+                    span.hash() == known[0]
+                } else {
+                    span.words().iter().zip(known).all(|(now, known)| now == known)
+                }
+            };
+            if !is_same {
+                if has_changed(self.holders[number] as usize) {
+                    return true;
+                }
+                self.uncover(self.holders[number]);
+            }
+        }
+        false
+    }
+
+    fn uncover(&mut self, holder: u32) {
+        let own =
+            self.holders.partition_point(|&it| it < holder)..self.holders.partition_point(|&it| it <= holder);
+        for span in &mut self.spans[own] {
+            self.loss_ns += ASKING_A_HOLDER_NS + usize::from(mem::take(&mut span.bytes)) / WORD;
+            span.is_hashed = false;
+        }
+        self.others.push(holder);
+    }
 }

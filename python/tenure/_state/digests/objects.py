@@ -9,8 +9,8 @@ import weakref
 from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
 
-from tenure._native import Graph, Parts
-from tenure._state.digests import libraries
+from tenure._native import Graph, Parts, Signs
+from tenure._state.digests import footprints, libraries
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.contents import Content, Contents, hold_nothing
 from tenure._state.digests.definitions import Cached
@@ -39,7 +39,9 @@ class Objects:
         self.keys: dict[Node, set[int]] = {}
         """For each dict and set, the `id`s of its keys that equal only themselves."""
         self.volatile: dict[Node, _Signature] = {}
-        """The objects whose changes `Parts` cannot see."""
+        """The objects whose changes the collector cannot see."""
+        self._with_footprints: set[Node] = set()
+        """Those of them that `Parts` watches all the same."""
         self._watches = watches
         self._nodes: dict[int, Node] = {}
         self._free: list[Node] = []
@@ -86,6 +88,8 @@ class Objects:
         while unread:
             obj = self.objects[node := unread.pop()]
             hold = functools.partial(self._parts.add, node) if self._watches else hold_nothing
+            if self._watches and footprints.may_have_one(obj):
+                self._add_footprint(node, obj)
             content = self.contents.of_node(obj, hold)
             children = [(position, self._node_for(it, unread)) for position, it in content.children]
             self.graph.set(node, content.label, children)
@@ -103,6 +107,17 @@ class Objects:
             elif kind is not dict and (properties := self.contents.layout(kind).cached_properties):
                 self.caches[node] = Cache(obj, properties)
 
+    def _add_footprint(self, node: Node, obj: object) -> None:
+        if libraries.is_frame(type(obj)):  # Its first reading fills caches, which would look like a change.
+            self.contents.of_node(obj, hold_nothing)
+        if footprints.add(self._parts, node, obj):
+            self._with_footprints.add(node)
+
+    def note_signs(self, signs: Signs) -> bool:
+        """Returns whether they show every change."""
+        signs.add_parts(self._parts)
+        return not self._watched_volatile
+
     def has_changed(self) -> bool:
         return self._parts.have_changed() or (bool(self._watched_volatile) and bool(self._changed_volatile()))
 
@@ -118,8 +133,9 @@ class Objects:
         costs = dict.fromkeys(self._watched, 0)
         for node, part_count in self._parts.sizes():
             costs[node] += _HOLDER_NS + (0 if type(self.objects[node]) is dict and _HAS_SCAN else part_count)
-        for node, obj, _ in self._watched_volatile:
-            costs[node] += _READING_NS + libraries.size_in_bytes(obj) // _HASHED_BYTES_PER_NS
+        for node in self.volatile.keys() & self._watched:
+            costs[node] += 0 if node in self._with_footprints else _READING_NS
+            costs[node] += libraries.size_in_bytes(self.objects[node]) // _HASHED_BYTES_PER_NS
         return costs
 
     def read_changed(self) -> None:
@@ -149,7 +165,7 @@ class Objects:
         self._watched_volatile = [
             (node, self.objects[node], known)
             for node, known in self.volatile.items()
-            if node in self._watched
+            if node in self._watched and node not in self._with_footprints
         ]
         # An array has no such values, and reading it again would take as long as the first time.
         others = (it for _, it, _ in self._watched_volatile if libraries.reader_for(type(it)) is None)
@@ -158,6 +174,7 @@ class Objects:
     def _drop_notes(self, node: Node) -> None:
         for notes in self.needs, self.unreadable, self.caches, self.keys, self.volatile:
             notes.pop(node, None)
+        self._with_footprints.discard(node)
 
     def keeps_alive(self, roots: list[Node]) -> bool:
         """Whether it holds an object to which the roots have only weak references."""

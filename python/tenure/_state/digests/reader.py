@@ -6,7 +6,7 @@ from collections.abc import Collection, Container, Iterator, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._native import Parts
+from tenure._native import Parts, Signs
 from tenure._state.digests import definitions, slow_checks
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
@@ -62,6 +62,16 @@ class Reader:
             if self._slow_checks == slow_checks.IN_A_ROW:
                 slow_checks.warn_once(objects, self._nodes)
         return False
+
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, `has_changed` is false."""
+        native = Signs()
+        native.add_parts(self._namespaces)
+        may_warn = self._slow_checks > 0 and not Parts.can_watch_pages()
+        if self._objects is not None and self._objects.note_signs(native) and not may_warn:
+            signs.include(native)
+        else:
+            signs.add_call(False, self.has_changed)
 
     def variable_with_key(self, key: object, other_than: Container[int]) -> str | None:
         """One that leads to a table with this key. `other_than` has the `id`s of tables that do not count."""

@@ -17,7 +17,7 @@ from types import TracebackType
 from typing import Literal, NamedTuple
 
 from tenure._code import folders, pins, unsent
-from tenure._native import checksum
+from tenure._native import Parts, Signs, checksum
 from tenure._state import declarations, refusal
 from tenure._state.surroundings import (
     directory,
@@ -126,6 +126,16 @@ def current(kind: Kind = "task") -> Surroundings:
             _recent[found.group] = found
         _latest.state, _latest.surroundings = seen, _recent.get(found.group, found)
     return _latest.surroundings
+
+
+def note_signs(signs: Signs) -> None:
+    """They stand for each part of the state in `current`, on whichever thread they are asked."""
+    for module in imports, quantlib, registrations, declarations:
+        signs.add_variables(vars(module), "version")
+    signs.add_variables(globals(), "_entered")
+    signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
+    for part in moment, pins, library_values:
+        part.note_signs(signs)
 
 
 def _read(kind: Kind) -> Surroundings:

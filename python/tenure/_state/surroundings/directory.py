@@ -51,6 +51,14 @@ def state() -> object:
     return here if _start is None or here == _start[0] else (here, folders.identity("."))
 
 
+def note_signs(signs: _native.Signs) -> None:
+    signs.add_variables(globals(), "_start")
+    if type(now := state()) is tuple:
+        signs.add_call(now, state)
+    else:
+        signs.add_directory()
+
+
 def read() -> Place:
     if _followed is not None and path() in (_followed[1], None):
         return _followed[0]

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
+from tenure._native import Signs
 from tenure._state import declarations, digests, filling, modules
 from tenure._state.digests.contents import Contents
 from tenure._state.digests.descriptions import outline_of
@@ -61,9 +62,7 @@ def read(*, for_an_import: bool = False) -> Values:
     if for_an_import:
         paths = list(map(_without_keys, paths))
     for path in (*named, *(it for it in paths if _without_keys(it) not in named)):
-        module, rest = place = _split(path)
-        is_of_other_rules = path[0] in library_variables.OF_OTHER_RULES or path[:2] == ("pandas", "options")
-        if rest and place not in values and not is_of_other_rules and not modules.is_job(module):
+        if (place := _split(path)) not in values and _is_a_librarys(path):
             with contextlib.suppress(AttributeError, LookupError, TypeError):  # It has yet to be assigned.
                 # A property that is never the same would keep a call from being sent.
                 if (variable := _variable_at(place)) == _variable_at(place):
@@ -73,6 +72,21 @@ def read(*, for_an_import: bool = False) -> Values:
     return {
         place: it for place, it in values.items() if it.pickled or not declarations.is_local(_name(place))
     }
+
+
+def _is_a_librarys(path: Path) -> bool:
+    module, rest = _split(path)
+    is_of_other_rules = path[0] in library_variables.OF_OTHER_RULES or path[:2] == ("pandas", "options")
+    return bool(rest) and not is_of_other_rules and not modules.is_job(module)
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, `read` gives the same, unless something is imported or declared."""
+    script_assignments.note_signs(signs)
+    signs.add_variables(globals(), "_received")
+    sent = (tuple(it.split(".")) for it in declarations.sent_names())
+    if any(map(_is_a_librarys, (*script_assignments.paths(), *script_assignments.of_modules, *sent))):
+        signs.add_call(read(), read)
 
 
 def group_of(values: Values) -> list[object]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import sys
 from typing import Any, NamedTuple
 
+from tenure._native import Parts, Signs
 from tenure._state.surroundings import directory, options, variables
 
 _command_line: list[str] = []
@@ -50,6 +51,14 @@ def note_start() -> None:
 def state() -> list[object]:
     """It differs whenever the moment does. Every call compares it with a `snapshot`, so it copies nothing."""
     return [variables.version, directory.state(), getattr(sys, "argv", []), options.state()]
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, `state` stays as it is."""
+    signs.add_variables(vars(variables), "version")
+    signs.add_parts(Parts(tuple(signs.add_variables(vars(sys), "argv"))))
+    directory.note_signs(signs)
+    options.note_signs(signs, snapshot)
 
 
 def snapshot(live: Any) -> Any:

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple, NoReturn
 
 import cloudpickle
 
+from tenure._native import Parts, Signs
 from tenure._state.surroundings import quantlib
 
 Options = dict[str, Any]
@@ -27,6 +28,8 @@ class _Library(NamedTuple):
     """It differs whenever the options do, and is cheap enough for every call. It may be the live tables."""
     read: Callable[[Any], Options]
     write: Callable[[Any, Options], object]
+    note_signs: Callable[[Any, Signs], bool] = lambda *_: False
+    """Returns whether those stand for `state`, so that no call need ask for that."""
 
 
 def _unlike(defaults: Options, values: Options) -> Options:
@@ -49,6 +52,17 @@ def _context_of(decimal: Any) -> Any:
 def _state_of_decimal(decimal: Any) -> object:
     context = _context_of(decimal)
     return _fields_of(context), context.traps.copy()
+
+
+def _signs_of_decimal(decimal: Any, signs: Signs) -> bool:
+    (scratch := contextvars.Context()).run(decimal.getcontext)
+    if len(scratch) != 1 or type(decimal.DefaultContext).__dictoffset__:  # It is not the native module.
+        return False
+    [variable] = scratch
+    signs.add_call(context := variable.get(None), variable.get, None)
+    (parts := Parts(())).add_fields(0, decimal.DefaultContext if context is None else context)
+    signs.add_parts(parts)
+    return True
 
 
 def _read_decimal(decimal: Any) -> Options:
@@ -76,10 +90,24 @@ _PRINTING |= {"edgeitems": 3, "floatmode": "maxprec", "infstr": "inf", "nanstr":
 def _state_of_numpy(numpy: Any) -> object:
     """Recent versions replace two objects at each change. To compare those is far faster than to ask."""
     try:
-        modes = sys.modules["numpy._core.umath"]._extobj_contextvar.get()
-        return modes, sys.modules["numpy._core.printoptions"].format_options.get()
+        return [it.get() for it in _variables_of_numpy()]
     except (AttributeError, LookupError):
         return _read_numpy(numpy)
+
+
+def _variables_of_numpy() -> tuple[contextvars.ContextVar[object], ...]:
+    return sys.modules["numpy._core.umath"]._extobj_contextvar, sys.modules[
+        "numpy._core.printoptions"
+    ].format_options
+
+
+def _signs_of_numpy(numpy: Any, signs: Signs) -> bool:
+    with contextlib.suppress(AttributeError, LookupError):
+        for variable in _variables_of_numpy():
+            signs.add_call(value := variable.get(), variable.get)
+            signs.add_parts(Parts((value,)))
+        return True
+    return False
 
 
 def _read_numpy(numpy: Any) -> Options:
@@ -108,6 +136,14 @@ def _state_of_pandas(pandas: Any) -> object:
     table = pandas._config.config._global_config
     formatter = table["display"]["float_format"]
     return table, formatter and _pickle_of(formatter)  # That shows a change to one of its globals.
+
+
+def _signs_of_pandas(pandas: Any, signs: Signs) -> bool:
+    tables = signs.add_variables(vars(pandas._config.config), "_global_config")
+    for table in tables:
+        tables += (it for it in list(table.values()) if type(it) is dict)
+    signs.add_parts(Parts(tuple(tables)))
+    return not tables[0]["display"]["float_format"]
 
 
 def _options_of_pandas(pandas: Any) -> list[tuple[str, object, object]]:
@@ -156,6 +192,13 @@ def _state_of_sklearn(sklearn: Any) -> Any:
     return getattr(sklearn._config._threadlocal, "global_config", None) or sklearn._config._global_config
 
 
+def _signs_of_sklearn(sklearn: Any, signs: Signs) -> bool:
+    look_up = sklearn._config._threadlocal, "global_config", None
+    signs.add_call(own := getattr(*look_up), getattr, *look_up)
+    signs.add_parts(Parts((own, *signs.add_variables(vars(sklearn._config), "_global_config"))))
+    return True
+
+
 def _read_sklearn(sklearn: Any) -> Options:
     return _unlike(sklearn._config._global_config, _state_of_sklearn(sklearn))
 
@@ -166,10 +209,10 @@ def _write_sklearn(sklearn: Any, options: Options) -> None:
 
 
 LIBRARIES = {
-    "decimal": _Library(_state_of_decimal, _read_decimal, _write_decimal),
-    "numpy": _Library(_state_of_numpy, _read_numpy, _write_numpy),
-    "pandas": _Library(_state_of_pandas, _read_pandas, _write_pandas),
-    "sklearn": _Library(_state_of_sklearn, _read_sklearn, _write_sklearn),
+    "decimal": _Library(_state_of_decimal, _read_decimal, _write_decimal, _signs_of_decimal),
+    "numpy": _Library(_state_of_numpy, _read_numpy, _write_numpy, _signs_of_numpy),
+    "pandas": _Library(_state_of_pandas, _read_pandas, _write_pandas, _signs_of_pandas),
+    "sklearn": _Library(_state_of_sklearn, _read_sklearn, _write_sklearn, _signs_of_sklearn),
     "QuantLib": _Library(quantlib.read_settings, quantlib.read_settings, quantlib.write_settings),
 }
 OF_EACH_THREAD = ("decimal", "numpy", "sklearn")
@@ -197,6 +240,13 @@ def note_import(name: str) -> None:
 
 def state() -> list[object]:
     return [library.state(module) for module, library in list(_ready.values())]
+
+
+def note_signs(signs: Signs, snapshot: Callable[[object], object]) -> None:
+    signs.add_length(_ready, len(_ready))
+    for module, library in list(_ready.values()):
+        if not library.note_signs(module, signs):
+            signs.add_call(snapshot(library.state(module)), library.state, module)
 
 
 def read() -> dict[str, Options]:

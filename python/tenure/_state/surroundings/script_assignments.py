@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tenure._interpreter.main_module import script_globals
+from tenure._native import Signs
 from tenure._state import modules
 
 
@@ -40,6 +41,15 @@ def paths() -> list[Path]:
     if _starred and any(_count_names(module) != count for module, count in _starred.copy().items()):
         _paths.cache_clear()
     return _paths(script.get("__file__"), len(script.get("_ih", ())))
+
+
+def note_signs(signs: Signs) -> None:
+    """While those hold, no place is added."""
+    signs.add_variables(sys.modules, "__main__")
+    signs.add_variables(script_globals(), "__file__")
+    starred = [it for name in _starred.copy() for it in signs.add_variables(sys.modules, name)]
+    for it in of_modules, *signs.add_variables(script_globals(), "_ih"), *map(modules.namespace_of, starred):
+        signs.add_length(it, len(it)) if type(it) in (dict, list) else signs.add_call(len(it), len, it)
 
 
 @functools.lru_cache(maxsize=1)

@@ -37,6 +37,7 @@ impl Confinement {
     }
 
     fn install(&self, py: Python<'_>) -> Result<(), Box<dyn Error>> {
+        crate::parts::stop_watching_pages();
         // `SIGSYS` would dump core.
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         // Otherwise a late import would rename a file into `__pycache__`.

@@ -1,0 +1,91 @@
+"""The objects and the memory that an array or a frame consists of, so that `Parts` can watch it natively.
+
+**If its footprint is unchanged, so is the value.** A value with any part that is not known here has none.
+"""
+
+import datetime
+import decimal
+import gc
+import sys
+import weakref
+from typing import Any
+
+from tenure._native import Parts
+from tenure._state.digests.layouts import package_of
+from tenure._state.digests.scope import module_of, peek
+from tenure._values import reach
+
+_CELLS = reach.ATOMS | {datetime.date, datetime.timedelta, decimal.Decimal}
+_CACHES = {"_cache", "_item_cache", "_cacher", "_is_copy", "_id", "_references"}
+"""The attributes of pandas that are no part of a value."""
+_ARROW_TEXTS = "string", "large_string"
+"""Any other column of Arrow may lie in the memory of a writable array."""
+
+
+def may_have_one(value: object) -> bool:
+    kind = type(value)
+    return kind is getattr(sys.modules.get("numpy"), "ndarray", None) or package_of(kind) == "pandas"
+
+
+def add(parts: Parts, tag: int, value: object) -> bool:
+    """Returns whether the value has a footprint. If not, some of its parts may still have been added."""
+    if not may_have_one(value):
+        return False
+    array = sys.modules["numpy"].ndarray
+    pending: list[Any] = [value]
+    seen = set[int]()
+    for it in pending:
+        if id(it) in seen or _is_fixed(it):
+            continue
+        seen.add(id(it))
+        if (kind := type(it)) is array:
+            if not _add_array(parts, tag, it):
+                return False
+        elif kind is dict or kind is list or kind is tuple:
+            parts.add(tag, it)
+            pending += [*it, *it.values()] if kind is dict else it
+        elif package_of(kind) == "pandas":
+            own = vars(it) if kind.__dictoffset__ else {}
+            parts.add(tag, it)
+            parts.add(tag, own)
+            pending += (part for name, part in own.copy().items() if name not in _CACHES)
+            inline = set(map(id, own.copy().values()))
+            cache = getattr(it, "_cache", None) if hasattr(kind, "_cache") else None
+            pending += (
+                part
+                for part in gc.get_referents(it)
+                if part is not own and part is not cache and id(part) not in inline
+            )
+        else:
+            return False
+    return True
+
+
+def _is_fixed(part: Any) -> bool:
+    """Whether it never changes, or is only a library's bookkeeping."""
+    kind = type(part)
+    if issubclass(kind, type | slice | weakref.ref) or reach.is_constant(kind):
+        return True
+    if module_of(kind) == "pyarrow.lib":
+        is_column = peek(kind, "__name__") == "ChunkedArray"
+        return is_column and str(part.type) in _ARROW_TEXTS
+    return peek(kind, "__name__") == "BlockValuesRefs" or (
+        module_of(kind) == "numpy.dtypes" and not part.names
+    )
+
+
+def _add_array(parts: Parts, tag: int, array: Any) -> bool:
+    if array.dtype.kind not in "biufcmMSUO" or array.dtype.metadata or not _has_ordinary_memory(array):
+        return False
+    parts.add_array(tag, array)
+    kinds = set(map(type, array.ravel("K").tolist())) - _CELLS if array.dtype.hasobject else ()
+    return all(map(reach.is_constant, kinds))
+
+
+def _has_ordinary_memory(array: Any) -> bool:
+    """A mapped file may be cut short, and to read it then would kill the process."""
+    owner = array
+    while type(owner) is type(array) or type(owner) is memoryview:
+        owner = owner.obj if type(owner) is memoryview else owner.base
+    kind = type(owner)
+    return owner is None or kind is bytes or kind is bytearray or peek(kind, "__name__") == "PyCapsule"

@@ -1,0 +1,183 @@
+"""After many calls with the same state, the check is one native call. It still sees every change at once."""
+
+import pytest
+
+from tenure import _native
+
+pytestmark = pytest.mark.by_version
+
+
+@pytest.fixture(params=["the kernel lists written pages", "every page is read"])
+def watches_pages(request, monkeypatch):
+    is_wanted = request.param.startswith("the kernel")
+    monkeypatch.setenv("TENURE_WATCH_PAGES", str(int(is_wanted)))
+    if is_wanted and not _native.Parts.can_watch_pages():
+        pytest.skip("this kernel does not list written pages")
+    return is_wanted
+
+
+DATA = """
+import collections, dataclasses
+import numpy as np
+@dataclasses.dataclass
+class Bond:
+    coupon: int
+    fee = 0
+BONDS, TABLE, NAMES = [Bond(n) for n in range(3000)], np.zeros(300_000), {str(n) for n in range(300)}
+CELLS, QUEUE = np.array([1.5, "a"], object), collections.deque([0])
+"""
+
+CHANGES_OF_DATA = [
+    ("@BONDS[1500].coupon", "@BONDS[1500].coupon += 1"),
+    ("len(@BONDS)", "@BONDS.extend(@Bond(0) for _ in range(3000))"),
+    ("@BONDS[0].fee", "@Bond.fee = 1"),
+    ("@TABLE.sum()", "@TABLE[200_000] = 1"),
+    ("@TABLE.sum()", "io.FileIO('/dev/zero').readinto(@TABLE[200_000:200_001])"),
+    (
+        "@TABLE.sum()",
+        "thread = threading.Thread(target=@TABLE.fill, args=[2]); thread.start(); thread.join()",
+    ),
+    ("'5' in @NAMES", "@NAMES.remove('5'); @NAMES.add('five')"),
+    ("@CELLS[0]", "@CELLS[0] = None; @CELLS[0] = float('2.5')"),
+    ("@QUEUE[0]", "@QUEUE[0] = 1"),
+]
+
+FRAME = """
+import pandas as pd
+FRAME = pd.DataFrame({"pv": np.zeros(5000), "book": "a", "kind": pd.Categorical(["x", "y"] * 2500)})
+"""
+
+CHANGES_OF_A_FRAME = [
+    ("@FRAME.pv.sum()", "@FRAME.loc[4000, 'pv'] = 1"),
+    ("@FRAME.book[7]", "@FRAME.loc[7, 'book'] = 'b'"),
+    ("@FRAME.kind[0]", "@FRAME.loc[0, 'kind'] = 'y'"),
+    ("@FRAME.shape", "@FRAME['new'] = 1"),
+    ("@FRAME.index.name", "@FRAME.index.name = 'row'"),
+    ("@FRAME.attrs.get('day')", "@FRAME.attrs['day'] = 1"),
+]
+
+CHANGES_OF_SURROUNDINGS = [
+    ("os.environ.get('SHOCK')", "os.environ['SHOCK'] = '1'"),
+    ("os.getcwd()", "os.mkdir('inner'); os.chdir('inner')"),
+    ("sys.argv[1:]", "sys.argv.append('--fast')"),
+    ("decimal.getcontext().prec", "decimal.getcontext().prec = 5"),
+    ("decimal.getcontext().prec", "decimal.setcontext(decimal.Context(prec=7))"),
+    ("decimal.getcontext().traps[decimal.Inexact]", "decimal.getcontext().traps[decimal.Inexact] = True"),
+    ("np.geterr()['under']", "np.seterr(under='warn')"),
+    ("any(it[0] == 'error' for it in warnings.filters)", "warnings.simplefilter('error', BytesWarning)"),
+]
+
+PROGRAM = """
+import decimal, io, os, sys, threading, warnings
+import numpy as np
+import tenure
+{start}
+tenure.init(num_cpus=1)
+for expression, change in {changes!r}:
+    read = eval("lambda: " + expression)
+    task, before = tenure.remote(read), read()
+    for _ in range(100):
+        assert tenure.get([task.remote() for _ in range(10)]) == [before] * 10
+        if task._function.sending.signs is not None and task._function.sending.signs.hold():
+            break
+    else:
+        raise AssertionError("the check has not become quick")
+    exec(change)
+    handle = task.remote()
+    assert before != read() == tenure.get(handle), change
+"""
+
+
+def run(script, start, changes, prefix=""):
+    changes = [[it.replace("@", prefix) for it in each] for each in changes]
+    script(PROGRAM.format(start=start, changes=changes)).succeed(within_s=110)
+
+
+@pytest.fixture(params=["objects and arrays", "a frame"])
+def data(request):
+    if request.param == "a frame":
+        pytest.importorskip("pandas")
+        return "import numpy as np" + FRAME, CHANGES_OF_A_FRAME
+    return DATA, CHANGES_OF_DATA
+
+
+def test_the_next_call_has_a_change_to_the_scripts_globals(script, watches_pages, data):
+    run(script, *data)
+
+
+def test_the_next_call_has_a_change_to_a_module(script, tmp_path, watches_pages, data):
+    (tmp_path / "market.py").write_text(data[0])
+    run(script, "import market\ntenure.send('market')", data[1], "market.")
+
+
+def test_the_next_call_has_a_change_to_its_surroundings(script):
+    run(script, "", CHANGES_OF_SURROUNDINGS)
+
+
+def test_the_next_call_has_a_change_to_a_librarys_options(script):
+    pytest.importorskip("pandas"), pytest.importorskip("sklearn")
+    changes = [
+        ("pandas.options.display.precision", "pandas.set_option('display.precision', 2)"),
+        ("sklearn.get_config()['assume_finite']", "sklearn.set_config(assume_finite=True)"),
+    ]
+    run(script, "import pandas, sklearn", changes)
+
+
+RANDOM_CHANGES = """
+import gc, os, random
+import numpy as np
+from tenure._native import Parts, Signs
+
+rows, table = [[0] for _ in range(20_000)], np.zeros(1 << 19)
+def watch():
+    parts, signs = Parts(tuple(rows)), Signs(is_alone=True)
+    parts.add_array(0, table)
+    signs.add_parts(parts)
+    assert signs.hold() and signs.hold() and parts.watches_pages() == {watches_pages}
+    return signs
+
+watches, draw = [watch(), watch(), watch()], random.Random(0).randrange
+for step in range(3000):
+    holder = rows[draw(len(rows))] if draw(2) else table
+    # Some are asked so rarely that the pages have been protected again several times meanwhile.
+    asked = [it for it, period in zip(watches, (1, 30, 900)) if step % period == 0]
+    holder[at := draw(len(holder))] = 1
+    assert not any(it.hold() or it.hold() for it in asked), step
+    holder[at] = 0
+    assert all(it.hold() for it in asked), step
+    if step % 200 == 0:
+        gc.collect()
+        watches[0] = watch()
+if (child := os.fork()) == 0:
+    table[1000] = 1
+    os._exit(watches[0].hold())
+assert os.waitpid(child, 0)[1] == 0 and watches[0].hold()
+table[1000] = 1
+others = [watch() for _ in range(3)]
+assert not watches[0].hold()
+others = [watch() for _ in range(9)]
+assert not watches[1].hold()
+os.closerange(3, 100)
+table[5000] = 1
+assert not others[0].hold()
+"""
+
+
+def test_watches_that_share_pages_each_see_every_change(script, watches_pages):
+    script(RANDOM_CHANGES.format(watches_pages=watches_pages)).succeed(within_s=110)
+
+
+def test_a_write_to_shared_memory_by_another_process_is_seen(script, watches_pages):
+    script("""
+        import mmap, os
+        import numpy as np
+        from tenure._native import Parts
+        table, parts = np.frombuffer(mmap.mmap(-1, 1 << 20)), Parts(())
+        parts.add_array(0, table)
+        assert not any(parts.have_changed() for _ in range(3))
+        if (child := os.fork()) == 0:
+            table[50_000] = 1
+            os._exit(0)
+        os.waitpid(child, 0)
+        assert parts.have_changed()
+        """).succeed()
