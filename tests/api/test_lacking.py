@@ -27,10 +27,8 @@ USES = {
         lambda: echo.options(placement_group=None),
         lambda: echo.options(scheduling_strategy=object()),
     ],
-    "has no generator tasks": [
-        lambda: ray.remote(count).remote(),
-        lambda: ray.remote(num_returns="streaming"),
-    ],
+    "has only streaming generators": [lambda: ray.remote(num_returns="dynamic")],
+    "takes no generator": [lambda: ray.remote(count).map([1])],
     "has no lazy graphs": [lambda: echo.bind(1)],
     "none of Ray's libraries": [lambda: ray.data, lambda: ray.serve],
     "installs only Python packages": [lambda: ray.init(runtime_env={"conda": ["numpy"]})],

@@ -12,6 +12,7 @@ from cluster import wait_until
 
 import tenure as ray
 from support import GLANCE_S, PATIENCE_S
+from support.tasks import get
 
 LARGE = 500_000  # numbers in an array that is too large to travel inside a message
 
@@ -44,6 +45,26 @@ def keeps_running(pid):
 
 def await_exit(pid):
     until(lambda: not is_running(pid), f"process {pid} to end")
+
+
+def take(stream):
+    """The handle of a generator's next item."""
+    assert ray.wait([stream], timeout=PATIENCE_S)[0], "the generator yielded nothing in time"
+    return next(stream)
+
+
+def rest_of(stream):
+    """The values of a generator's remaining items."""
+    return [get(ref) for ref in stream]
+
+
+def numbers(first, end):
+    for number in range(first, end):  # noqa: UP028 (Ray sends values in, which a range cannot take)
+        yield number
+
+
+def fail(message):
+    raise LookupError(message)
 
 
 def kill_node(cluster, name):

@@ -10,7 +10,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{
-    Cancellation, Cover, Hint, JobOutcome, NodeId, Reply, Request, RequestId, SiteId, Whereabouts,
+    Cancellation, Cover, Hint, JobOutcome, NodeId, ReadMode, Reply, Request, RequestId, SiteId, Whereabouts,
     WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
@@ -355,7 +355,14 @@ impl Client {
     fn watch(&self, handle: &ObjectRef) -> PyResult<u64> {
         let session = self.session_for_read()?;
         let request = session.channel.new_request();
-        reads::watch(session, handle, request).map(|()| request.0)
+        reads::watch(session, handle, request, ReadMode::Get).map(|()| request.0)
+    }
+
+    /// The same for a `wait` that fetches nothing. `collect` gives `None` in place of the value.
+    fn watch_until_ready(&self, handle: &ObjectRef) -> PyResult<u64> {
+        let session = self.session_for_read()?;
+        let request = session.channel.new_request();
+        reads::watch(session, handle, request, ReadMode::Wait { fetch: false }).map(|()| request.0)
     }
 
     fn expire(&self, request: u64) {
@@ -380,7 +387,9 @@ impl Client {
     fn next_watched(&self, py: Python<'_>) -> Option<u64> {
         let channel = &self.session.channel;
         let reply = py.detach(|| channel.receive_for_certain(Topic::Watched))?;
-        let Reply::Got { request, .. } = reply else { unreachable!("{reply:?} was watched") };
+        let (Reply::Got { request, .. } | Reply::Waited { request, .. }) = reply else {
+            unreachable!("{reply:?} was watched")
+        };
         channel.mailbox().file([reply]);
         Some(request.0)
     }
@@ -389,9 +398,12 @@ impl Client {
     fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let (py, request, handles) = (handle.py(), RequestId(request), [handle]);
         let reply = self.session.channel.answer(py, request, None)?;
+        if matches!(reply, Reply::Waited { .. }) {
+            return Ok(vec![py.None().into_bound(py)]);
+        }
         let values = reads::values(py, &self.session, &handles, reply, None)?;
         if values.is_none() {
-            reads::watch(&self.session, handles[0].get(), request)?;
+            reads::watch(&self.session, handles[0].get(), request, ReadMode::Get)?;
         }
         Ok(values.unwrap_or_default())
     }

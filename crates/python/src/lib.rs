@@ -39,6 +39,7 @@ mod roster;
 mod session;
 mod signs;
 mod sites;
+mod streams;
 mod template;
 mod text;
 mod unread;
@@ -65,6 +66,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
+    module.add_class::<streams::StreamReader>()?;
     module.add_class::<template::Code>()?;
     module.add_class::<worker::FolderWatch>()?;
     module.add_class::<template::Template>()?;

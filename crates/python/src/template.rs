@@ -13,8 +13,8 @@ use pyo3::types::{PyBytes, PyDict, PyList, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
 use tenure_core::{
-    Affinity, BackupRule, Call, Cover, FunctionId, GPU, NodeAffinity, NodeId, Request, ResultId, TaskSeq,
-    TemplateId, WorkerGroup,
+    Affinity, BackupRule, Call, Cover, FunctionId, GPU, NodeAffinity, NodeId, Request, ResultId,
+    StreamOptions, TaskSeq, TemplateId, WorkerGroup,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -22,6 +22,7 @@ use crate::channel::Channel;
 use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::Claim;
 use crate::session::Session;
+use crate::streams::StreamReader;
 use crate::value::{Encoded, Pickled};
 use crate::worker::Activity;
 use crate::{arguments, errors, holds, resources};
@@ -92,7 +93,9 @@ impl Code {
 /// `tenure._api.options.Options`, which has been checked.
 #[derive(FromPyObject)]
 pub struct Options<'py> {
-    num_returns: u32,
+    /// -1 for a generator.
+    num_returns: i64,
+    backpressure: Option<NonZeroU32>,
     num_cpus: f64,
     num_gpus: f64,
     memory: f64,
@@ -167,7 +170,7 @@ impl Template {
             time: code.get().time,
             retry_mentions: handle::mentions(retry_on.as_ref().map_or(&[], |classes| &classes.handles))?,
             retry_on: retry_on.as_ref().map(|classes| classes.pickle.as_bytes(py)),
-            num_returns: *num_returns,
+            num_returns: (*num_returns).try_into().unwrap_or(1),
             deferred_from: options.deferred_from,
             keep: options.keep,
         };
@@ -182,6 +185,7 @@ impl Template {
             name: name.clone(),
             code: postcard::to_stdvec(&program).expect("a Vec takes any program").into(),
             returns: program.num_returns.max(1),
+            stream: (options.num_returns < 0).then_some(StreamOptions { backpressure: options.backpressure }),
             needs: resources::from_amounts(options.num_cpus, options.memory, named),
             group: options.group.map(|(id, is_stateful)| WorkerGroup { id, is_stateful }),
             variables: (!options.variables.is_empty()).then(|| Arc::new(options.variables)),
@@ -242,7 +246,7 @@ impl Template {
         Arc::clone(routed.entry(affinity).or_insert_with(define))
     }
 
-    /// Returns `None`, a handle or a list of them, as `num_returns` asks.
+    /// Returns `None`, a handle, a list of them or a generator of them, as `num_returns` asks.
     pub fn submit<'py>(
         &self,
         session: &Session,
@@ -269,12 +273,17 @@ impl Template {
             carried.dedup();
         }
         let site = session.sites.current(py, Some(&self.name), &session.channel)?;
-        let seq = TaskSeq::of_first_output(session.number(self.num_returns.max(1)));
+        let seq = TaskSeq::of_first_output(session.number(self.defined.template.numbers()));
         let routed = (!recipes.is_empty()).then(|| self.routed_by(&recipes));
         let template = routed.as_deref().unwrap_or(&self.defined).template.id;
         let call = Call { seq, template, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
+        if let Some(options) = self.defined.template.stream {
+            let completion = session.first_handle(seq.first_output()).into_python(py)?;
+            let reader = StreamReader::new(session, completion, options);
+            return py.import("tenure._streams")?.call_method1("ObjectRefGenerator", (reader,));
+        }
         match self.num_returns as usize {
             0 => {
                 drop(session.first_handle(seq.first_output()));

@@ -154,11 +154,12 @@ class Resolver:
     def is_current(self) -> bool:
         return self._thread.is_current()
 
-    def watch(self, ref: ObjectRef[T]) -> Future[T]:
+    def watch(self, ref: ObjectRef[T], *, fetch: bool = True) -> Future[T]:
+        """Without `fetch`, the future gets `None` once the result is ready or has failed."""
         future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
         interruptible(future)
         try:
-            self._add(ref, future)
+            self._add(ref, future, self.client.watch if fetch else self.client.watch_until_ready)
         except BaseException:
             # After an interrupt nobody has the future, but the answer must be collected for its pins to end.
             for request, (_, each) in self._pending.copy().items():
@@ -169,10 +170,10 @@ class Resolver:
             raise
         return future
 
-    def _add(self, ref: ObjectRef[T], future: Future[T]) -> None:
+    def _add(self, ref: ObjectRef[T], future: Future[T], watch: Callable[[ObjectRef[T]], int]) -> None:
         with self._lock:
             # One native call does both, so that no interrupt can come between the request and its entry.
-            self._pending.update(zip(map(self.client.watch, [ref]), [(ref, future)], strict=True))
+            self._pending.update(zip(map(watch, [ref]), [(ref, future)], strict=True))
             request = next(reversed(self._pending))
         self._wake()
         self.start()
@@ -239,6 +240,13 @@ def resolver(client: Client) -> Resolver:
 
 def awaited(ref: ObjectRef[T]) -> Generator[Any, None, T]:
     return _outcome(future(ref))
+
+
+async def until_ready(ref: ObjectRef[Any]) -> None:
+    """Waits until the result is ready or has failed, and fetches nothing."""
+    import asyncio  # It is slow to import, and whoever awaits has done so.
+
+    await asyncio.wrap_future(resolver(session.client()).watch(ref, fetch=False))
 
 
 def _outcome(value: Future[T]) -> Generator[Any, None, T]:

@@ -9,6 +9,9 @@ from tenure._api.strategies import NodeAffinitySchedulingStrategy
 from tenure._code.runtime_env import check_env_vars
 from tenure._interpreter import unsupported, worker_environment
 
+STREAMING = -1
+"""The `num_returns` of a generator."""
+
 _MOST_CPUS = 2**16
 _LONGEST_TIMEOUT_S = 49 * 24 * 3600
 
@@ -28,6 +31,7 @@ class TaskOptions(TypedDict, total=False):
     keep: bool | None
     backup: bool | None
     timeout: float | None
+    backpressure: int | None
     max_calls: int | None
     runtime_env: Mapping[str, Mapping[str, str]] | None
 
@@ -48,6 +52,7 @@ class Options(NamedTuple):
     keep: bool | None = None
     backup: bool | None = None
     timeout: float | None = None
+    backpressure: int | None = None
     max_calls: int | None = None
     runtime_env: tuple[tuple[str, str], ...] = ()
     """Its `env_vars`."""
@@ -88,6 +93,8 @@ class Options(NamedTuple):
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
         for option, value in changes.items():
+            if option == "_generator_backpressure_num_objects":  # This is its name in Ray.
+                option, value = "backpressure", None if value == -1 else value
             if option not in _CHECKS:
                 why = unsupported.OPTIONS.get(option) or f"The options are: {', '.join(self._fields)}."
                 raise ValueError(f"Unknown option {option!r}. {why}")
@@ -168,9 +175,9 @@ def _exception_classes(option: str, value: object) -> tuple[type[BaseException],
 
 
 def _num_returns(option: str, value: object) -> int:
-    if value in ("dynamic", "streaming"):
-        raise ValueError(f"{option} cannot be {value!r}: {unsupported.GENERATORS}")
-    return whole_number(0, 1_000_000)(option, value)
+    if value == "dynamic":
+        raise ValueError(f"{option} cannot be {value!r}: {unsupported.DYNAMIC}")
+    return STREAMING if value == "streaming" else whole_number(0, 1_000_000)(option, value)
 
 
 def _time_limit(option: str, value: object) -> float | None:
@@ -205,6 +212,7 @@ _CHECKS: dict[str, Callable[[str, object], Any]] = {
     "keep": _instance_of(bool),
     "backup": _instance_of(bool),
     "timeout": _time_limit,
+    "backpressure": whole_number(1, 2**32 - 1),
     "max_calls": whole_number(0, 2**32 - 1),
     "runtime_env": _runtime_env,
 }

@@ -14,12 +14,24 @@ import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
-from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, Protocol, TypeVar, Unpack, overload
+from typing import (
+    TYPE_CHECKING,
+    Any,
+    Generic,
+    Literal,
+    NamedTuple,
+    NoReturn,
+    Protocol,
+    TypeAlias,
+    TypeVar,
+    Unpack,
+    overload,
+)
 
 from cloudpickle import cloudpickle
 
 from tenure._api import session as _session
-from tenure._api.options import GroupedOptions, Options, TaskOptions
+from tenure._api.options import STREAMING, GroupedOptions, Options, TaskOptions
 from tenure._code import sender
 from tenure._functions import loaded
 from tenure._functions.sending import Sending, numbers
@@ -33,6 +45,7 @@ from tenure._values.digests import Uncompared
 
 if TYPE_CHECKING:
     from tenure._batches import Batch
+    from tenure._streams import ObjectRefGenerator
 
 R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
@@ -103,11 +116,9 @@ class _Function:
         code, sending, templates = self._pickle_if_needed()
         if (template := templates.get(options)) is not None:
             return template, sending
-        if options.num_returns <= 1 and inspect.isgeneratorfunction(self.function):
-            raise TypeError(f"{self.name} yields, and {unsupported.GENERATORS}")
         if len(templates) >= _TEMPLATES_PER_FUNCTION:
             templates.clear()
-        template = client.define(code, options.name or self.name, _with_group(options, sending))
+        template = client.define(code, options.name or self.name, _with_group(self.settle(options), sending))
         submitted_functions[template.function_id] = self._referent
         if not _is_kept_by_a_worker(template):
             templates[options] = template
@@ -115,6 +126,16 @@ class _Function:
             templates[options] = template
             loaded.at_end.append(templates.clear)
         return template, sending
+
+    def settle(self, options: Options) -> Options:
+        """A function that yields is streamed, unless it has a fixed number of results."""
+        if inspect.isgeneratorfunction(self.function) and options.num_returns in (0, 1):
+            if options.num_returns == 0:
+                raise TypeError(f"{self.name} yields, so it cannot have num_returns=0.")
+            return options._replace(num_returns=STREAMING)
+        if options.backpressure is not None and options.num_returns != STREAMING:
+            raise ValueError(f"backpressure is for generators, and {self.name} is not streamed.")
+        return options
 
     def has_variables_for(self, arguments: tuple[object, ...], sending: Sending) -> bool:
         """If not, it is to be pickled again with those that its `put` values need."""
@@ -322,6 +343,8 @@ class RemoteFunction(Generic[Handles_co]):
         """
         from tenure._batches import submit_map  # That package is built on this one.
 
+        if self._function.settle(self._options).num_returns == STREAMING:
+            raise TypeError(f"map() takes no generator. Have {self._function.name} return a list.")
         return submit_map(self, iterables, fixed, chunksize)
 
     def _freeze(self, client: Client, arguments: list[object], items: list[Any]) -> Iterator[Frozen]:
@@ -352,7 +375,7 @@ class RemoteFunction(Generic[Handles_co]):
     def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...
     @overload
     def options(
-        self, *, num_returns: int | None, **options: Unpack[TaskOptions]
+        self, *, num_returns: int | Literal["streaming"] | None, **options: Unpack[TaskOptions]
     ) -> "RemoteFunction[Any]": ...
     def options(self, **options: object) -> "RemoteFunction[Any]":
         """The same function with some options changed. This one is left as it is."""
@@ -374,23 +397,33 @@ class RemoteFunction(Generic[Handles_co]):
         return f"<remote function {self._function.name}>"
 
 
+_Streamed: TypeAlias = "RemoteFunction[ObjectRefGenerator[R]]"
+
+
 class _Decorator(Protocol):
+    @overload
+    def __call__(self, function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
+    @overload
     def __call__(self, function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
 
 
+@overload
+def remote(function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
 @overload
 def remote(function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
 @overload
 def remote(**options: Unpack[TaskOptions]) -> _Decorator: ...
 @overload
 def remote(
-    *, num_returns: int | None, **options: Unpack[TaskOptions]
+    *, num_returns: int | Literal["streaming"] | None, **options: Unpack[TaskOptions]
 ) -> Callable[[Callable[..., object]], RemoteFunction[Any]]: ...
 def remote(function: Callable[..., object] | None = None, /, **options: object) -> object:
     """Makes a remote function of any picklable callable: `remote(f)`, or `remote(**options)(f)`.
 
     Options:
         num_returns: How many results the task has (1). With 0, `remote` returns `None`.
+            A function that yields is `"streaming"`, and `remote` returns an `ObjectRefGenerator`.
+        backpressure: A generator waits while it is this many items ahead of its reader.
         num_cpus: The CPUs that it takes while it runs (1). Fractions and 0 are allowed.
         num_gpus: The GPUs that it takes (0): whole ones, or a fraction of one. It sees no others.
         memory: The bytes of memory to set aside for it.

@@ -4,12 +4,12 @@ from collections.abc import Sequence
 from typing import Any, TypeVar, overload
 
 from tenure._api import composite, session
-from tenure._api.composite import Composite
+from tenure._api.composite import Composite, Stream
 from tenure._native import Client, ObjectRef
 from tenure._script_globals import puts
 
 T = TypeVar("T")
-Waitable = TypeVar("Waitable", bound=ObjectRef[Any] | Composite[Any])
+Waitable = TypeVar("Waitable", bound=ObjectRef[Any] | Composite[Any] | Stream)
 
 
 @overload
@@ -29,7 +29,7 @@ def get(refs: object, /, timeout: float | None = None) -> Any:
     """
     if isinstance(refs, ObjectRef):
         return (session.current or _client_for([refs])).get([refs], timeout)[0]
-    if isinstance(refs, Composite):
+    if isinstance(refs, Composite | Stream):
         return composite.get(_client_for([refs]), [refs], timeout)[0]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"get() takes an ObjectRef or a list of them, not {type(refs).__name__}.")
@@ -55,9 +55,9 @@ def wait(
 
     Returns at most that many ready handles, and the rest, each in the order given. With `fetch_local`, a
     result is ready only once its value is on this node. A batch counts as one result, which is ready once all
-    its items are, and may be given without a list.
+    its items are, and may be given without a list. A generator is ready once `next` would not wait.
     """
-    if isinstance(refs, Composite):
+    if isinstance(refs, Composite | Stream):
         refs = [refs]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"wait() takes a list of ObjectRefs, not {type(refs).__name__}.")
@@ -80,7 +80,7 @@ def wait(
 
 
 def cancel(
-    refs: ObjectRef[Any] | Composite[Any] | Sequence[ObjectRef[Any] | Composite[Any]],
+    refs: ObjectRef[Any] | Composite[Any] | Stream | Sequence[ObjectRef[Any] | Composite[Any] | Stream],
     /,
     *,
     force: bool = False,
@@ -91,7 +91,7 @@ def cancel(
     A running task gets a `KeyboardInterrupt`, or with `force` its worker is killed. With `recursive`, the
     tasks that it submitted are cancelled too.
     """
-    if not isinstance(refs, ObjectRef | Composite | list | tuple):
+    if not isinstance(refs, ObjectRef | Composite | Stream | list | tuple):
         raise TypeError(f"cancel() takes an ObjectRef, a batch or a list of them, not {type(refs).__name__}.")
     given = refs if isinstance(refs, list | tuple) else [refs]
     # From the back, or each task that stops would make room for one that is about to be cancelled.
@@ -101,7 +101,7 @@ def cancel(
 
 def _client_for(refs: Sequence[object]) -> Client:
     """A handle that has outlived its session is an error, and no reason to start another."""
-    if session.current is None and isinstance(refs[0], ObjectRef | Composite):
+    if session.current is None and isinstance(refs[0], ObjectRef | Composite | Stream):
         for handle in composite.handles_of(refs[0])[:1]:
             handle._check_usable()
     return session.client()

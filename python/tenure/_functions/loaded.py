@@ -121,12 +121,16 @@ class Loaded:
 
     def confirm(self) -> None:
         """Raises if the task's result must not count."""
+        self.confirm_so_far()
+        if self._script is not None:
+            self._script.for_results.leave()
+
+    def confirm_so_far(self) -> None:
+        """The same for a generator's item, after which its task goes on."""
         _state.confirm()
         for generator in self._generators:
             generator.confirm(self._ignored_seeds)
         torch_generator.confirm_others(self._ignored_seeds)
-        if self._script is not None:
-            self._script.for_results.leave()
         if placeholders.names:
             placeholders.check_native_code()
         if missing.missed or self._missed:

@@ -1,7 +1,9 @@
 """What Ray has and tenure does not, each with what to do instead. Using one gets an error that says so."""
 
 ACTORS = "tenure has no actors. Keep the state in a result, and pass its handle from task to task."
-GENERATORS = "tenure has no generator tasks. Return a list, of handles if it is large, or use num_returns=N."
+DYNAMIC = (
+    "tenure has only streaming generators. Leave num_returns out, and iterate over what the call returns."
+)
 CLIENT = "tenure has no ray:// client. Any machine that can reach the nodes can be a driver: use host:port."
 _GPU_KINDS = "tenure does not tell kinds of GPU apart. Give nodes named resources, and ask for those."
 GROUPS = "tenure has no placement groups or labels. Give nodes named resources, and ask for those."
@@ -16,7 +18,7 @@ def _each(why: str, names: str) -> dict[str, str]:
 
 ATTRIBUTES = {
     **_each(ACTORS, "actor get_actor kill method"),
-    **_each(GENERATORS, "DynamicObjectRefGenerator ObjectRefGenerator"),
+    "DynamicObjectRefGenerator": DYNAMIC,
     **_each(GRAPHS, "dag workflow"),
     **_each(_LIBRARY, "air autoscaler data experimental job_submission rllib serve train tune"),
 }

@@ -122,7 +122,7 @@ pub enum Request {
     Meanwhile(Meanwhile),
     /// A driver's first request, once it knows its account.
     Enrol(Arc<Job>),
-    /// Comes just before `Done`, if the worker has a child process or has reaped one since its last task.
+    /// Comes just before `Done` or an item, if the worker has a child process or has reaped one since its last task.
     HadSubprocess,
     /// Comes just before `Done`, if a read showed the task an error that might pass, and it returned all the same. This is
     /// the summary of that error. Only the node knows whether it may pass, and then the attempt ends with it.
@@ -143,6 +143,7 @@ pub enum Request {
     Hint(RequestId, Hint),
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
     Obstacle(RequestId, Vec<ResultId>),
+    Stream(crate::StreamRequest),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -164,7 +165,7 @@ pub enum ReadMode {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Call {
-    /// Its outputs take `template.returns` unused numbers. The process holds each of those results once.
+    /// It takes `template.numbers()` unused numbers. The process holds each of its outputs once.
     pub seq: TaskSeq,
     pub template: TemplateId,
     pub site: SiteId,
@@ -303,6 +304,7 @@ pub enum Reply {
     Whereabouts(RequestId, Vec<Whereabouts>),
     Provenance(RequestId, Option<Box<crate::Provenance>>),
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
+    Stream(RequestId, crate::StreamReply),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

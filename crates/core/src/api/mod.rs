@@ -3,7 +3,9 @@
 mod channel;
 mod effect;
 mod provenance;
+mod streams;
 
 pub use channel::*;
 pub use effect::*;
 pub use provenance::*;
+pub use streams::*;

@@ -70,6 +70,9 @@ impl Node {
             Message::Denied(_, copies) | Message::Park(copies) | Message::Claim(copies) => {
                 copies.iter().try_for_each(|copy| is_senders(copy.result.owner))
             }
+            Message::Stream(crate::StreamMessage::Item(item)) => {
+                require(item.task.owner.node == self.services.cx.me.node, "an item of another node's task")
+            }
             Message::OwnerGone(owner) => is_senders(*owner),
             Message::Want(wanter, _) => is_senders(wanter.worker),
             Message::Supply(Wanter { worker, .. }, _) => {

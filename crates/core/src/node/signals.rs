@@ -93,6 +93,12 @@ impl Node {
                     owner.on_listed(task, attempt, freed, services);
                 }
             }
+            Gate::Item { task, attempt, index } => {
+                let freed = refused.into_iter().find(|(_, why)| *why == Refusal::Freed);
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_item_listed(task.seq, (attempt, index), freed.map(|it| it.0), services);
+                }
+            }
             Gate::Revival(result) => {
                 if let Some(owner) = self.owners.get_mut(result.owner) {
                     let is_whole = refused.iter().all(|(_, why)| *why == Refusal::OwnerLost);

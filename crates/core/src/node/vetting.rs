@@ -25,10 +25,11 @@ impl Node {
             }
             Request::Submit(call, _) => {
                 let template = self.services.processes.account(process).templates.get(&call.template);
-                let returns = template.ok_or(Violation("a call of a template that is not defined"))?.returns;
+                let numbers =
+                    template.ok_or(Violation("a call of a template that is not defined"))?.numbers();
                 require(call.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
                 self.vet_names(worker, call.inputs.iter().chain(&call.carried))?;
-                self.vet_new_results(worker, call.seq.first_output(), returns, call.site)
+                self.vet_new_results(worker, call.seq.first_output(), numbers, call.site)
             }
             Request::Put { seq, site, value } => {
                 self.vet_values(worker, std::slice::from_ref(value))?;
@@ -43,6 +44,7 @@ impl Node {
                 let is_open = self.reads.is_open(ReadId { process, request: *request });
                 require(!is_open, "a read that is open already")
             }
+            Request::Stream(request) => self.vet_stream(worker, request),
             Request::Done(ending) => self.vet_ending(worker, ending),
             Request::Enrol(_)
             | Request::Supply(..)
@@ -76,7 +78,7 @@ impl Node {
         }
     }
 
-    fn vet_values(&mut self, worker: OwnerId, values: &[Sealed]) -> Result<(), Violation> {
+    pub(super) fn vet_values(&mut self, worker: OwnerId, values: &[Sealed]) -> Result<(), Violation> {
         let mut written = Set::default();
         for value in values {
             self.vet_names(worker, &value.inner)?;

@@ -16,6 +16,7 @@ use super::results::Results;
 use super::results::unread::Unread;
 use super::results::waiters::Waiters;
 use super::seq_map::SeqQueue;
+use super::streams::Streams;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
 use super::tasks::{Phase, Tasks};
@@ -29,6 +30,7 @@ pub(super) struct OwnerState {
     pub results: Results,
     pub tasks: Tasks,
     pub waiters: Waiters,
+    pub streams: Streams,
     pub chain_lengths: ChainLengths,
     pub lineage: Lineage,
     pub pacing: Pacing,
@@ -112,6 +114,7 @@ impl OwnerState {
             mirrors: Mirrors::default(),
             tasks: Tasks::default(),
             waiters: Waiters::default(),
+            streams: Streams::default(),
             chain_lengths: ChainLengths::default(),
             runnable: VecDeque::new(),
             losing: VecDeque::new(),

@@ -155,6 +155,7 @@ impl Runner {
                 || slot.template.needs.custom().next().is_some(),
             depth: slot.attempt.rank.depth.saturating_add(1),
             rebuild: false,
+            has_reader: false,
         };
         let beside = worker.side_reads.requests().filter(|it| !worker.reads.contains(it));
         let reads = worker.reads.iter().copied().chain(beside);

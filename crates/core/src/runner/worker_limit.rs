@@ -15,6 +15,9 @@
 //! A task that is void, or whose submitter is silent, may never end, and the next attempt of its parent submits new tasks at
 //! the same depth. So it delays only those of its own owner, which would probably fare no better.
 //!
+//! A generator with backpressure ends only as its reader goes on, and that reader may need any other task first. So such
+//! generators delay only each other, and not one that a reader has waited for.
+//!
 //! An attempt that is being delayed is handed back, so that it cannot keep a deeper one out of its submitter's window.
 
 use std::time::Duration;
@@ -55,6 +58,7 @@ pub(super) enum Admission {
 struct Task {
     /// If it may never end, the owner whose attempts alone it delays.
     delays_only: Option<OwnerId>,
+    has_backpressure: bool,
     since: Time,
     depth: u32,
     admission: Admission,
@@ -89,7 +93,15 @@ impl WorkerLimit {
                 let (since, admission) = slot.admitted;
                 let may_never_end = status == Status::Shelved || cx.suspicion.is_suspect(id.submitter);
                 let delays_only = may_never_end.then_some(slot.attempt.task.owner);
-                let task = Task { delays_only, since, depth: slot.attempt.rank.depth, admission, status };
+                let has_backpressure = slot.template.has_backpressure();
+                let task = Task {
+                    delays_only,
+                    has_backpressure,
+                    since,
+                    depth: slot.attempt.rank.depth,
+                    admission,
+                    status,
+                };
                 jobs.entry(slot.template.job.id).or_default().push(task);
             }
         }
@@ -100,11 +112,15 @@ impl WorkerLimit {
     /// that it waits for will. So it is limited too, though later.
     pub fn admit(&self, Slot { attempt, template, .. }: &Slot, has_worker: bool) -> Option<Admission> {
         let Some(tasks) = self.jobs.get(&template.job.id) else { return Some(Admission::AtOnce) };
-        let is_within = |parts| tasks.len() < parts * self.crowd / self.jobs.len();
+        let may_go_unread = template.has_backpressure() && !attempt.rank.has_reader && !attempt.rank.rebuild;
+        let counts = |task: &Task| may_go_unread || !task.has_backpressure;
+        let count = tasks.iter().filter(|task| counts(task)).count();
+        let is_within = |parts| count < parts * self.crowd / self.jobs.len();
         if is_within(1 + usize::from(has_worker)) {
             return Some(Admission::AtOnce);
         }
-        let has_a_say = |task: &Task| task.delays_only.is_none_or(|owner| owner == attempt.task.owner);
+        let has_a_say =
+            |task: &Task| counts(task) && task.delays_only.is_none_or(|owner| owner == attempt.task.owner);
         let (tasks, depth) =
             (&tasks.iter().copied().filter(has_a_say).collect::<Vec<_>>(), attempt.rank.depth);
         if self.extends_stack(tasks, &template.needs, depth) {

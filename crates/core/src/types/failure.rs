@@ -56,6 +56,8 @@ pub enum Cause {
         made_on: Platform,
         ran_on: Platform,
     },
+    /// A generator ran again, and did not repeat the items that were ready.
+    StreamDiffers,
     /// A value with no recipe failed its checksum, and there is no other copy.
     Corrupt,
     /// Its worker died this many times, the last of them so.

@@ -54,6 +54,8 @@ pub struct Template {
     pub code: Blob,
     /// At least 1. A task that returns nothing has one result, which nobody holds.
     pub returns: u32,
+    /// `None` unless it is a generator, which has one output besides its items.
+    pub stream: Option<crate::StreamOptions>,
     pub needs: Resources,
     /// `None` is the job's ordinary workers.
     pub group: Option<WorkerGroup>,
@@ -86,6 +88,7 @@ impl Template {
             name: name.into(),
             code: Blob::default(),
             returns: 1,
+            stream: None,
             needs: Resources::cpus(1),
             group: None,
             variables: None,
@@ -238,7 +241,12 @@ impl Defined {
     const OVERHEAD_BYTES: usize = 8 << 10;
 
     pub fn add(&mut self, template: &Template) -> Definition {
-        let shape = FxBuildHasher.hash_one((template.worker_key(), template.returns, &template.needs));
+        let shape = FxBuildHasher.hash_one((
+            template.worker_key(),
+            template.returns,
+            template.stream,
+            &template.needs,
+        ));
         if self.shapes.get(&template.id) == Some(&shape) {
             return Definition::Known;
         }

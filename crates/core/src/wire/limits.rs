@@ -47,6 +47,7 @@ impl Message {
         match self {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
+            Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
             Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. }
             | Self::Withheld { outcome: Outcome::Returned { outputs, .. }, .. } => {
                 outputs.iter().try_for_each(Output::check_limits)
@@ -175,6 +176,7 @@ impl Template {
     /// A task may need more of a named resource than any node can offer. It then waits, and is sent nowhere.
     pub(crate) fn check_options(&self) -> Result<(), Violation> {
         require((1..=RETURNS_LIMIT).contains(&self.returns), "a number of results out of range")?;
+        require(self.stream.is_none() || self.returns == 1, "a generator with several outputs")?;
         require(self.timeout <= Some(TIMEOUT_LIMIT), "a time limit out of range")?;
         require(self.needs.cpu <= CPU_LIMIT * UNIT, "a number of CPUs out of range")
     }
@@ -203,7 +205,7 @@ impl Attempt {
 }
 
 impl Output {
-    fn check_limits(&self) -> Result<(), Violation> {
+    pub(super) fn check_limits(&self) -> Result<(), Violation> {
         match self.body {
             Body::Inline(_) => Ok(()),
             Body::Stored { size, .. } => check_size(size),

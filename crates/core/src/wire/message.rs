@@ -247,6 +247,7 @@ pub enum Message {
     Leaving,
 
     Hint(HintMessage),
+    Stream(crate::StreamMessage),
 }
 
 /// What is to become of all the tasks that descend from an attempt.
@@ -457,6 +458,8 @@ pub struct Rank {
     pub depth: u32,
     /// Somebody waits for every rebuild.
     pub rebuild: bool,
+    /// A reader has waited for this generator's items, so the limit on workers must not delay it.
+    pub has_reader: bool,
 }
 
 impl Rank {
@@ -468,6 +471,7 @@ impl Rank {
             inherits_custom: self.inherits_custom || other.inherits_custom,
             depth: self.depth.max(other.depth),
             rebuild: self.rebuild || other.rebuild,
+            has_reader: self.has_reader || other.has_reader,
         }
     }
 }

@@ -12,6 +12,7 @@ mod membership;
 mod message;
 mod orphans;
 mod site_table;
+mod streams;
 mod task_list;
 mod window;
 
@@ -25,5 +26,6 @@ pub use membership::*;
 pub use message::*;
 pub use orphans::*;
 pub use site_table::*;
+pub use streams::*;
 pub use task_list::*;
 pub use window::*;

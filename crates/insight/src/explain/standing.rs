@@ -147,6 +147,7 @@ pub(crate) fn failed(of: ResultId, Failure { result, task, cause, .. }: &Failure
         Cause::StoreFull(full) => {
             format!("found no room for {} on {node}; see `tenure memory`", bytes(full.size))
         }
+        Cause::StreamDiffers => format!("ran again on {node}, and did not repeat its items"),
         Cause::Cancelled => "was cancelled".into(),
         Cause::Unschedulable => format!("may run only on {node}, which has gone or does not fit it"),
     };

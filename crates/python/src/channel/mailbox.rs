@@ -176,7 +176,7 @@ fn read_for_all(contents: &mut MutexGuard<'_, Contents>, read: impl FnOnce(&mut 
 impl Contents {
     fn file(&mut self, reply: Reply) {
         let topic = match reply {
-            Reply::Got { request, .. } if self.watching.remove(&request) => {
+            Reply::Got { request, .. } | Reply::Waited { request, .. } if self.watching.remove(&request) => {
                 self.watched.push_back(reply);
                 Topic::Watched
             }
@@ -190,6 +190,7 @@ impl Contents {
             | Reply::Whereabouts(request, _)
             | Reply::Provenance(request, _)
             | Reply::Obstacle(request, _)
+            | Reply::Stream(request, _)
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }
             | Reply::Waited { request, .. } => {

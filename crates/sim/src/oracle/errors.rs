@@ -157,7 +157,7 @@ impl Oracle {
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
             Cause::NodesCrashed(_) => is_poison(fate),
-            Cause::Unschedulable => false,
+            Cause::StreamDiffers | Cause::Unschedulable => false,
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
@@ -513,6 +513,7 @@ fn name(cause: &Cause) -> &'static str {
         Cause::WorkerDied { exit: Exit::TimedOut { .. }, .. } => "error: timed out",
         Cause::WorkerDied { .. } => "error: worker died",
         Cause::NodesCrashed(_) => "error: nodes crashed",
+        Cause::StreamDiffers => "error: stream differs",
         Cause::Unschedulable => "error: unschedulable",
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",

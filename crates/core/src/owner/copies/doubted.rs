@@ -79,7 +79,11 @@ pub(in crate::owner) fn on_submitted(state: &mut OwnerState, template: &Template
 /// The same, for what only a child's outcome shows.
 pub(in crate::owner) fn on_ended(state: &mut OwnerState, outcome: &Outcome) {
     let Outcome::Returned { outputs, reach, .. } = outcome else { return };
-    let doubt = if *reach == Reach::Names {
+    on_outputs(state, outputs, *reach);
+}
+
+pub(in crate::owner) fn on_outputs(state: &mut OwnerState, outputs: &[Output], reach: Reach) {
+    let doubt = if reach == Reach::Names {
         Some("a child that loaded a pickled handle")
     } else if outputs.iter().any(|output| !output.inner.is_empty()) {
         // This owner hears nothing of the tasks behind those handles.

@@ -121,6 +121,10 @@ fn hedge(state: &mut OwnerState, crawl: Crawl, cpus: usize, services: &mut Servi
     let seq = crawl.copy.result.seq;
     // A replica may still be on its way when the last hold has gone.
     let Some(task) = state.results.task_of(seq).filter(|_| state.results.is_held(seq)) else { return false };
+    // Nothing records how long a generator takes to come to one item.
+    if state.tasks.task(task).is_generator() {
+        return false;
+    }
     if state.tasks.phase(task).is_some() {
         return true;
     }

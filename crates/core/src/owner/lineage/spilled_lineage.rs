@@ -144,7 +144,7 @@ fn trace(OwnerState { results, tasks, .. }: &OwnerState, task: TaskSeq) -> Optio
         if let (true, Value::Absent, Stage::Finished(digest)) =
             (is_private && recipes.len() < MOST_RECIPES, &entry.value, entry.stage)
             && let Some(seq) = results.task_of(handle.seq)
-            && let Some(ancestor) = tasks.get(seq).filter(|ancestor| ancestor.serves_one_result())
+            && let Some(ancestor) = tasks.get(seq).filter(|it| it.serves_one_result() && !it.is_generator())
         {
             frontier.remove(&handle);
             named.extend(ancestor.handles());

@@ -359,6 +359,9 @@ fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, 
             _ => {}
         }
     }
+    if state.tasks.task(seq).is_generator() && state.tasks.run(seq).is_rebuild {
+        crate::owner::streams::attempts::on_rebuild_failed(state, seq, &failure, services);
+    }
     exceptions::cover(state, seq, &failure, services);
     let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
     services.cx.note_task(id, Happening::Failed);

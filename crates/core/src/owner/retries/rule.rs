@@ -118,6 +118,7 @@ pub(in crate::owner) fn may_race(task: &Task) -> bool {
     task.template.backup == BackupRule::IfLate
         && !task.has_submitted
         && task.template.required_node().is_none()
+        && !task.is_generator()
 }
 
 /// Whether its next attempt may be killed to make room for a higher priority.

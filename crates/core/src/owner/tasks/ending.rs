@@ -16,6 +16,7 @@ use crate::owner::results::exceptions;
 use crate::owner::retries::rule::Reason;
 use crate::owner::retries::{self, failing, overlaps, poison};
 use crate::owner::state::{OwnerState, Tally};
+use crate::owner::streams;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::Taker;
@@ -33,10 +34,13 @@ pub(in crate::owner) fn on_ended(
     state: &mut OwnerState,
     runner: NodeId,
     mut ended: Ended,
-    outcome: Outcome,
+    mut outcome: Outcome,
     services: &mut Services,
 ) {
     let seq = ended.task.seq;
+    if state.tasks.task(seq).is_generator() {
+        outcome = streams::attempts::on_ended(state, seq, ended.id, outcome, services);
+    }
     ended.awaits_leader = state.followers.on_ended(&mut ended);
     let phase = state.tasks.phase(seq);
     let is_current = phase == Some(Phase::Placed(runner, ended.id));
@@ -325,6 +329,9 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
 pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = state.tasks.task(seq);
     let (run, site) = (task.run.take().expect("it has a run"), task.site);
+    if task.is_generator() {
+        streams::attempts::on_run_ended(state, seq, (&end, run.is_rebuild), services);
+    }
     state.have_stalled.remove(&seq);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),

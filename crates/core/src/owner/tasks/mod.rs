@@ -253,6 +253,10 @@ impl Task {
         }
     }
 
+    pub fn is_generator(&self) -> bool {
+        self.template.stream.is_some()
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.is_doubted
     }
@@ -589,6 +593,11 @@ impl Tasks {
         }
     }
 
+    /// A generator has one more item.
+    pub fn gain_dependent(&mut self, seq: TaskSeq) {
+        self.task(seq).dependents += 1;
+    }
+
     /// One of its results is gone, or is now kept.
     pub fn lose_dependent(&mut self, seq: TaskSeq, results: &mut Results) {
         self.task(seq).dependents -= 1;
@@ -599,10 +608,14 @@ impl Tasks {
     }
 
     /// Shields a task if none of its outputs would have it run again. It stays so until it does run.
+    /// A generator is never shielded, since its items may be too many to look at.
     pub fn shield_if_safe(&mut self, seq: TaskSeq, results: &mut Results) {
         let task = self.task(seq);
         let is_safe = |entry: &Entry| entry.output.is_none() || entry.has_replica() || entry.is_superseded();
-        while !task.is_shielded() && results.get(seq.output(task.safe_outputs as usize)).is_none_or(is_safe) {
+        while !task.is_shielded()
+            && !task.is_generator()
+            && results.get(seq.output(task.safe_outputs as usize)).is_none_or(is_safe)
+        {
             task.safe_outputs += 1;
             if task.is_shielded() {
                 results.shield(&task.handles);
@@ -670,7 +683,9 @@ impl Tasks {
             self.iter().filter(|(_, task)| !task.is_shielded()).flat_map(|(_, task)| task.handles()),
         );
         for (seq, task) in self.iter() {
-            let dependents = task.outputs(seq).filter(|&output| results.task_of(output) == Some(seq)).count();
+            let end = seq.output(task.template.numbers() as usize);
+            let made = results.iter_from(seq.first_output()).map(|(it, _)| it).take_while(|&it| it < end);
+            let dependents = made.filter(|&output| results.task_of(output) == Some(seq)).count();
             assert_eq!(dependents, task.dependents as usize, "{:?}: {task:?}", results.owner.task(seq));
             assert!(
                 task.covers > 0 || (task.dependents > 0 && task.run.is_none()),

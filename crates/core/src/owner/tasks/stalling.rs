@@ -196,7 +196,7 @@ fn current(state: &OwnerState, seq: TaskSeq) -> Option<&Stall> {
 }
 
 fn show(state: &mut OwnerState, seq: TaskSeq, value: &Value) {
-    for result in state.tasks.task(seq).outputs(seq) {
+    for result in state.tasks.task(seq).outputs(seq).chain(state.streams.next_item(seq)) {
         if let Some(entry) = state.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
             entry.value = value.clone();
             state.waiters.wake(result);

@@ -21,6 +21,7 @@ use crate::owner::results::entry::{Entry, Value};
 use crate::owner::retries::rule::{self, Admission, Reason};
 use crate::owner::retries::{failing, overlaps, poison};
 use crate::owner::state::OwnerState;
+use crate::owner::streams;
 use crate::policy::{Backup, Choice, Ticket, Watched};
 use crate::services::Services;
 use crate::signal::Asker;
@@ -71,6 +72,11 @@ pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, service
         }
     }
     match state.results.task_of(seq) {
+        Some(task)
+            if !is_irreplaceable && state.tasks.task(task).is_generator() && seq != task.first_output() =>
+        {
+            streams::attempts::demand(state, task, seq, services)
+        }
         Some(task) if !is_irreplaceable && state.tasks.phase(task).is_none() => {
             replicas::on_stranded(state, seq);
             rebuild(state, task, services)
@@ -101,6 +107,7 @@ pub(in crate::owner) fn call_off_if_unwanted(state: &mut OwnerState, seq: TaskSe
     let Some(task) = state.tasks.get(seq) else { return };
     if task.run.as_ref().is_some_and(|run| run.is_rebuild && !run.was_sent)
         && !task.outputs(seq).any(|result| state.results.is_held(result))
+        && !(task.is_generator() && state.streams.wanted_of(seq).next().is_some())
     {
         ending::end_run(state, seq, RunEnd::Failed(Stop::IfQueued), services);
     }
@@ -442,6 +449,9 @@ fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut 
     };
     // The outputs of a task with borrowed inputs are not ready until the owner's node has them, and may be given up.
     let can_follow = !state.is_suspended()
+        // A generator's items are seen before its leader's outputs have counted, and are not among its own outputs.
+        && !task.is_generator()
+        && !ahead.is_generator()
         && services.placement.can_follow(node, attempt, &task.template)
         && task.constraints().is_none_or(|it| services.placement.policy.is_ideal(node, &task.template, it))
         && task.run.as_ref().is_some_and(|run| run.strikes.is_none())
@@ -602,6 +612,9 @@ fn send(
     services.placement.send(node, attempt, &task.template, &mut services.cx);
     if let Some(constraints) = task.constraints() {
         services.placement.constrain(node, id, Some(constraints.clone()));
+    }
+    if task.is_generator() {
+        streams::attempts::on_sent(state, seq, (node, id), services);
     }
     id
 }

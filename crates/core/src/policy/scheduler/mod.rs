@@ -476,6 +476,8 @@ impl Scheduler {
     pub fn can_move_from(&self, node: NodeId, template: &Template) -> bool {
         let is_long_silent = self.fleet.runner(node).is_some_and(RunnerState::is_long_silent);
         template.home != Some(node)
+            // A generator's new attempt must repeat all its items exactly, which is too much to risk for a short pause.
+            && (is_long_silent || template.stream.is_none())
             && (self.has_well_node_for(template)
                 || (is_long_silent && self.has_node_for(template, |runner| !runner.is_suspect)))
     }

@@ -1,0 +1,163 @@
+//! From a new item's arrival until it is ready. Items become ready in order.
+//!
+//! One that has no recipe is first fetched to the owner's node, which is listed for the handles inside it. If its attempt ends
+//! before that, the item and all after it are forgotten, and the next attempt makes them anew.
+
+use super::attempts::{self, Feed};
+use crate::owner::copies::securing;
+use crate::owner::results::entry::{Stage, Value};
+use crate::owner::retries::failing;
+use crate::owner::state::OwnerState;
+use crate::services::Services;
+use crate::signal::{Gate, Keeping, Unavailable};
+use crate::{AttemptId, Cause, Digest, ResultId, StreamItem, TaskSeq};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unready {
+    digest: Digest,
+    has_recipe: bool,
+    is_listed: bool,
+    fetch: Fetch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fetch {
+    /// Or none was needed.
+    Done,
+    UnderWay,
+    /// Its runner did not answer, and may only be paused.
+    Interrupted,
+}
+
+/// The item's value has just been set.
+pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool, services: &mut Services) {
+    let &StreamItem { task, attempt, index, ref output, .. } = item;
+    let result = task.seq.item(index);
+    state.results.entry(result).stage = Stage::Securing(output.digest);
+    let mut unready = Unready { digest: output.digest, has_recipe, is_listed: true, fetch: Fetch::Done };
+    if !output.inner.is_empty() {
+        let borrowed = state.results.contain(result, &output.inner, services);
+        unready.is_listed =
+            !services.borrows.wait(Gate::Item { task, attempt, index }, &borrowed, &mut services.cx);
+    }
+    // Nobody will read an item of a closed stream.
+    if !has_recipe && item.copy().is_some() && !state.streams.open[&task.seq].is_closed {
+        unready.fetch = fetch(state, task.seq, (attempt, index), services);
+    }
+    state.streams.feeds.get_mut(&task.seq).expect("it has just yielded").unready.push_back(unready);
+    make_ready(state, task.seq);
+}
+
+fn fetch(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    (attempt, index): (AttemptId, u32),
+    services: &mut Services,
+) -> Fetch {
+    let takes_time = securing::keep(state, task.item(index), Keeping::Item { task, attempt }, services);
+    if takes_time { Fetch::UnderWay } else { Fetch::Done }
+}
+
+fn make_ready(OwnerState { streams, results, tasks, waiters, .. }: &mut OwnerState, task: TaskSeq) {
+    let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task)) else {
+        return;
+    };
+    while let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done }) =
+        feed.unready.front()
+    {
+        feed.unready.pop_front();
+        let entry = results.entry(task.item(stream.ready));
+        entry.stage = Stage::Finished(Some(digest));
+        if !has_recipe {
+            entry.output = None;
+            tasks.lose_dependent(task, results);
+        }
+        // Only the stream's reader can be waiting for a new item, and only for the first that it has not taken.
+        if stream.taken == stream.ready {
+            waiters.wake(task.item(stream.ready));
+            streams.closing.extend(stream.is_closed.then_some(task));
+        }
+        stream.digest.add(digest);
+        stream.ready += 1;
+    }
+}
+
+fn unready(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    (attempt, index): (AttemptId, u32),
+) -> Option<&mut Unready> {
+    let feed = state.streams.feeds.get_mut(&task).filter(|feed| feed.attempt == attempt)?;
+    feed.unready.get_mut(index.checked_sub(feed.accepted())? as usize)
+}
+
+/// The owner's node is listed for the handles inside an item, or has been refused one.
+pub(in crate::owner) fn on_listed(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    which: (AttemptId, u32),
+    freed: Option<ResultId>,
+    services: &mut Services,
+) {
+    let Some(unready) = unready(state, task, which) else { return };
+    if let Some(handle) = freed {
+        attempts::stop(state, task, services);
+        return failing::on_too_late(state, task, handle, services);
+    }
+    unready.is_listed = true;
+    make_ready(state, task);
+    attempts::grant_credit(state, task, services);
+}
+
+/// An item has arrived at the owner's node, or will not.
+pub(in crate::owner) fn on_fetched(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    which: (AttemptId, u32),
+    outcome: Result<(), Unavailable>,
+    services: &mut Services,
+) {
+    let Some(unready) = unready(state, task, which) else { return };
+    unready.fetch = match outcome {
+        Ok(()) => Fetch::Done,
+        Err(Unavailable::NoSource) => Fetch::Interrupted,
+        Err(Unavailable::NoRoom(full)) => {
+            let failure = failing::failure(state, task, services.cx.me.node, Cause::StoreFull(full));
+            return failing::fail(state, task, failure, services);
+        }
+    };
+    make_ready(state, task);
+    attempts::grant_credit(state, task, services);
+}
+
+/// Resumes the interrupted fetches once the runner answers again. If it no longer has one of those items, the task starts again.
+pub(super) fn fetch_again(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
+    let Some(feed) = state.streams.feeds.get(&task) else { return };
+    let is_stuck = feed.unready.front().is_some_and(|it| it.fetch == Fetch::Interrupted);
+    if !is_stuck || services.cx.suspicion.is_suspect(feed.runner) {
+        return;
+    }
+    let indexed = unready_indexes(feed).zip(&feed.unready).filter(|(_, it)| it.fetch == Fetch::Interrupted);
+    for which @ (_, index) in indexed.map(|(index, _)| (feed.attempt, index)).collect::<Vec<_>>() {
+        if state.results.entry(task.item(index)).stored().is_none() {
+            return attempts::stop(state, task, services);
+        }
+        let fetch = fetch(state, task, which, services);
+        unready(state, task, which).expect("it was just found").fetch = fetch;
+    }
+    make_ready(state, task);
+    attempts::grant_credit(state, task, services);
+}
+
+/// Makes an attempt's unready items pending again.
+pub(super) fn undo(state: &mut OwnerState, task: TaskSeq, feed: &Feed, services: &mut Services) {
+    for item in unready_indexes(feed).map(|index| task.item(index)) {
+        state.results.entry(item).stage = Stage::Pending;
+        state.results.drop_inner(item, services);
+        state.results.set(item, Value::Absent, &mut services.cx);
+    }
+}
+
+fn unready_indexes(feed: &Feed) -> std::ops::Range<u32> {
+    feed.accepted()..feed.received
+}
