@@ -57,7 +57,7 @@ tenth under, so it is a fortieth while accounts compete.
 | Production's share of the CPU time on a full fleet, in its first three seconds | 90% by the third | 85%, 99%, 99%. Loaded: 72%, 89%, 86%, and without `CAP_SYS_NICE` 72%, 87%, 93%. |
 | Its time, against its time alone | 1.15 | 1.05. Loaded: 0.66 and 1.22, where the time alone was 1.7 to 2.3 times the usual. No other task ran twice. |
 | The slowest 1% of bursts of 16 tasks of 3 ms, beside a batch, and idle | 100 ms more | 28 ms and 25. Loaded: 42 and 32, then 44 and 66. |
-| What the batch loses beyond the service's CPU time | 5% | 4.1% in one run. See below. |
+| What the batch loses beyond the service's CPU time | 5% | 2.5 to 4.1% in four runs. See below. |
 | 16 CPUs between six drivers, one driver, and a double share that workers submit, over any 10 s | 4, 4 and 8 | 3.91 to 3.95, 3.92 to 3.96, 7.83 to 7.87 |
 | A cap of 6 for four jobs, with a head and then with none | within 10% | 5.92, and 5.90 to 5.91 |
 | 2,000 simulated nodes: accounts of 200 drivers, of one, and of ten with a double share | within 10% | 0.997 to 1.007 of their shares |
