@@ -1,5 +1,5 @@
 //! The memory that a node shares with its processes: the [`Arena`] of values, and each worker's
-//! [`Turnstile`]. The few other things that need `unsafe` calls to the C library are here too, such as [`Trusted`].
+//! [`Turnstile`] and [`Ring`]. The few other things that need `unsafe` calls to the C library are here too, such as [`Trusted`].
 //!
 //! Nothing here allocates. The core hands out extents, and its rule is what makes sharing them sound:
 //! **no byte has a reader until its one writer is done with it, or is reused while its extent is pinned.**
@@ -12,6 +12,7 @@ mod disk;
 mod filler;
 mod heap;
 mod mapping;
+mod ring;
 mod scheduling;
 mod tier;
 mod trusted;
@@ -25,6 +26,7 @@ pub use descriptors::{ForkGuard, reserve_standard_streams};
 pub use disk::{Loaded, classify};
 pub use filler::Filler;
 pub use heap::trim_heap;
+pub use ring::Ring;
 pub use scheduling::set_idle_class;
 pub use trusted::{Team, Trusted};
 pub use turnstile::Turnstile;

@@ -67,6 +67,15 @@ impl<T: Serialize> Outbox<T> {
         self.len() == 0
     }
 
+    /// Offers all the bytes to `take`, and forgets them if it returns true.
+    pub fn offer(&mut self, take: impl FnOnce(&[u8]) -> bool) -> bool {
+        let is_taken = take(&self.bytes[self.written..]);
+        if is_taken {
+            self.bytes.truncate(self.written);
+        }
+        is_taken
+    }
+
     /// Writes everything. After an error, such as `WouldBlock`, the next call carries on from there.
     pub fn flush(&mut self, mut sink: impl Write) -> io::Result<()> {
         while !self.is_empty() {
@@ -127,20 +136,26 @@ impl<T: DeserializeOwned> Inbox<T> {
 
     /// The next message, if all of it has arrived. After an error the stream is beyond repair.
     pub fn pop(&mut self) -> Result<Option<T>, FrameError> {
-        let Some((header, rest)) = self.buffer[self.start..self.end].split_first_chunk() else {
-            return Ok(None);
-        };
-        let len = u32::from_le_bytes(*header) as usize;
-        if len > FRAME_LIMIT_BYTES {
-            return Err(FrameError::TooLarge(len));
-        }
-        let Some(body) = rest.get(..len) else { return Ok(None) };
-        let (message, []) = postcard::take_from_bytes(body)? else {
-            return Err(postcard::Error::DeserializeBadEncoding.into());
-        };
-        self.start += HEADER_BYTES + len;
-        Ok(Some(message))
+        let mut unread = &self.buffer[self.start..self.end];
+        let message = take_frame(&mut unread)?;
+        self.start = self.end - unread.len();
+        Ok(message)
     }
+}
+
+/// Takes the first message from the bytes, if all of it is there.
+pub(crate) fn take_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, FrameError> {
+    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let len = u32::from_le_bytes(*header) as usize;
+    if len > FRAME_LIMIT_BYTES {
+        return Err(FrameError::TooLarge(len));
+    }
+    let Some((body, rest)) = rest.split_at_checked(len) else { return Ok(None) };
+    let (message, []) = postcard::take_from_bytes(body)? else {
+        return Err(postcard::Error::DeserializeBadEncoding.into());
+    };
+    *bytes = rest;
+    Ok(Some(message))
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The node's end of one worker's socket. It never blocks, and takes one read's worth at a time.
+//! The node's end of one worker's socket and ring. It never blocks, and takes one read's worth at a time.
 
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
@@ -6,11 +6,12 @@ use std::task::{Context, Poll};
 
 use rustix::net::{RecvFlags, SendFlags, Shutdown};
 use tenure_core::{Reply, Request};
+use tenure_store::Ring;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::watch::watch;
-use crate::wire::{FrameError, Inbox, Outbox, READ_BYTES};
+use crate::wire::{FrameError, Inbox, Outbox, READ_BYTES, is_counted, take_frame};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Broken {
@@ -36,21 +37,39 @@ pub struct Channel {
     /// The socket again, watched for room, but only while it is full: otherwise each read by the worker
     /// would wake the node for nothing.
     full_socket: Option<AsyncFd<OwnedFd>>,
-    inbox: Inbox<Request>,
+    incoming: Incoming,
     pub outbox: Outbox<Reply>,
 }
 
+/// Merges the requests from the socket with those from the ring.
+struct Incoming {
+    inbox: Inbox<Request>,
+    frames_from_socket: u64,
+    ring: Ring,
+    record: Vec<u8>,
+}
+
 impl Channel {
-    pub fn new(socket: OwnedFd) -> io::Result<Self> {
+    pub fn new(socket: OwnedFd, ring: Ring) -> io::Result<Self> {
         let socket = watch(socket, Interest::READABLE)?;
-        Ok(Self { socket, full_socket: None, inbox: Inbox::default(), outbox: Outbox::default() })
+        let incoming = Incoming { inbox: Inbox::default(), frames_from_socket: 0, ring, record: Vec::new() };
+        Ok(Self { socket, full_socket: None, incoming, outbox: Outbox::default() })
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.incoming.ring
+    }
+
+    /// A record that comes after an unread frame of the socket is left, and is passed on with that frame.
+    pub fn read_ring(&mut self, mut pass_on: impl FnMut(Request)) -> Result<(), Broken> {
+        self.incoming.read_ring(&mut pass_on)
     }
 
     /// Passes on a bite of requests, and has the caller woken when there are more.
     pub fn read(&mut self, cx: &mut Context, mut pass_on: impl FnMut(Request)) -> Result<(), Broken> {
         while let Poll::Ready(readiness) = self.socket.poll_read_ready(cx) {
             let mut readiness = readiness?;
-            if read_once(&mut self.inbox, self.socket.get_ref(), &mut pass_on)? == Read::Part {
+            if self.incoming.read_once(self.socket.get_ref(), &mut pass_on)? == Read::Part {
                 cx.waker().wake_by_ref();
                 break;
             }
@@ -63,7 +82,9 @@ impl Channel {
     pub fn drain(&mut self, mut pass_on: impl FnMut(Request)) {
         // A process that the task forked could otherwise go on writing for ever.
         let _ = rustix::net::shutdown(&self.socket, Shutdown::Both);
-        while let Ok(Read::Part) = read_once(&mut self.inbox, self.socket.get_ref(), &mut pass_on) {}
+        self.ring().set_open(false);
+        let _ = self.read_ring(&mut pass_on);
+        while let Ok(Read::Part) = self.incoming.read_once(self.socket.get_ref(), &mut pass_on) {}
     }
 
     /// Writes what fits, and has the caller woken when there is room for the rest.
@@ -93,21 +114,32 @@ enum Read {
     Part,
 }
 
-fn read_once(
-    inbox: &mut Inbox<Request>,
-    socket: &OwnedFd,
-    pass_on: &mut impl FnMut(Request),
-) -> Result<Read, Broken> {
-    let count = match inbox.fill(Socket(socket)) {
-        Ok(0) => return Err(Broken::Closed),
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(Read::All),
-        outcome => outcome?,
-    };
-    while let Some(request) = inbox.pop()? {
-        pass_on(request);
+impl Incoming {
+    fn read_once(&mut self, socket: &OwnedFd, pass_on: &mut impl FnMut(Request)) -> Result<Read, Broken> {
+        let count = match self.inbox.fill(Socket(socket)) {
+            Ok(0) => return Err(Broken::Closed),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(Read::All),
+            outcome => outcome?,
+        };
+        self.read_ring(pass_on)?;
+        while let Some(request) = self.inbox.pop()? {
+            self.frames_from_socket += u64::from(is_counted(&request));
+            pass_on(request);
+            self.read_ring(pass_on)?;
+        }
+        // A short read has emptied the socket, which saves the call that would say so.
+        Ok(if count == READ_BYTES { Read::Part } else { Read::All })
     }
-    // A short read has emptied the socket, which saves the call that would say so.
-    Ok(if count == READ_BYTES { Read::Part } else { Read::All })
+
+    fn read_ring(&mut self, pass_on: &mut impl FnMut(Request)) -> Result<(), Broken> {
+        while self.ring.take(self.frames_from_socket, &mut self.record)? {
+            let mut frames = &self.record[..];
+            while let Some(request) = take_frame(&mut frames)? {
+                pass_on(request);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Never blocks, and raises no `SIGPIPE`, which the program that embeds this node may not be ignoring.

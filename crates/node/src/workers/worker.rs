@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{Event, Exit, JobId, Printed, ProcessId, Reply, Request};
-use tenure_store::Turnstile;
+use tenure_store::{Ring, Turnstile};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -24,6 +24,8 @@ use crate::wire::INTERRUPT_SIGNAL;
 const CRASH_LOG_BYTES: u64 = 16 << 10;
 /// No signal ends a process that waits in the kernel for a disk that hangs.
 const KILL_PATIENCE: Duration = Duration::from_secs(5);
+/// A worker's ring is open only while its tasks end at least this often. Polling would cost longer ones more than it saves.
+const SHORT_TASK: Duration = Duration::from_millis(6);
 
 pub struct Worker {
     process: ProcessId,
@@ -32,6 +34,9 @@ pub struct Worker {
     pidfd: AsyncFd<OwnedFd>,
     turnstile: Turnstile,
     channel: Channel,
+    /// When it last ended a task, and the latest turn that it has been sent.
+    last_done: Option<Instant>,
+    last_turn: u64,
     /// What it could not forward itself: why it failed to start, or the stack at which it crashed.
     crash_log: File,
     bell: Waker,
@@ -66,8 +71,10 @@ impl Worker {
             process,
             pid,
             pidfd: watch(pidfd, Interest::READABLE)?,
-            turnstile: Turnstile::open(turnstile)?,
-            channel: Channel::new(socket)?,
+            turnstile: Turnstile::open(&turnstile)?,
+            channel: Channel::new(socket, Ring::map(&turnstile)?)?,
+            last_done: None,
+            last_turn: 0,
             crash_log: crash_log.into(),
             bell,
             life: Life::Running,
@@ -101,21 +108,52 @@ impl Worker {
     }
 
     /// Answers its bell. Breaks if it is dead.
-    pub fn serve(&mut self, events: &mut Vec<Event>) -> ControlFlow<()> {
+    pub fn serve(&mut self, now: Instant, events: &mut Vec<Event>) -> ControlFlow<()> {
         let mut cx = Context::from_waker(&self.bell);
         let is_dead = self.pidfd.poll_read_ready(&mut cx).is_ready();
         match self.life {
             Life::Running => {
-                let process = self.process;
+                let (process, earlier) = (self.process, events.len());
                 let outcome =
                     self.channel.read(&mut cx, |request| events.push(Event::Request(process, request)));
                 self.kill_if_broken(outcome);
                 self.flush();
+                let should_open =
+                    self.has_lately_ended_a_task(now) && self.turnstile.position() <= self.last_turn;
+                if self.note_done(&events[earlier..], now) && should_open {
+                    self.channel.ring().set_open(true);
+                }
             }
             // What it has still to say is read when it is buried.
             Life::Dying | Life::Orphaned => {}
         }
         if is_dead { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    /// If so, [`poll_ring`](Self::poll_ring) must be called soon.
+    pub fn has_open_ring(&self) -> bool {
+        self.life == Life::Running && self.channel.ring().is_open()
+    }
+
+    pub fn poll_ring(&mut self, now: Instant, events: &mut Vec<Event>) {
+        if !self.has_lately_ended_a_task(now) && self.channel.ring().is_empty() {
+            self.channel.ring().set_open(false);
+        }
+        let (process, earlier) = (self.process, events.len());
+        let outcome = self.channel.read_ring(|request| events.push(Event::Request(process, request)));
+        self.kill_if_broken(outcome);
+        self.note_done(&events[earlier..], now);
+    }
+
+    fn has_lately_ended_a_task(&self, now: Instant) -> bool {
+        self.last_done.is_some_and(|it| now - it < SHORT_TASK)
+    }
+
+    /// Returns whether the end of a task is among these events.
+    fn note_done(&mut self, events: &[Event], now: Instant) -> bool {
+        let has_done = events.iter().any(|it| matches!(it, Event::Request(_, Request::Done(_))));
+        self.last_done = if has_done { Some(now) } else { self.last_done };
+        has_done
     }
 
     pub fn reply(&mut self, reply: &Reply) {
@@ -125,7 +163,7 @@ impl Worker {
                 super::job_tags::tag(self.pid(), job.id);
             }
             Reply::Retire | Reply::Finish => self.is_leaving = true,
-            Reply::Run(_) => (self.is_leaving, self.awaits_timer) = (false, true),
+            Reply::Run(run) => (self.is_leaving, self.awaits_timer, self.last_turn) = (false, true, run.turn),
             _ => {}
         }
         if self.life == Life::Running {

@@ -106,6 +106,10 @@ impl Mailbox {
         self.contents.lock().streams.remove(&stream);
     }
 
+    pub fn count_orders(&self) -> usize {
+        self.contents.lock().orders.len()
+    }
+
     /// Whether the node has asked for this turn to be interrupted. It is true only once.
     pub fn take_interrupt(&self, turn: u64) -> bool {
         self.contents.lock().interrupted.take_if(|interrupted| *interrupted == turn).is_some()

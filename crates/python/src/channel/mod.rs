@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use pyo3::prelude::*;
 use tenure_core::{Got, Reply, Request, RequestId, View};
 use tenure_node::{Backlog, Requests};
+use tenure_store::Ring;
 
 use self::heirs::Heirs;
 pub use self::heirs::Pin;
@@ -55,8 +56,8 @@ impl Channel {
         Self::new(Transport::Embedded(requests), mailbox)
     }
 
-    pub fn over_socket(stream: UnixStream) -> Arc<Self> {
-        Self::new(Transport::Socket(Socket::new(stream)), Arc::default())
+    pub fn over_socket(stream: UnixStream, ring: Ring) -> Arc<Self> {
+        Self::new(Transport::Socket(Socket::new(stream, ring)), Arc::default())
     }
 
     fn new(transport: Transport, mailbox: Arc<Mailbox>) -> Arc<Self> {
@@ -133,6 +134,18 @@ impl Channel {
     pub fn flush(&self) {
         if let Transport::Socket(socket) = &self.transport {
             socket.flush();
+        }
+    }
+
+    /// The same, between a worker's tasks. If it has plenty more, the node may not hear for a millisecond or two.
+    pub fn flush_outcome(&self) {
+        if let Transport::Socket(socket) = &self.transport {
+            socket.flush_outcome(|count| {
+                if self.mailbox.count_orders() <= count {
+                    self.catch_up();
+                }
+                self.mailbox.count_orders() > count
+            });
         }
     }
 

@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tenure_core::{Reply, Request};
+use rustix::net::{RecvFlags, recv};
+use tenure_core::{Ending, Reply, Request};
 use tenure_node::Backlog;
 use tenure_node::wire::{Inbox, Outbox};
+use tenure_store::Ring;
 
 use super::LONGEST_LIST;
 
@@ -28,7 +30,7 @@ pub struct Socket {
     stream: UnixStream,
     queue: Mutex<Queue>,
     writer: Mutex<Writer>,
-    reader: Mutex<Reader>,
+    inbox: Mutex<Inbox<Reply>>,
     flusher: OnceLock<Thread>,
 }
 
@@ -38,23 +40,29 @@ struct Queue {
     will_be_flushed: bool,
 }
 
-#[derive(Default)]
 struct Writer {
     batch: Vec<Request>,
     outbox: Outbox<Request>,
+    frames_sent: u64,
+    ring: Ring,
+    /// How many records it has added to the ring since the node was last woken, or was seen to have emptied it.
+    unannounced: usize,
 }
 
-#[derive(Default)]
-struct Reader {
-    inbox: Inbox<Reply>,
-    /// As last set on the socket. It seldom changes, so that a wait is one system call.
-    timeout: Option<Duration>,
+/// Reads the socket without waiting.
+struct Arrived<'a>(&'a UnixStream);
+
+impl io::Read for Arrived<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        Ok(recv(self.0, into, RecvFlags::DONTWAIT)?.0)
+    }
 }
 
 impl Socket {
-    pub fn new(stream: UnixStream) -> Arc<Self> {
-        let (queue, writer, reader, flusher) = Default::default();
-        Arc::new(Self { stream, queue, writer, reader, flusher })
+    pub fn new(stream: UnixStream, ring: Ring) -> Arc<Self> {
+        let (queue, batch, outbox, inbox, flusher) = Default::default();
+        let writer = Mutex::new(Writer { batch, outbox, frames_sent: 0, ring, unannounced: 0 });
+        Arc::new(Self { stream, queue, writer, inbox, flusher })
     }
 
     pub fn post(self: &Arc<Self>, request: Request) -> Backlog {
@@ -79,38 +87,64 @@ impl Socket {
     }
 
     pub fn flush(&self) {
-        let Writer { batch, outbox } = &mut *self.writer.lock();
+        self.write(&mut self.writer.lock(), false);
+    }
+
+    /// Flushes the end of a task, by the ring if the node need not be woken. `has_more_than` says whether the worker has
+    /// more than so many orders left. The node is thus woken half-way through them, in time to send more.
+    pub fn flush_outcome(&self, has_more_than: impl FnOnce(usize) -> bool) {
+        let writer = &mut *self.writer.lock();
+        writer.unannounced = if writer.ring.is_empty() { 0 } else { writer.unannounced };
+        let may_wait = writer.ring.is_open() && has_more_than(writer.unannounced + 1);
+        self.write(writer, may_wait);
+    }
+
+    fn write(&self, Writer { batch, outbox, frames_sent, ring, unannounced }: &mut Writer, may_wait: bool) {
         {
             let mut queue = self.queue.lock();
             queue.will_be_flushed = false;
             mem::swap(&mut queue.requests, batch);
         }
+        if batch.is_empty() {
+            return;
+        }
+        let (count, may_wait) = (batch.len() as u64, may_wait && batch.iter().all(is_routine));
         batch.drain(..).for_each(|request| or_exit(outbox.push(&request).map_err(io::Error::other)));
-        or_exit(outbox.flush(&self.stream));
+        if may_wait && outbox.offer(|frames| ring.add(*frames_sent, frames)) {
+            *unannounced += 1;
+        } else {
+            (*frames_sent, *unannounced) = (*frames_sent + count, 0);
+            or_exit(outbox.flush(&self.stream));
+        }
     }
 
     /// Reads once. It returns nothing on a timeout, a signal or part of a reply.
     pub fn read(&self, timeout: Option<Duration>, replies: &mut Vec<Reply>) {
-        let mut reader = self.reader.lock();
-        if mem::replace(&mut reader.timeout, timeout) != timeout {
-            or_exit(self.stream.set_read_timeout(timeout));
-        }
-        match reader.inbox.fill(&self.stream) {
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-            Ok(0) => or_exit(Err(ErrorKind::UnexpectedEof.into())),
-            outcome => drop(or_exit(outcome)),
-        }
-        while let Some(reply) = or_exit(reader.inbox.pop().map_err(io::Error::other)) {
-            replies.push(reply);
+        // A thread that slept in `read` would also be woken, for nothing, whenever the node took what it had written.
+        let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
+        match poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], timeout.as_ref()) {
+            Ok(0) | Err(rustix::io::Errno::INTR) => {}
+            _ => _ = self.read_arrived(replies),
         }
     }
 
     /// Reads all that has arrived, without waiting for more.
     pub fn read_available(&self, replies: &mut Vec<Reply>) {
-        let now = Timespec::default();
-        while poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], Some(&now)) != Ok(0) {
-            self.read(Some(LINGER), replies);
+        while self.read_arrived(replies) {}
+    }
+
+    /// Returns whether there were any bytes.
+    fn read_arrived(&self, replies: &mut Vec<Reply>) -> bool {
+        let mut inbox = self.inbox.lock();
+        match inbox.fill(Arrived(&self.stream)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+            Ok(0) => or_exit(Err(ErrorKind::UnexpectedEof.into())),
+            outcome => drop(or_exit(outcome)),
         }
+        while let Some(reply) = or_exit(inbox.pop().map_err(io::Error::other)) {
+            replies.push(reply);
+        }
+        true
     }
 
     fn start_flusher(self: &Arc<Self>) -> Thread {
@@ -124,6 +158,11 @@ impl Socket {
         });
         or_exit(flusher).thread().clone()
     }
+}
+
+/// Any other request may make the node take the worker's next tasks back, or has a thread waiting for it.
+fn is_routine(request: &Request) -> bool {
+    matches!(request, Request::Done(Ending::Returned { .. }) | Request::Release(_) | Request::Unpin(_))
 }
 
 /// A task must never see this error, since it might catch it and return something else.

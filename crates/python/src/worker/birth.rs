@@ -14,9 +14,9 @@ use pyo3::types::PyBytes;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tenure_core::{Job, OwnerId, Reply, Request, RequestId, WorkerEnvironment};
+use tenure_core::{Job, OwnerId, Reply, Request, WorkerEnvironment};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
-use tenure_store::{Arena, ForkGuard, Turnstile};
+use tenure_store::{Arena, ForkGuard, Ring, Turnstile};
 
 use super::kill_timer::KillTimer;
 use super::{Worker, lifeline, process};
@@ -82,7 +82,7 @@ impl Newborn {
     fn want<'py>(&mut self, py: Python<'py>, key: String) -> PyResult<Bound<'py, PyBytes>> {
         let channel = &self.kit.as_ref().expect("it has not started").channel;
         let mut outbox = Outbox::default();
-        outbox.push(&Request::Want { request: RequestId(0), key }).map_err(io::Error::other)?;
+        outbox.push(&Request::Want { request: wire::NEWBORNS_REQUEST, key }).map_err(io::Error::other)?;
         outbox.flush(channel)?;
         loop {
             match wire::read_one(channel).unwrap_or_else(|_| process::exit_now(1)) {
@@ -131,7 +131,7 @@ impl Newborn {
         process::keep_freed_memory();
         let [_, spill] = arena.descriptors();
         let own_descriptors = [channel.as_raw_fd(), spill.as_raw_fd()];
-        let channel = Channel::over_socket(channel);
+        let channel = Channel::over_socket(channel, Ring::map(&turnstile)?);
         channel.mailbox().file(self.early.drain(..));
         let session = Session::new(channel, self.owner, self.job.clone(), arena);
         Ok(Worker {
