@@ -58,7 +58,7 @@ CHANGES_OF_A_FRAME = [
 
 CHANGES_OF_SURROUNDINGS = [
     ("os.environ.get('SHOCK')", "os.environ['SHOCK'] = '1'"),
-    ("os.getcwd()", "os.mkdir('inner'); os.chdir('inner')"),
+    ("os.getcwd()", "os.mkdir(__file__ + '.inner'); os.chdir(__file__ + '.inner')"),
     ("sys.argv[1:]", "sys.argv.append('--fast')"),
     ("decimal.getcontext().prec", "decimal.getcontext().prec = 5"),
     ("decimal.getcontext().prec", "decimal.setcontext(decimal.Context(prec=7))"),

@@ -404,9 +404,14 @@ def test_a_part_that_has_left_a_constant_is_watched_again():
 
 
 def test_a_table_is_read_once_however_many_variables_lead_to_it(monkeypatch):
-    read, original = [], contents.Contents.of_node
-    monkeypatch.setattr(contents.Contents, "of_node", lambda *args: read.append(0) or original(*args))
-    source = "TABLE = [[n] for n in range(1000)]\nglobals().update({f'v{n}': [TABLE] for n in range(50)})"
+    """Each row has a path under the code's root, which is rewritten whenever the row is read."""
+    read, original = [], contents.Contents.without_root
+    monkeypatch.setattr(contents.Contents, "without_root", lambda *args: read.append(0) or original(*args))
+    monkeypatch.setattr(digests.reader, "outline_of", lambda *_: ())
+    source = """
+        TABLE = [[n, '/home/job/data'] for n in range(1000)] + ['/home/job/data']
+        globals().update({f'v{n}': [TABLE, '/home/job/data'] for n in range(50)})
+        """
     caller = Process([source], "/home/job")
     caller.read()
     assert len(read) == 1051

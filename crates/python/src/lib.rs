@@ -75,6 +75,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<signs::Signs>()?;
+    module.add_class::<graph::Encoder>()?;
     module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;
     module.add_function(wrap_pyfunction!(agents::ask_agents, module)?)?;
@@ -89,7 +90,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(listing::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::make_private_folder, module)?)?;
     module.add_function(wrap_pyfunction!(files::open_trusted_folder, module)?)?;
-    module.add_function(wrap_pyfunction!(graph::hash_label, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest_array, module)?)?;

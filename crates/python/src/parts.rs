@@ -130,10 +130,10 @@ impl Parts {
         self.holders.iter().filter(|it| it.has_changed(py, &self.parts)).map(|it| it.tag).collect()
     }
 
-    /// A copy with only the holders that have one of these tags, and the parts that those had.
-    fn only(&self, py: Python<'_>, tags: Vec<usize>) -> Self {
+    /// A copy without the holders that have one of these tags.
+    fn without(&self, py: Python<'_>, tags: Vec<usize>) -> Self {
         let tags: rustc_hash::FxHashSet<usize> = tags.into_iter().collect();
-        self.filtered(py, |tag| tags.contains(&tag))
+        self.filtered(py, |tag| !tags.contains(&tag))
     }
 
     fn __traverse__(&self, visit: pyo3::PyVisit<'_>) -> Result<(), pyo3::PyTraverseError> {

@@ -20,7 +20,6 @@ const LARGEST_POOLED_BYTES: usize = 448;
 /// Offsets in words.
 const CLASS: usize = 1;
 const BASIC_SIZE: usize = 4;
-const BASE_AND_DICT: usize = 32;
 const DICT_OFFSET: usize = 36;
 const BASES_AND_ORDER: usize = 42;
 const LIST_LENGTH: usize = 2;
@@ -121,7 +120,7 @@ impl Layouts {
             let (flags, size) = (ffi::PyType_GetFlags(class), *class.cast::<usize>().add(BASIC_SIZE));
             let pointer = |offset: usize| *words.add(offset).cast::<*const usize>();
             if ffi::PyType_Check(object.as_ptr()) != 0 {
-                for (offset, count) in [(CLASS, 1), (BASE_AND_DICT, 2), (BASES_AND_ORDER, 2)] {
+                for (offset, count) in [(CLASS, 1), (BASES_AND_ORDER, 2)] {
                     add(words.add(offset), count, size);
                 }
                 return true;

@@ -61,6 +61,20 @@ impl Span {
         }
     }
 
+    /// # Safety
+    /// As for `words`, up to the first difference.
+    #[inline]
+    unsafe fn has_words(&self, known: &[u64]) -> bool {
+        let (now, count) =
+            (ptr::with_exposed_provenance::<u64>(self.address), usize::from(self.bytes) / WORD);
+        let mut at = 0;
+        // SAFETY: the caller vouches for it.
+        while at < count && unsafe { *now.add(at) } == known[at] {
+            at += 1;
+        }
+        at == count
+    }
+
     fn page(&self) -> usize {
         self.address - self.address % PAGE_BYTES
     }
@@ -235,13 +249,8 @@ impl Scan {
             let span = &self.spans[number];
             let known = &self.known[span.known as usize..];
             // SAFETY: its holder's earlier spans are unchanged, or else it has been emptied.
-            let is_same = unsafe {
-                if span.is_hashed {
-                    span.hash() == known[0]
-                } else {
-                    span.words().iter().zip(known).all(|(now, known)| now == known)
-                }
-            };
+            let is_same =
+                unsafe { if span.is_hashed { span.hash() == known[0] } else { span.has_words(known) } };
             if !is_same {
                 if has_changed(self.holders[number] as usize) {
                     return true;

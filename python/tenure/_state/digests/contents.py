@@ -7,7 +7,6 @@ object is a node of the graph, so it matters whether two of them are one object.
 import dataclasses
 import gc
 import logging
-import marshal
 import pathlib
 import re
 import sys
@@ -15,10 +14,10 @@ import weakref
 from collections.abc import Callable, Iterable
 from itertools import chain
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
-from tenure._native import Buffer, ObjectRef, hash_label
+from tenure._native import Buffer, Encoder, ObjectRef
 from tenure._state.digests import caches, definitions, libraries
 from tenure._state.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
 from tenure._state.digests.definitions import Cached
@@ -30,15 +29,13 @@ Hold = Callable[[object], None]
 
 ATOMS = frozenset(map(id, (type(None), type(...), bool, bytes, complex, float, int, str)))
 """By `id`, since a class whose metaclass has an `__eq__` cannot be hashed."""
-_DEEPEST_FOLD = 24
-"""An immutable value with more levels is a node, which keeps the stack shallow."""
 _DEEPEST_REDUCTION = 100
 _CHILD = ()
 _NO_NEEDS = frozenset[str]()
 
 
 class Content:
-    __slots__ = ("children", "height", "is_volatile", "label", "needs", "unreadable")
+    __slots__ = ("children", "is_volatile", "label", "needs", "unreadable")
 
     def __init__(self) -> None:
         self.label = 0
@@ -50,12 +47,25 @@ class Content:
         """Why it cannot be compared."""
         self.is_volatile = False
         """Whether only reading it again can show a change."""
-        self.height = 0
-        """How many levels of immutable values are folded into it."""
 
 
-class _TooDeepError(Exception):
-    pass
+class Plan(NamedTuple):
+    """How the native encoder reads the instances of one class."""
+
+    kind: type
+    is_members: bool
+    is_memory: bool
+    is_hashed_by_identity: bool
+    has_cached_properties: bool
+    read_value: Callable[[Any], list[object]] | None
+    """It gives the parts of an immutable one."""
+    is_plain: bool
+    """Whether each is a node, and has nothing but its attributes and the items of a built-in base."""
+    read_base: Callable[[Any], list[object]] | None
+    has_dict: bool
+    slots: list[tuple[str, Callable[[Any], object]]]
+    skipped: frozenset[str]
+    skips_nothing: bool
 
 
 class Contents:
@@ -66,21 +76,22 @@ class Contents:
         self.has_met_results = False
         """Whether it has met a handle or a view of the store."""
         self._layouts: dict[int, tuple[type, Layout]] = {}
-        self._folded: dict[int, tuple[object, Content | None]] = {}
-        self._remembered: dict[int, tuple[object, Content | None]] = {}
         roots = sorted(scope.roots, key=len, reverse=True)
-        self._roots = [it.encode(errors="surrogatepass") for it in roots]
+        self.encoder = Encoder(
+            [it.encode(errors="surrogatepass") for it in roots], [*self.exemptions.attributes]
+        )
         self._root_pattern = re.compile(f"(?:{'|'.join(map(re.escape, roots))})(?![\\w.-])")
 
     def forget_values(self) -> None:
-        self._folded = {}
+        self.encoder.forget_values(remembers=False)
 
     def remember_values_in(self, objects: Iterable[object]) -> None:
         """Each call reads these objects again, but need not read the immutable values in them."""
-        self._folded, self._remembered = {}, {}
+        self.forget_values()
+        self.encoder.forget_values(remembers=True)
         for obj in objects:
             self.of_node(obj, hold_nothing)
-        self._folded, self._remembered = {}, self._folded
+        self.encoder.forget_values(remembers=True)
 
     def have_names_changed(self) -> bool:
         return any(definitions.name_of(it, self.scope.is_job) != name for it, name in self.names.values())
@@ -90,83 +101,57 @@ class Contents:
             known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope.is_job, self.exemptions)
         return known[1]
 
+    def plan_for(self, kind: type) -> Plan:
+        layout = self.layout(kind)
+        read_value = IMMUTABLE.get(kind) if type(kind) is type else None
+        is_special = (
+            read_value
+            or issubclass(kind, StandIn | logging.Logger | libraries.Memory)
+            or definitions.is_remote(kind)
+            or layout.defining_attributes
+            or layout.is_of_each_process
+            or layout.is_immutable
+            or layout.has_a_library_reducer
+        )
+        return Plan(
+            kind,
+            is_members=kind is Members,
+            is_memory=kind is libraries.Memory,
+            is_hashed_by_identity=layout.is_hashed_by_identity,
+            has_cached_properties=bool(layout.cached_properties),
+            read_value=None if kind is ObjectRef else read_value,
+            is_plain=layout.native_base in NATIVE_BASES and not (is_special or kind is dict or kind is list),
+            read_base=None if layout.native_base is object else NATIVE_BASES.get(layout.native_base),
+            has_dict=bool(peek(kind, "__dictoffset__")),
+            slots=[(name, slot.__get__) for name, slot in layout.slots],
+            skipped=layout.skipped,
+            skips_nothing=not layout.skipped,
+        )
+
     def of_node(self, obj: Any, hold: Hold) -> Content:
         content = Content()
         try:
-            self._encode(self._parts(obj, hold, content), content, 0)
+            self._encode(self._parts(obj, hold, content), content)
         except Exception as error:
             content = Content()
             content.unreadable = f"{name_of_class(type(obj))} ({_first_line(error)})"
-            self._encode(["unreadable", peek(type(obj), "__name__")], content, 0)
+            self._encode(["unreadable", peek(type(obj), "__name__")], content)
         return content
 
     def of_parts(self, parts: list[object]) -> Content:
-        return self._encode(parts, Content(), 0)
+        return self._encode(parts, Content())
 
     def without_root(self, text: str) -> str:
-        return self._root_pattern.sub("<code>", text) if self._roots else text
+        return self._root_pattern.sub("<code>", text) if self.scope.roots else text
 
-    def _encode(self, parts: list[Any], content: Content, depth: int) -> Content:
-        if not ATOMS.issuperset(map(id, map(type, parts))):
-            parts = [
-                it if id(type(it)) in ATOMS else self._token(it, at, content, depth)
-                for at, it in enumerate(parts)
-            ]
-        content.label = hash_label(self._dump(parts))
+    def _encode(self, parts: list[Any], content: Content) -> Content:
+        self.encoder.encode(self, parts, content)
         return content
 
-    def _dump(self, tokens: list[Any]) -> bytes:
-        data = marshal.dumps(tokens, 2)  # Later versions also record which strings are shared or interned.
-        for root in self._roots:
-            if root in data:
-                return marshal.dumps([self.without_root(it) if type(it) is str else it for it in tokens], 2)
-        return data
-
-    def _token(self, part: Any, position: int, content: Content, depth: int) -> tuple[object, ...]:
-        if type(part) is Members:
-            tokens = (
-                it if id(type(it)) in ATOMS else self._token(it, position, content, depth)
-                for it in part.items
-            )
-            return tuple(sorted(self._dump([it]) for it in tokens))
-        if (folded := self._fold(part, depth)) is None:
-            content.children.append((position, part))
-            return _CHILD
-        if folded.needs:
-            content.needs = content.needs | folded.needs if content.needs else folded.needs
-        content.height = max(content.height, folded.height + 1)
-        return (folded.label,)
-
-    def _fold(self, value: Any, depth: int) -> Content | None:
-        """`None` for a node. The answer does not depend on the path by which the value was reached."""
-        if ((kind := type(value)) is dict or kind is list) and not _is_of_the_interpreter(value):
-            return None
-        if kind is libraries.Memory:
-            return None
-        if (known := self._folded.get(id(value)) or self._remembered.get(id(value))) is None:
-            if depth > _DEEPEST_FOLD:
-                raise _TooDeepError
-            try:
-                known = self._folded[id(value)] = value, self._read_value(value, kind, depth)
-            except _TooDeepError:
-                if depth:
-                    raise
-                return None
-        if (folded := known[1]) is not None and depth + folded.height > _DEEPEST_FOLD:
-            raise _TooDeepError
-        return folded
-
-    def _read_value(self, value: Any, kind: type, depth: int) -> Content | None:
-        content = Content()
-        try:
-            if (parts := self._parts_of_immutable(value, kind, content)) is None:
-                return None
-            self._encode(parts, content, depth + 1)
-        except _TooDeepError:
-            raise
-        except Exception:  # As a node, it is reported with the reason.
-            return None
-        return None if content.children else content
+    def parts_of_value(self, value: Any) -> tuple[list[object] | None, frozenset[str] | None]:
+        """For the encoder: its parts unless it is mutable, and the modules that it needs."""
+        parts = self._parts_of_immutable(value, type(value), content := Content())
+        return parts, content.needs or None
 
     def _parts_of_immutable(self, value: Any, kind: type, content: Content) -> list[object] | None:
         if type(kind) is type and (read := IMMUTABLE.get(kind)) is not None:
@@ -211,15 +196,9 @@ class Contents:
         return None if name is None else ["name", *name]
 
     def _parts(self, obj: Any, hold: Hold, content: Content) -> list[object]:
-        if (kind := type(obj)) is dict:
-            hold(obj)
-            return ["dict", *chain.from_iterable(obj.copy().items())]
-        if kind is list:
-            hold(obj)
-            return ["list", *obj]
-        if kind is getattr(
-            sys.modules.get("numpy"), "ndarray", None
-        ):  # Each call reads it, so it comes early.
+        if (parts := self.encoder.parts_of_plain(self, obj, hold)) is not None:
+            return parts
+        if (kind := type(obj)) is getattr(sys.modules.get("numpy"), "ndarray", None):
             content.is_volatile = True
             return ["array", *libraries.parts_of_array(obj)]
         if kind is libraries.Memory:
@@ -238,9 +217,6 @@ class Contents:
             content.is_volatile = True
             return ["weak reference", weakref.ref.__call__(obj)]
         layout = self.layout(kind)
-        if not layout.has_a_library_reducer and (read := NATIVE_BASES.get(layout.native_base)) is not None:
-            attributes = self._attributes(obj, layout, hold)
-            return [kind, len(attributes), *attributes, *read(obj)]
         hold(namespace_of(obj))
         hold(obj)
         content.is_volatile = True
@@ -252,15 +228,8 @@ class Contents:
         own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
         return [kind, len(attributes), *attributes, *own]
 
-    def _attributes(self, obj: Any, layout: Layout, hold: Hold) -> list[object]:
-        own = namespace_of(obj)  # This makes the `__dict__`, which is a change, so it comes first.
-        hold(obj)
-        is_whole = not layout.skipped and id(obj) not in self.exemptions.attributes and type(own) is dict
-        if is_whole and not layout.slots:  # The dict is a node, since a variable may share it.
-            return [own] if peek(type(obj), "__dictoffset__") else []
-        if peek(type(obj), "__dictoffset__"):
-            hold(own)
-        return [*chain(*self.attributes_of(obj, layout, with_private=True))]
+    def skipped_in(self, obj: object) -> frozenset[str]:
+        return self.layout(type(obj)).skipped | self.exemptions.attributes.get(id(obj), _NO_NEEDS)
 
     def attributes_of(self, obj: Any, layout: Layout, with_private: bool) -> list[tuple[object, object]]:
         found = [*dict(namespace_of(obj)).items()]
@@ -269,7 +238,7 @@ class Contents:
                 found.append((name, slot.__get__(obj)))
             except AttributeError:
                 continue
-        skipped = layout.skipped | self.exemptions.attributes.get(id(obj), _NO_NEEDS)
+        skipped = self.skipped_in(obj)
         return [
             it for it in found if it[0] not in skipped and (with_private or not str(it[0]).startswith("_"))
         ]

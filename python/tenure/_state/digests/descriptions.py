@@ -33,6 +33,8 @@ _CONTAINERS: tuple[Any, ...] = dict, list, tuple, deque, set, frozenset
 
 def outline_of(name: str, value: object, contents: Contents) -> Outline:
     """It leaves out what is not compared, which could otherwise pass for the difference."""
+    if id(type(value)) in ATOMS or type(value) is type:
+        return (("", _text_of(name, _without_root(value, contents))),)
     found = [("", value)]
     for path, parent in found:  # Breadth first, since the list grows.
         if id(type(parent)) not in ATOMS:

@@ -77,7 +77,7 @@ class Reader:
         """One that leads to a table with this key. `other_than` has the `id`s of tables that do not count."""
         if (objects := self._objects) is None:
             return None
-        tables = [it for it in self.keys.get(id(key), ()) if id(objects.objects[it]) not in other_than]
+        tables = [it for it in self.keys.get(id(key), ()) if id(objects.graph[it]) not in other_than]
         return next(map(".".join, self._holders_of(tables, objects)), None)
 
     def holders_of(self, values: list[object], modules: Collection[str]) -> dict[Place, list[object]]:
@@ -97,7 +97,7 @@ class Reader:
         memory = Memory(view)
         if objects.node_of(memory) is None or not (memory.owner.flags.forc and memory.owner.flags.writeable):
             return []
-        arrays = (objects.objects[it] for it in objects.volatile)
+        arrays = (objects.graph[it] for it in objects.volatile)
         return [it for it in arrays if issubclass(type(it), type(view)) and Memory(it).key == memory.key]
 
     def cache_differences(self, callers: Mapping[str, ModuleDigest]) -> list[Difference]:
@@ -127,7 +127,7 @@ class Reader:
         digests = self._digests(roots, objects, kept)
         self._newly_cached = self._cached.keys() - cached_before
         if self._watches:
-            if objects.has_left_a_constant(kept, constants := self._constants(objects, scope)):
+            if objects.graph.has_left_a_constant(kept, constants := self._constants(objects, scope)):
                 return self.read(modules, scope)
             objects.keep(kept, constants)
             if not objects.keeps_alive(kept):  # Otherwise each call reads everything again.
@@ -151,8 +151,8 @@ class Reader:
         variables, caches = self._survey(roots, objects)
         digests, beside = {}, frozenset(roots)
         for module, each in roots.items():
-            nodes = objects.graph.reachable([it.node for it in each.values() if it.node is not None], [])
-            needs = {*map(objects.needs.__getitem__, nodes), *(it.needs for it in each.values())}
+            nodes = [it.node for it in each.values() if it.node is not None]
+            needs = {*objects.graph.needs(nodes), *(it.needs for it in each.values())}
             results = results_in(caches[module], objects, kept) if self._watches else {}
             needed = frozenset[str]().union(*needs) - {module}
             digests[module] = ModuleDigest(variables[module], needed, beside, results)
@@ -263,7 +263,7 @@ def mutable_objects_in(value: object) -> list[object]:
     """Those whose identity is part of its digest."""
     objects = Objects(Contents(Scope(lambda _: False)), watches=False)
     objects.digests_of([value], [])
-    return [*objects.objects.values()]
+    return objects.graph.objects()
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:

@@ -1,7 +1,4 @@
-//! The mutable objects that a job's variables lead to, as a graph of numbers.
-//!
-//! Python reads each object once. Everything that is done for each variable is done here, since a thousand
-//! variables may lead to one large table.
+//! The graph as numbers alone, and the digests that are made from those.
 //!
 //! A variable's digest depends only on what it leads to, and the sharing between two modules only on those
 //! two. So a worker that loads some of its caller's modules gets the caller's numbers for them.
@@ -10,7 +7,7 @@ use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-type NodeId = usize;
+pub type NodeId = usize;
 /// Which part of its parent an object is. All members of a set have the same position.
 type Position = u64;
 /// The number of a module, and of one of its variables.
@@ -23,15 +20,14 @@ struct Node {
     children: Vec<(Position, NodeId)>,
 }
 
-#[pyclass(module = "tenure._native")]
 #[derive(Default)]
-pub struct Graph {
+pub struct Shape {
     nodes: Vec<Node>,
 }
 
 /// What `Graph::survey` finds for one variable.
 #[derive(Default, IntoPyObject)]
-struct Finding(
+pub struct Finding(
     /// Its digest.
     u64,
     /// For each variable that it shares objects with, a hash of their places in both.
@@ -40,19 +36,8 @@ struct Finding(
     Vec<(NodeId, u64)>,
 );
 
-#[pyfunction]
-pub fn hash_label(label: &[u8]) -> u64 {
-    xxh3_64(label)
-}
-
-#[pymethods]
-impl Graph {
-    #[new]
-    fn new() -> Self {
-        Self::default()
-    }
-
-    fn set(&mut self, node: NodeId, label: u64, children: Vec<(Position, NodeId)>) {
+impl Shape {
+    pub fn set(&mut self, node: NodeId, label: u64, children: Vec<(Position, NodeId)>) {
         let last = children.iter().fold(node, |last, &(_, child)| last.max(child));
         if last >= self.nodes.len() {
             self.nodes.resize(last + 1, Node::default());
@@ -61,19 +46,28 @@ impl Graph {
     }
 
     /// All that the roots lead to, without entering a barrier.
-    fn reachable(&self, roots: Vec<NodeId>, barriers: Vec<NodeId>) -> Vec<NodeId> {
-        let mut seen: FxHashSet<NodeId> = barriers.into_iter().collect();
-        let mut found: Vec<NodeId> = roots.into_iter().filter(|&root| seen.insert(root)).collect();
+    pub fn reachable(&self, roots: &[NodeId], barriers: &[NodeId]) -> Vec<NodeId> {
+        let mut is_seen = vec![false; self.nodes.len()];
+        barriers.iter().for_each(|&it| is_seen[it] = true);
+        let mut is_new = |node: &NodeId| !std::mem::replace(&mut is_seen[*node], true);
+        let mut found: Vec<NodeId> = roots.iter().copied().filter(&mut is_new).collect();
         let mut next = 0;
         while let Some(&node) = found.get(next) {
-            found.extend(self.nodes[node].children.iter().map(|it| it.1).filter(|&child| seen.insert(child)));
+            found.extend(self.nodes[node].children.iter().map(|it| it.1).filter(&mut is_new));
             next += 1;
         }
         found
     }
 
+    /// For each node, whether it is `reachable`.
+    pub fn marked(&self, roots: &[NodeId], barriers: &[NodeId]) -> Vec<bool> {
+        let mut marks = vec![false; self.nodes.len()];
+        self.reachable(roots, barriers).into_iter().for_each(|it| marks[it] = true);
+        marks
+    }
+
     /// For each root, one of the targets that it leads to.
-    fn nearest(&self, roots: Vec<NodeId>, targets: Vec<NodeId>) -> Vec<Option<NodeId>> {
+    pub fn nearest(&self, roots: Vec<NodeId>, targets: Vec<NodeId>) -> Vec<Option<NodeId>> {
         if roots.is_empty() || targets.is_empty() {
             return vec![None; roots.len()];
         }
@@ -96,7 +90,7 @@ impl Graph {
     }
 
     /// Each root's digest, and the wanted objects that it leads to, with their places.
-    fn digests(&self, roots: Vec<NodeId>, wanted: Vec<NodeId>) -> Vec<(u64, Vec<(NodeId, u64)>)> {
+    pub fn digests(&self, roots: Vec<NodeId>, wanted: Vec<NodeId>) -> Vec<(u64, Vec<(NodeId, u64)>)> {
         let (mut index, wanted) = (vec![0; self.nodes.len()], FxHashSet::from_iter(wanted));
         let walks = roots.into_iter().map(|root| Walk::of(&self.nodes, root, &mut index));
         let place_if_wanted = |it: &Visit| wanted.contains(&it.node).then_some((it.node, it.place));
@@ -104,9 +98,9 @@ impl Graph {
     }
 
     /// `modules` has the objects of each module's variables, which are in the same order in every process.
-    fn survey(&self, modules: Vec<Vec<NodeId>>, wanted: Vec<NodeId>) -> Vec<Vec<Finding>> {
+    pub fn survey(&self, modules: Vec<Vec<NodeId>>, wanted: Vec<NodeId>) -> Vec<Vec<Finding>> {
         let mut index = vec![0; self.nodes.len()];
-        let mut claims = vec![Vec::<Claim>::new(); self.nodes.len()];
+        let mut claims = vec![Claims::new(); self.nodes.len()];
         let mut findings = Vec::new();
         for (module, roots) in modules.iter().enumerate() {
             let each = roots.iter().enumerate().map(|(variable, &root)| {
@@ -143,6 +137,8 @@ struct Claim {
     visit: Visit,
 }
 
+type Claims = smallvec::SmallVec<[Claim; 1]>;
+
 struct Walk {
     visits: Vec<Visit>,
     digest: u64,
@@ -171,7 +167,7 @@ impl Walk {
     }
 
     /// Notes what it shares with earlier variables of its module, and claims the other objects.
-    fn claim(self, variable: VariableId, claims: &mut [Vec<Claim>]) -> Finding {
+    fn claim(self, variable: VariableId, claims: &mut [Claims]) -> Finding {
         let mut finding = Finding(self.digest, FxHashMap::default(), Vec::new());
         for visit in self.visits {
             let own = Claim { owner: variable, visit };
@@ -197,7 +193,7 @@ impl Finding {
 }
 
 /// Only the objects at which a module enters a shared part count. The rest of that part follows from those.
-fn note_sharing_between_modules(claims: &[Vec<Claim>], findings: &mut [Vec<Finding>]) {
+fn note_sharing_between_modules(claims: &[Claims], findings: &mut [Vec<Finding>]) {
     for holders in claims.iter().filter(|it| it.len() > 1) {
         for own in holders {
             let of_parent = own.visit.parent.map_or(&[][..], |parent| &claims[parent]);
