@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use pyo3::PyErr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{Reply, RequestId, Warning};
+use tenure_node::SpinPolicy;
 
 use crate::errors::TenureError;
 
@@ -50,6 +52,9 @@ impl From<Closed> for PyErr {
 pub struct Mailbox {
     contents: Mutex<Contents>,
     closed: OnceLock<Closed>,
+    /// How many times replies have been filed. One waiting thread at a time may poll it.
+    deliveries: AtomicU64,
+    spin_policy: Mutex<SpinPolicy>,
 }
 
 #[derive(Default)]
@@ -74,6 +79,8 @@ impl Mailbox {
     pub fn file(&self, replies: impl IntoIterator<Item = Reply>) {
         let mut contents = self.contents.lock();
         replies.into_iter().for_each(|reply| contents.file(reply));
+        drop(contents);
+        self.deliveries.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Fails every wait, once the replies that have come are taken. The first reason given stands.
@@ -118,7 +125,7 @@ impl Mailbox {
     /// Waits for another thread to file a reply.
     pub fn wait(&self, topic: Topic, timeout: Option<Duration>) -> Result<Option<Reply>, Closed> {
         let deadline = timeout.map(|timeout| Instant::now() + timeout);
-        let mut contents = self.contents.lock();
+        let (mut contents, mut may_spin) = (self.contents.lock(), matches!(topic, Topic::Answer(_)));
         loop {
             if let Some(reply) = contents.take(topic) {
                 return Ok(Some(reply));
@@ -130,7 +137,16 @@ impl Mailbox {
             if remaining == Some(Duration::ZERO) {
                 return Ok(None);
             }
-            sleep(&mut contents, topic, remaining);
+            if std::mem::take(&mut may_spin)
+                && let Some(mut policy) = self.spin_policy.try_lock()
+            {
+                let seen = self.deliveries.load(Ordering::Relaxed);
+                MutexGuard::unlocked(&mut contents, || {
+                    policy.spin(|| self.deliveries.load(Ordering::Relaxed) != seen)
+                });
+            } else {
+                sleep(&mut contents, topic, remaining);
+            }
         }
     }
 

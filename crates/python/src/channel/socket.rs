@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use tenure_core::{Ending, Reply, Request};
-use tenure_node::Backlog;
 use tenure_node::wire::{Inbox, Outbox};
+use tenure_node::{Backlog, SpinPolicy};
 use tenure_store::Ring;
 
 use super::LONGEST_LIST;
@@ -31,6 +31,7 @@ pub struct Socket {
     queue: Mutex<Queue>,
     writer: Mutex<Writer>,
     inbox: Mutex<Inbox<Reply>>,
+    spin_policy: Mutex<SpinPolicy>,
     flusher: OnceLock<Thread>,
 }
 
@@ -60,9 +61,9 @@ impl io::Read for Arrived<'_> {
 
 impl Socket {
     pub fn new(stream: UnixStream, ring: Ring) -> Arc<Self> {
-        let (queue, batch, outbox, inbox, flusher) = Default::default();
+        let (queue, batch, outbox, inbox, spin_policy, flusher) = Default::default();
         let writer = Mutex::new(Writer { batch, outbox, frames_sent: 0, ring, unannounced: 0 });
-        Arc::new(Self { stream, queue, writer, inbox, flusher })
+        Arc::new(Self { stream, queue, writer, inbox, spin_policy, flusher })
     }
 
     pub fn post(self: &Arc<Self>, request: Request) -> Backlog {
@@ -120,6 +121,9 @@ impl Socket {
 
     /// Reads once. It returns nothing on a timeout, a signal or part of a reply.
     pub fn read(&self, timeout: Option<Duration>, replies: &mut Vec<Reply>) {
+        if self.spin_policy.lock().spin(|| self.read_arrived(replies)) {
+            return;
+        }
         // A thread that slept in `read` would also be woken, for nothing, whenever the node took what it had written.
         let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
         match poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], timeout.as_ref()) {
