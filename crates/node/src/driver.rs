@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -44,6 +45,9 @@ pub struct Requests(Arc<Shared>);
 struct Shared {
     queue: Mutex<Queue>,
     room: Condvar,
+    /// It is cleared only under the lock, so that no waiter misses that.
+    is_throttled: AtomicBool,
+    unthrottled: Condvar,
 }
 
 #[derive(Debug, Default)]
@@ -75,6 +79,23 @@ impl Requests {
         let mut queue = self.0.queue.lock();
         self.0.room.wait_while_for(&mut queue, |queue| !queue.has_room(), timeout);
         queue.backlog()
+    }
+
+    /// Whether the driver has so many unfinished tasks that it should submit no more for now.
+    pub fn is_throttled(&self) -> bool {
+        self.0.is_throttled.load(Ordering::Relaxed)
+    }
+
+    pub fn wait_while_throttled(&self, timeout: Duration) {
+        self.0.unthrottled.wait_while_for(&mut self.0.queue.lock(), |_| self.is_throttled(), timeout);
+    }
+
+    pub(crate) fn set_throttled(&self, is_throttled: bool) {
+        if is_throttled != self.is_throttled() {
+            let _queue = self.0.queue.lock();
+            self.0.is_throttled.store(is_throttled, Ordering::Relaxed);
+            self.0.unthrottled.notify_all();
+        }
     }
 
     /// Takes a bite for the loop, which is awake from now on.
@@ -111,6 +132,7 @@ impl Requests {
 
     pub(crate) fn close(&self, why: Stopped) {
         *self.0.queue.lock() = Queue { closed: Some(why), ..Queue::default() };
+        self.set_throttled(false);
         self.0.room.notify_all();
     }
 }

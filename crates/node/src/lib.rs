@@ -31,6 +31,7 @@ mod spin;
 mod stacks;
 mod stderr;
 mod suspension;
+mod throttle;
 mod watch;
 pub mod wire;
 mod workers;

@@ -256,6 +256,7 @@ impl Template {
         is_current: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
+        session.channel.await_leave_to_submit(py)?;
         let mut is_outdated = false;
         let lineage = || {
             is_outdated = !is_current.call0()?.is_truthy()?;

@@ -106,6 +106,18 @@ impl Channel {
         }
     }
 
+    /// Holds back a driver that has too many unfinished tasks. An error is a signal's exception.
+    pub fn await_leave_to_submit(&self, py: Python<'_>) -> PyResult<()> {
+        while let Transport::Embedded(requests) = &self.transport
+            && requests.is_throttled()
+            && self.is_open()
+        {
+            py.detach(|| requests.wait_while_throttled(SIGNAL_CHECK));
+            py.check_signals()?;
+        }
+        Ok(())
+    }
+
     /// Gives the node a moment to catch up, if a post has found it behind. Call it without the GIL.
     pub fn wait_if_behind(&self, backlog: Backlog) {
         match &self.transport {
