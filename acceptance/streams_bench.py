@@ -2,10 +2,12 @@
 
     RUNTIME=tenure unshare --net --pid --fork --mount-proc python acceptance/streams_bench.py
 
-The driver is not on the generator's node, and reads and checks each item as it arrives.
+The driver is not on the generator's node, and reads and checks each item as it arrives. With `--local`
+they are on one node, which `init` starts.
 """
 
 import contextlib
+import importlib
 import json
 import os
 import statistics
@@ -48,12 +50,22 @@ def items_per_s(runtime, count, size, ahead):
     return count / (time.perf_counter() - start)
 
 
+@contextlib.contextmanager
+def connected(name):
+    if "--local" in sys.argv:
+        runtime = importlib.import_module(name)
+        runtime.init("local", num_cpus=2, object_store_memory=512 * MIB, include_dashboard=False)
+        yield runtime
+    else:
+        with Cluster(name) as cluster:
+            cluster.add_node(cpus=2, store_bytes=512 * MIB)
+            yield cluster.connect()
+
+
 def main():
     name = os.environ.get("RUNTIME", "tenure")
     isolate()
-    with contextlib.redirect_stdout(sys.stderr), Cluster(name) as cluster:
-        cluster.add_node(cpus=2, store_bytes=512 * MIB)
-        runtime = cluster.connect()
+    with contextlib.redirect_stdout(sys.stderr), connected(name) as runtime:
         figures = {f"{case}_per_s": items_per_s(runtime, *shape) for case, shape in CASES.items()}
         delays = [-(runtime.get(it) - time.monotonic()) for it in runtime.remote(tick).remote(500)]
     percentiles = statistics.quantiles(delays, n=100)

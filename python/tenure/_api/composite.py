@@ -36,8 +36,12 @@ class Stream:
         raise NotImplementedError
 
 
+Compound = Composite | Stream  # type: ignore[type-arg]
+"""It is made once, since `get` tests its argument against it at each call."""
+
+
 def are_among(refs: Sequence[object]) -> bool:
-    return any(issubclass(it, Composite | Stream) for it in set(map(type, refs)))
+    return any(issubclass(it, Compound) for it in set(map(type, refs)))
 
 
 def handles_of(ref: object) -> list[ObjectRef[Any]]:

@@ -29,7 +29,7 @@ def get(refs: object, /, timeout: float | None = None) -> Any:
     """
     if isinstance(refs, ObjectRef):
         return (session.current or _client_for([refs])).get([refs], timeout)[0]
-    if isinstance(refs, Composite | Stream):
+    if isinstance(refs, composite.Compound):
         return composite.get(_client_for([refs]), [refs], timeout)[0]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"get() takes an ObjectRef or a list of them, not {type(refs).__name__}.")
@@ -57,7 +57,7 @@ def wait(
     result is ready only once its value is on this node. A batch counts as one result, which is ready once all
     its items are, and may be given without a list. A generator is ready once `next` would not wait.
     """
-    if isinstance(refs, Composite | Stream):
+    if isinstance(refs, composite.Compound):
         refs = [refs]
     if not isinstance(refs, list | tuple):
         raise TypeError(f"wait() takes a list of ObjectRefs, not {type(refs).__name__}.")

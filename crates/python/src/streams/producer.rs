@@ -1,5 +1,7 @@
 //! Sends a generator's items to its worker's node, within the credit that their owner gives.
 
+use std::time::{Duration, Instant};
+
 use pyo3::prelude::*;
 use tenure_core::{
     Credit, INLINE_BYTES, Payload, ProducerRequest, Reply, Request, StreamReply, StreamRequest, TaskId,
@@ -8,17 +10,21 @@ use tenure_core::{
 use crate::disruption::{self, Disruption};
 use crate::session::{Session, Unsent};
 
+/// An item that took this long to make is written at once. Quicker ones gather, since a write costs more than they do.
+const SLOW_ITEM: Duration = Duration::from_micros(200);
+
 pub struct Producer {
     task: TaskId,
     sent: u32,
     /// So many items include all that are stored or have handles inside. The task must not end before they are accepted.
     must_be_accepted: u32,
     credit: Credit,
+    last_sent: Instant,
 }
 
 impl Producer {
     pub fn new(task: TaskId) -> Self {
-        Self { task, sent: 0, must_be_accepted: 0, credit: Credit::default() }
+        Self { task, sent: 0, must_be_accepted: 0, credit: Credit::default(), last_sent: Instant::now() }
     }
 
     pub fn sent(&self) -> u32 {
@@ -50,6 +56,11 @@ impl Producer {
         let (item, inner) = item.send();
         let is_inline = matches!(&item.payload, Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES);
         let has_handles = !item.inner.is_empty();
+        // The channel bounds its queue by requests and not by bytes, so a larger item must not wait there either.
+        let is_urgent = !is_inline || self.last_sent.elapsed() >= SLOW_ITEM;
+        if is_urgent {
+            session.channel.cork();
+        }
         session.channel.post_paced(py, self.request(ProducerRequest::Yield { item, loaded_names }));
         self.sent += 1;
         if has_handles || !is_inline {
@@ -58,11 +69,11 @@ impl Producer {
         // Nothing else covers the handles on their way. And after a fault, the node may want no more items.
         if has_handles || disruption::has_had(Disruption::Passing) || disruption::has_had(Disruption::Fault) {
             self.ask(py, session, self.must_be_accepted)?;
-        } else if !is_inline {
-            // The channel bounds its queue by requests and not by bytes.
+        } else if is_urgent {
             py.detach(|| session.channel.flush());
         }
         drop(inner);
+        self.last_sent = Instant::now();
         Ok(())
     }
 

@@ -5,8 +5,9 @@
 
 use super::Results;
 use super::entry::Entry;
+use crate::owner::tasks::Tasks;
 use crate::services::Services;
-use crate::{ResultId, Seq, SiteId};
+use crate::{ResultId, Seq, SiteId, TaskSeq};
 
 /// How many sequences of reads are followed at once.
 const STREAMS: usize = 8;
@@ -37,25 +38,34 @@ struct Stream {
     fetched: Vec<Seq>,
 }
 
-/// The line that submitted a result's task, and which of its outputs the result is. A program that collects handles
-/// in a list makes them all in the same way, and makes others, such as their inputs, in between.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Origin(SiteId, u32);
+enum Origin {
+    /// The line that submitted a result's task, and which of its outputs the result is. A program that collects handles
+    /// in a list makes them all in the same way, and makes others, such as their inputs, in between.
+    Output(SiteId, u32),
+    Generator(TaskSeq),
+}
 
 impl ReadAhead {
     /// The owning process has asked for these values, and their own downloads have begun.
-    pub fn on_get(&mut self, wanted: &[ResultId], results: &mut Results, services: &mut Services) {
+    pub fn on_get(
+        &mut self,
+        wanted: &[ResultId],
+        results: &mut Results,
+        tasks: &Tasks,
+        services: &mut Services,
+    ) {
         let owner = results.owner;
         let own = wanted.iter().filter(|result| result.owner == owner);
-        own.for_each(|result| self.on_read(result.seq, results, services));
+        own.for_each(|result| self.on_read(result.seq, results, tasks, services));
     }
 
-    fn on_read(&mut self, seq: Seq, results: &mut Results, services: &mut Services) {
-        let Some(origin) = results.get(seq).and_then(Origin::of) else { return };
+    fn on_read(&mut self, seq: Seq, results: &mut Results, tasks: &Tasks, services: &mut Services) {
+        let Some(origin) = results.get(seq).and_then(|entry| Origin::of(seq, entry, tasks)) else { return };
         let known = self.0.iter().position(|stream| stream.origin == origin);
         let mut stream = known.map_or_else(|| Stream::new(origin, seq), |index| self.0.remove(index));
-        stream.advance(seq, results);
-        stream.fill_window(results, services);
+        stream.advance(seq, results, tasks);
+        stream.fill_window(results, tasks, services);
         if self.0.len() == STREAMS {
             self.0.remove(0);
         }
@@ -68,12 +78,12 @@ impl Stream {
         Self { origin, last_read, window: 0, fetched: Vec::new() }
     }
 
-    fn advance(&mut self, seq: Seq, results: &Results) {
+    fn advance(&mut self, seq: Seq, results: &Results, tasks: &Tasks) {
         // The same result is asked for again after a timeout.
         if seq == self.last_read {
             return;
         }
-        if seq > self.last_read && self.upcoming(results).next() == Some(seq) {
+        if seq > self.last_read && self.upcoming(results, tasks).next() == Some(seq) {
             self.window = WINDOW_RESULTS.min(self.window + 2);
             self.last_read = seq;
             self.fetched.retain(|&fetched| fetched > seq);
@@ -83,9 +93,14 @@ impl Stream {
     }
 
     /// A result that is not ready keeps its place in the window, and is looked at again with the next read.
-    fn fill_window(&mut self, results: &mut Results, Services { store, cx, .. }: &mut Services) {
+    fn fill_window(
+        &mut self,
+        results: &mut Results,
+        tasks: &Tasks,
+        Services { store, cx, .. }: &mut Services,
+    ) {
         let mut room = WINDOW_BYTES.min(store.budget_bytes() / WINDOWS_PER_STORE);
-        for seq in self.upcoming(results).take(self.window).collect::<Vec<_>>() {
+        for seq in self.upcoming(results, tasks).take(self.window).collect::<Vec<_>>() {
             let entry = results.get(seq).expect("it was just found");
             let Some(stored) = entry.stored().filter(|_| entry.is_available(cx)) else { continue };
             let Some(rest) = room.checked_sub(stored.size) else { return };
@@ -107,17 +122,21 @@ impl Stream {
     }
 
     /// The results that would be read next. One that only tasks hold is a step on the way to another.
-    fn upcoming(&self, results: &Results) -> impl Iterator<Item = Seq> {
+    fn upcoming(&self, results: &Results, tasks: &Tasks) -> impl Iterator<Item = Seq> {
         let later = results.iter_from(self.last_read.nth(1)).take(SEARCH_LIMIT);
         later
-            .filter(|(_, entry)| Origin::of(entry) == Some(self.origin) && entry.holds > entry.task_holds)
+            .filter(|&(seq, entry)| {
+                Origin::of(seq, entry, tasks) == Some(self.origin) && entry.holds > entry.task_holds
+            })
             .map(|(seq, _)| seq)
     }
 }
 
 impl Origin {
     /// `None` for a value that does not depend on a task, since its owner's node has it already.
-    fn of(entry: &Entry) -> Option<Self> {
-        Some(Self(entry.site, entry.output?))
+    fn of(seq: Seq, entry: &Entry, tasks: &Tasks) -> Option<Self> {
+        let (index, task) = entry.output.map(|index| (index, TaskSeq::of_output(seq, index)))?;
+        let is_item = index > 0 && tasks.get(task).is_some_and(|it| it.is_generator());
+        Some(if is_item { Self::Generator(task) } else { Self::Output(entry.site, index) })
     }
 }
