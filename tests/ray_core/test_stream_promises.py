@@ -189,6 +189,50 @@ def test_a_short_pause_does_not_restart_a_random_generator(two_nodes, tally):
     assert len(tally.notes()) == 1
 
 
+@pytest.mark.cores(2)
+def test_streams_stay_whole_while_their_workers_and_a_node_are_killed(two_nodes, tally):
+    def produce(key):
+        tally.add(os.getpid())
+        for number in range(600):
+            yield np.full(STORED if number % 5 == 0 else 1, key + number)
+
+    streams = [run(produce, 1000 * key, backpressure=40, max_retries=-1, keep=False) for key in range(6)]
+    rows = []
+    for number, row in enumerate(zip(*streams, strict=True)):
+        rows.append(run(lambda *items: [int(it[0]) for it in items], *row, max_retries=-1))
+        if number == 300:
+            two_nodes.nodes[0].kill()
+        elif number % 100 == 50:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(tally.notes()[-1]), signal.SIGKILL)
+    assert get(rows) == [[1000 * key + number for key in range(6)] for number in range(600)]
+    assert len(tally.notes()) > 6
+
+
+def test_a_fallback_for_a_silent_owner_is_never_an_item(two_nodes, gate):
+    def produce(boxed):
+        yield "first"
+        gate.enter()
+        try:
+            value = tenure.get(boxed[0])
+        except OwnerLostError:
+            value = "fallback"
+        yield value
+
+    lender, other = two_nodes.nodes
+    boxed = get(run(lambda: [tenure.put("real")], **lender.pin))
+    stream = run(produce, boxed, **other.pin)
+    assert get(take(stream)) == "first"
+    two_nodes.head.kill()  # No verdict can then make the loss final.
+    lender.pause()
+    gate.open()
+    with pytest.raises(OwnerLostError, match="not confirmed"):
+        next(stream)
+    lender.resume()
+    until(stream.next_ready, "the generator to run again")
+    assert rest_of(stream) == ["real"]
+
+
 # Lost items
 
 

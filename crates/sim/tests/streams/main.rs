@@ -16,7 +16,6 @@ mod world;
 use std::time::Duration;
 
 use fastrand::Rng;
-use generator::Generator;
 use reader::Reader;
 use world::World;
 
@@ -26,9 +25,8 @@ const STORMY_FOR: Duration = Duration::from_secs(40);
 fn run(seed: u64) {
     let mut rng = Rng::with_seed(seed);
     let mut world = World::new(&mut rng);
-    let mut readers: Vec<_> = (0..rng.u64(1..4))
-        .map(|number| Reader::submit(number, Generator::draw(&mut rng), &mut world))
-        .collect();
+    let mut readers: Vec<_> =
+        (0..rng.u64(1..4)).map(|number| Reader::submit(number, &mut world, &mut rng)).collect();
     let (start, mut next_fault) = (world.now, world.now);
     while !readers.iter().all(Reader::is_done) {
         assert!(world.now - start < Duration::from_secs(900), "it hangs: {readers:#?}");

@@ -1,13 +1,15 @@
 //! One thread of the driver. It reads a generator, and checks all that it is given.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use tenure_core::{
-    Blob, Call, Caller, Cause, Cover, FunctionId, Got, Job, JobId, ReaderRequest, Reply, Request, RequestId,
-    Seq, SiteId, StreamEnd, StreamOptions, StreamReply, StreamRequest, TaskId, Template, TemplateId, Time,
+    Blob, Call, Caller, Cause, Cover, FunctionId, Got, Job, JobId, NodeAffinity, NodeId, ReaderRequest,
+    Reply, Request, RequestId, Seq, SiteId, StreamEnd, StreamOptions, StreamReply, StreamRequest, TaskId,
+    Template, TemplateId, Time,
 };
 
 use crate::generator::Generator;
@@ -38,12 +40,15 @@ enum Doing {
 }
 
 impl Reader {
-    pub fn submit(number: u64, generator: Generator, world: &mut World) -> Self {
+    pub fn submit(number: u64, world: &mut World, rng: &mut Rng) -> Self {
+        let generator = Generator::draw(rng);
         let task = TaskId::of_first_output(DRIVER.result(Seq(number << 32)));
         let (id, job) = (TemplateId(number.into()), Arc::new(Job::new(JobId::of_driver(DRIVER.node))));
         let stream = Some(StreamOptions { backpressure: generator.backpressure });
         world.ask(Request::Define(Arc::new(Template {
             stream,
+            max_calls: NonZeroU32::new(rng.u32(0..3)),
+            node_affinity: rng.bool().then(|| NodeAffinity { node: NodeId(rng.u64(0..8)), is_soft: true }),
             ..Template::new(id, FunctionId(number), job, "f")
         })));
         let (args, inputs, carried) = (Blob::default(), Vec::new(), Vec::new());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tenure_core::{
-    ConnectionId, DiskOp, Download, DownloadError, Effect, Event, Exit, Head, HeadConfig, HeadEffect,
+    ConnectionId, DiskOp, Download, DownloadError, Effect, Event, Exit, Extent, Head, HeadConfig, HeadEffect,
     HeadEvent, Moment, Node, NodeConfig, NodeId, Origin, OwnerId, Peer, ProcessId, Profile, Reply, Request,
     RequestId, Resources, Site, StreamReply, TaskId, TermId, Time, TransferId, View, Wanted, timing,
 };
@@ -27,6 +27,8 @@ struct Machine {
     /// It is paused until then. A dead machine never wakes.
     wakes_at: Time,
     is_draining: bool,
+    /// The value that was last written to each extent.
+    contents: BTreeMap<Extent, u64>,
     downloads: Vec<(Time, Download)>,
     workers: BTreeMap<ProcessId, Worker>,
 }
@@ -39,7 +41,7 @@ pub struct World {
     head: Head,
     machines: Vec<Machine>,
     /// The download that each upload serves.
-    uploads: BTreeMap<TransferId, (NodeId, TransferId)>,
+    uploads: BTreeMap<TransferId, (NodeId, TransferId, Extent)>,
     last_number: u64,
 }
 
@@ -75,17 +77,13 @@ impl World {
         u64::from_le_bytes(*bytes.first_chunk().unwrap())
     }
 
-    /// Ends the view's pin. A stored value is its own checksum, which a download has compared with its source's.
+    /// Ends the view's pin.
     pub fn read(&mut self, view: &View) -> u64 {
-        let copy = match view {
-            View::Inline(bytes) => return Self::decode(bytes),
-            View::Mapped(extent) => {
-                self.machines[0].core.copies_in_memory().find(|it| it.1 == *extent).unwrap()
-            }
-            View::Spilled(spilled) => **spilled,
-        };
-        self.ask(Request::Unpin(vec![copy.1]));
-        copy.0.checksum.0
+        if let View::Inline(bytes) = view {
+            return Self::decode(bytes);
+        }
+        self.ask(Request::Unpin(view.extent().into_iter().collect()));
+        self.machines[0].contents[&view.extent().unwrap()]
     }
 
     pub fn leftovers(&self) -> Vec<(&'static str, usize)> {
@@ -175,7 +173,7 @@ impl World {
             steps_per_poll,
         };
         let (core, latency) = (Node::new(config, self.now), Duration::from_micros(50 << rng.u32(0..10)));
-        let (inbox, wakes_at, is_draining, downloads, workers) = Default::default();
+        let (inbox, wakes_at, is_draining, contents, downloads, workers) = Default::default();
         self.machines.push(Machine {
             core,
             inbox,
@@ -183,6 +181,7 @@ impl World {
             due: self.now,
             wakes_at,
             is_draining,
+            contents,
             downloads,
             workers,
         });
@@ -223,7 +222,7 @@ impl World {
             let Download { transfer, from, copy, into, hops, upstream, .. } = download;
             let (upload, wanted) =
                 (TransferId(self.new_request().0), Wanted { copy, end: into.len, hops, upstream });
-            self.uploads.insert(upload, (node, transfer));
+            self.uploads.insert(upload, (node, transfer, into));
             self.tell(from.incarnation.node, Event::UploadWanted(upload, wanted));
         }
     }
@@ -286,19 +285,30 @@ impl World {
             Effect::Abort(transfer) => {
                 let downloads = &mut self.machine(node).downloads;
                 let unsent = downloads.extract_if(.., |(_, it)| it.transfer == transfer).count();
-                let upload = self.uploads.iter().find(|(_, it)| **it == (node, transfer)).map(|(id, _)| *id);
+                let upload =
+                    self.uploads.iter().find(|(_, it)| (it.0, it.1) == (node, transfer)).map(|(id, _)| *id);
                 if unsent > 0 || upload.and_then(|id| self.uploads.remove(&id)).is_some() {
                     self.tell(node, Event::Downloaded(transfer, Err(DownloadError::Broken)));
                 }
             }
             Effect::Upload(upload, extent) => {
-                if let Some((reader, transfer)) = self.uploads.remove(&upload) {
+                if let Some((reader, transfer, into)) = self.uploads.remove(&upload) {
+                    let value = extent.map(|from| self.machine(node).contents[&from]);
+                    self.machine(reader).contents.extend(value.map(|value| (into, value)));
                     self.tell(
                         reader,
                         Event::Downloaded(transfer, extent.map(drop).ok_or(DownloadError::Missing)),
                     );
                 }
                 extent.into_iter().for_each(|_| self.tell(node, Event::Uploaded(upload)));
+            }
+            Effect::Write(extent, bytes) => {
+                _ = self.machine(node).contents.insert(extent, Self::decode(&bytes))
+            }
+            Effect::Disk(DiskOp::Spill { from, to, .. } | DiskOp::Restore { from, to, .. }) => {
+                let value = self.machine(node).contents[&from];
+                self.machine(node).contents.insert(to, value);
+                self.tell(node, Event::DiskDone(Ok(())));
             }
             Effect::Disk(DiskOp::Trim(_)) => {}
             Effect::Disk(_) => self.tell(node, Event::DiskDone(Ok(()))),
