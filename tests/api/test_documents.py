@@ -51,7 +51,7 @@ def test_an_example_prints_what_it_says(language, source, modules, project, tmp_
 
 
 def test_the_reference_names_everything_that_is_public():
-    names = {*tenure.__all__, *tenure.exceptions.__all__, *Options._fields} - {"__version__"}
+    names = {*tenure.__all__, *tenure.exceptions.__all__, *Options._fields} - {"__version__", "role"}
     names |= inspect.signature(tenure.init).parameters.keys() - {"ignored"}
     quoted = " ".join(re.findall(r"`([^`\n]+)`", (ROOT / "docs/api.md").read_text()))
     assert names - set(re.findall(r"\w+", quoted)) == set()

@@ -15,13 +15,13 @@ def count():
 
 
 USES = {
-    "has no actors": [
-        lambda: ray.remote(Counter),
-        lambda: ray.remote(num_cpus=1)(Counter),
-        lambda: ray.remote(max_restarts=3),
-        lambda: ray.get_actor("counter"),
-        lambda: ray.kill,
+    "lifetime cannot be 'detached'": [lambda: ray.remote(Counter).options(lifetime="detached")],
+    "'concurrency_groups?'. An actor has one limit": [
+        lambda: ray.remote(concurrency_groups={"io": 2})(Counter),
+        lambda: ray.method(concurrency_group="io"),
     ],
+    "'max_pending_calls'. tenure does not limit": [lambda: ray.remote(Counter).options(max_pending_calls=5)],
+    "'max_restarts'. That is an option of an actor": [lambda: ray.remote(max_restarts=3)(count)],
     "does not tell kinds of GPU apart": [lambda: ray.remote(accelerator_type="H100")],
     "has no placement groups": [
         lambda: echo.options(placement_group=None),
@@ -45,4 +45,4 @@ def test_the_error_says_what_is_lacking(message):
 
 
 def test_a_program_can_ask_whether_a_name_exists():
-    assert not hasattr(ray, "get_actor") and not hasattr(ray, "no_such_name")
+    assert not hasattr(ray, "data") and not hasattr(ray, "no_such_name")

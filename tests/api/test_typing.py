@@ -22,6 +22,12 @@ def names() -> list[str]:
     return []
 
 
+@tenure.remote(max_restarts=1)
+class Counter:
+    def add(self) -> None: ...
+
+
+tenure.kill(Counter.options(name="counter").remote())
 handle = price.remote(tenure.put(0.05))
 assert_type(handle, ObjectRef[float])
 assert_type(tenure.get(handle), float)
@@ -40,7 +46,8 @@ async def read() -> None:
 
 tenure.get(handle).upper()  # wrong
 price.options(num_cups=1)  # wrong
-tenure.get_actor("counter")  # wrong
+tenure.serve  # wrong
+tenure.kill(handle)  # wrong
 """
 
 

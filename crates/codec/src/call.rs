@@ -46,6 +46,17 @@ impl<'a> Program<'a> {
     }
 }
 
+/// What the `code` of an actor's method holds.
+#[derive(Serialize, Deserialize)]
+pub struct Method<'a> {
+    pub name: &'a str,
+    /// Unlike the template's `returns`, it may be 0.
+    pub num_returns: u32,
+    /// The pickled tuple of the exception classes to retry. It is empty if there are none.
+    #[serde(with = "serde_bytes")]
+    pub retry_on: &'a [u8],
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Arguments<'a> {
     /// Names a call that a task made. Unlike the call's id, it is the same each time that task is run.

@@ -8,7 +8,7 @@ pub mod canonical;
 mod layout;
 mod value;
 
-pub use call::{Arguments, FunctionPickle, Program, Rest, Slot};
+pub use call::{Arguments, FunctionPickle, Method, Program, Rest, Slot};
 pub use layout::{Digesting, Layout, Sink};
 pub use value::{Form, Header, Mention, Parts, Plain};
 

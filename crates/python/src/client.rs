@@ -345,6 +345,11 @@ impl Client {
     }
 
     fn cancel(&self, handle: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+        if force && handle.is_of_call {
+            return Err(PyValueError::new_err(
+                "force=True is not for a call of an actor. To stop that, kill() the actor.",
+            ));
+        }
         if let Mention::Live(result) = handle.mention()? {
             self.open_session()?.channel.post(Request::Cancel(result, Cancellation { force, recursive }));
         }

@@ -47,6 +47,10 @@ pub fn of_obstacle(Obstacle { result, is_asked_for, name, site, step, needs, hos
                 resources::to_amounts(needs).into_iter().map(|(name, amount)| format!("{name}={amount}"));
             format!("waits for a node that has {} free", Vec::from_iter(amounts).join(", "))
         }
+        Step::AwaitsActor(actor) => {
+            format!("waits for its actor {actor} to be up, or for earlier calls to it")
+        }
+        Step::SentToActor(actor) => format!("is running or queued in its actor {actor}"),
         Step::SentTo(node) => {
             format!("is running or queued on node {}", node_and_host(node, host.as_deref()))
         }

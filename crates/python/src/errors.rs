@@ -6,11 +6,15 @@ use pyo3::import_exception;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tenure_codec::Malformed;
-use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
+use tenure_core::{ActorEnd, Cause, Exit, Failure, NodeId, OwnerId, ProcessId, Refusal, ResultId, StoreFull};
 
 use crate::disruption::{self, Disruption};
 use crate::error_context;
 
+import_exception!(tenure.exceptions, ActorDiedError);
+import_exception!(tenure.exceptions, ActorError);
+import_exception!(tenure.exceptions, ActorUnavailableError);
+import_exception!(tenure.exceptions, ActorUnschedulableError);
 import_exception!(tenure.exceptions, ClusterConnectionError);
 import_exception!(tenure.exceptions, GetTimeoutError);
 import_exception!(tenure.exceptions, JobKilledError);
@@ -40,6 +44,7 @@ fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr 
     let is_fault = error.is_instance_of::<ObjectLostError>(py)
         || error.is_instance_of::<WorkerCrashedError>(py)
         || error.is_instance_of::<OutOfMemoryError>(py)
+        || error.is_instance_of::<ActorError>(py)
         || error.is_instance_of::<ObjectStoreFullError>(py)
         || error.is_instance_of::<ClusterConnectionError>(py);
     if failure.is_provisional {
@@ -156,10 +161,58 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
             "{subject} may run only on node {node}, which is dead, is leaving, is not in this cluster, or lacks the \
              resources that the task needs. Choose a live node from nodes(), or give the strategy soft=True."
         )),
+        Cause::ActorDied(why) => actor_died(py, failure, why),
+        Cause::ActorUnavailable { may_have_run } => ActorUnavailableError::new_err(format!(
+            "{subject} got no answer, because its actor is restarting, or node {node} cannot be reached. The call {}. \
+             The actor may answer later calls. To have calls wait for it and run again, set max_task_retries.",
+            if *may_have_run { "may have run, or may yet run ahead of later ones" } else { "has not run" }
+        )),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."
         )),
     }
+}
+
+fn actor_died(py: Python<'_>, failure: &Failure, why: &ActorEnd) -> PyErr {
+    let (node, mut cause) = (error_context::place(failure), None);
+    let name = failure.task.as_ref().map(|name| format!("{name} ")).unwrap_or_default();
+    let why = match why {
+        ActorEnd::Killed => "it was killed with kill().".to_owned(),
+        ActorEnd::Exited => "it has called exit_actor().".to_owned(),
+        ActorEnd::Unreferenced => {
+            "all its handles had been dropped. A handle that is pickled outside tenure keeps nothing alive."
+                .to_owned()
+        }
+        ActorEnd::OwnerLost => format!(
+            "its owner, the process on node {node} that created it, has died or left. To outlive a process, an actor \
+             must be created by another, such as the driver."
+        ),
+        ActorEnd::CreatorStopped => {
+            "the task that created it was cancelled, or was stopped to run again.".to_owned()
+        }
+        ActorEnd::Crashed { exit, restarts } => format!(
+            "its process on node {node} {}, and max_restarts={restarts} is used up.",
+            exit.map_or("was lost with that node, or was ended by it".to_owned(), how_it_ended)
+        ),
+        ActorEnd::Raised(summary) => {
+            let error = cause.insert(raised(failure, PyBytes::new(py, summary).as_any()));
+            format!("an error was raised as it was being created.\n\n{}", error.value(py))
+        }
+        ActorEnd::NoArguments => {
+            "an argument of its constructor has failed, or had no room on its node.".to_owned()
+        }
+        ActorEnd::Unschedulable => {
+            return ActorUnschedulableError::new_err(format!(
+                "The actor {name}({}) may run only on node {node}, which is dead, is leaving, is not in this cluster, or \
+                 lacks the resources that it needs. Choose a live node from nodes(), or give the strategy soft=True.",
+                failure.result
+            ));
+        }
+        ActorEnd::NoWorker => format!("it could not be started. See the log of node {node}."),
+    };
+    let error = ActorDiedError::new_err(format!("The actor {name}({}) has died: {why}", failure.result));
+    error.set_cause(py, cause);
+    error
 }
 
 pub fn no_workers(node: NodeId, exit: Exit) -> String {

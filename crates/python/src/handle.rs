@@ -27,16 +27,23 @@ pub struct ObjectRef {
     lease: Result<Lease, Refusal>,
     /// It is from `tenure.per_worker`, so tasks that are given it are routed.
     is_recipe: AtomicBool,
+    /// A call of an actor's method has returned this very object.
+    pub is_of_call: bool,
 }
 
 impl ObjectRef {
     /// Takes charge of a hold that the node has been told of.
     pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
-        Self { id, lease: Ok(Lease::new(channel)), is_recipe: AtomicBool::new(false) }
+        Self { id, lease: Ok(Lease::new(channel)), is_recipe: AtomicBool::new(false), is_of_call: false }
     }
 
     pub fn dead(id: ResultId, why: Refusal) -> Self {
-        Self { id, lease: Err(why), is_recipe: AtomicBool::new(false) }
+        Self { id, lease: Err(why), is_recipe: AtomicBool::new(false), is_of_call: false }
+    }
+
+    pub fn of_call(mut self) -> Self {
+        self.is_of_call = true;
+        self
     }
 
     pub fn is_recipe(&self) -> bool {
@@ -89,8 +96,7 @@ impl ObjectRef {
 
     /// The result's name, as twenty bytes.
     fn binary(&self, py: Python<'_>) -> Vec<u8> {
-        let ResultId { owner, seq } = self.shown_id(py);
-        [&owner.node.0.to_be_bytes()[..], &owner.process.0.to_be_bytes(), &seq.0.to_be_bytes()].concat()
+        name_of(self.shown_id(py))
     }
 
     /// A `concurrent.futures.Future` of the value. Cancelling it does not cancel the task.
@@ -155,7 +161,11 @@ pub fn load_name<'py>(py: Python<'py>, name: &[u8]) -> PyResult<Bound<'py, PyAny
     py.import("tenure._api.session")?.call_method0("client")?.call_method1("load_name", (name,))
 }
 
-/// The inverse of `ObjectRef.binary`.
+pub fn name_of(ResultId { owner, seq }: ResultId) -> Vec<u8> {
+    [&owner.node.0.to_be_bytes()[..], &owner.process.0.to_be_bytes(), &seq.0.to_be_bytes()].concat()
+}
+
+/// The inverse of [`name_of`].
 pub fn parse_name(name: &[u8]) -> PyResult<ResultId> {
     let parse = || {
         let (node, rest) = name.split_first_chunk()?;

@@ -5,6 +5,7 @@
 //!
 //! No lock here is ever held while Python code runs, which is what makes those drops safe in the collector.
 
+mod actors;
 mod agents;
 mod arguments;
 mod channel;
@@ -60,6 +61,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("NONE_HASH", worker::NONE_HASH)?;
     module.add("DRAFT_PREFIX", worker::DRAFT_PREFIX)?;
     module.add("LEAVES_COMMANDS", tenure_node::wire::LEAVES_COMMANDS)?;
+    actors::register(module)?;
     module.add_class::<value::Buffer>()?;
     module.add_class::<value::Drain>()?;
     module.add_class::<value::Sharing>()?;

@@ -113,6 +113,7 @@ pub struct Options<'py> {
     group: Option<(u64, bool)>,
     home: Option<u64>,
     deferred_from: Option<u32>,
+    role: String,
 }
 
 /// A function with its options, ready to be submitted.
@@ -202,6 +203,10 @@ impl Template {
                 None => BackupRule::IfStuck,
                 Some(true) => BackupRule::IfLate,
                 Some(false) => BackupRule::Never,
+            },
+            role: match &*options.role {
+                "task" => tenure_core::Role::Task,
+                role => tenure_core::Role::Actor { is_named: role == "named actor" },
             },
             timeout: options.timeout.map(Duration::from_secs_f64),
         };
@@ -322,8 +327,8 @@ fn store(session: &Session, code: &Bound<'_, Code>, hash: u128, name: &str) -> P
 }
 
 /// Keeps a template defined to the node.
-struct Defined {
-    template: Arc<tenure_core::Template>,
+pub struct Defined {
+    pub template: Arc<tenure_core::Template>,
     registry: Arc<Registry>,
 }
 
@@ -346,7 +351,7 @@ impl Registry {
         Arc::new(Self { channel, users: Mutex::default(), stored: Mutex::default() })
     }
 
-    fn define(self: &Arc<Self>, template: tenure_core::Template) -> Defined {
+    pub fn define(self: &Arc<Self>, template: tenure_core::Template) -> Defined {
         let template = Arc::new(template);
         let mut users = self.users.lock();
         let count = users.entry(template.id).or_default();

@@ -1,7 +1,7 @@
 """What a process can ask about its cluster and its own place in it. Names and keys are Ray's."""
 
 from collections import Counter
-from typing import Any
+from typing import Any, Protocol
 
 from tenure._api import runs, session
 from tenure._interpreter import worker_environment
@@ -48,6 +48,18 @@ def _total(key: str) -> dict[str, float]:
     return dict(+total)
 
 
+class RunningActor(Protocol):
+    id: str
+    name: str | None
+
+    def handle(self) -> Any: ...
+    def was_restarted(self) -> bool: ...
+
+
+running_actor: RunningActor | None = None
+"""The one that this process is."""
+
+
 class RuntimeContext:
     """Where this process is, and what it is running."""
 
@@ -58,6 +70,29 @@ class RuntimeContext:
     def resumed(self) -> bool:
         """Whether this is a driver that has taken up the run of an earlier launch."""
         return runs.launch is not None and runs.launch.is_resumed
+
+    @property
+    def namespace(self) -> str | None:
+        """What the job's `init` was given."""
+        return session.job_namespace
+
+    @property
+    def current_actor(self) -> Any:
+        """A handle of the actor that asks. Like any other, it keeps the actor alive."""
+        if running_actor is None:
+            raise RuntimeError("current_actor is available only inside an actor.")
+        return running_actor.handle()
+
+    @property
+    def was_current_actor_reconstructed(self) -> bool:
+        """Whether this is an actor that has used a restart."""
+        return running_actor is not None and running_actor.was_restarted()
+
+    def get_actor_id(self) -> str | None:
+        return None if running_actor is None else running_actor.id
+
+    def get_actor_name(self) -> str | None:
+        return None if running_actor is None else running_actor.name
 
     def get_job_id(self) -> str:
         return self._client.job_id

@@ -13,6 +13,7 @@ STREAMING = -1
 """The `num_returns` of a generator."""
 
 _MOST_CPUS = 2**16
+_LONGEST_NAME_BYTES = 1024
 _LONGEST_TIMEOUT_S = 49 * 24 * 3600
 
 
@@ -36,6 +37,23 @@ class TaskOptions(TypedDict, total=False):
     runtime_env: Mapping[str, Mapping[str, str]] | None
 
 
+class ActorOptions(TypedDict, total=False):
+    """What `remote` accepts for a class."""
+
+    num_cpus: float | None
+    num_gpus: float | None
+    memory: float | None
+    resources: Mapping[str, float] | None
+    runtime_env: Mapping[str, object] | None
+    scheduling_strategy: object
+    max_restarts: int | None
+    max_task_retries: int | None
+    max_concurrency: int | None
+    name: str | None
+    namespace: str | None
+    get_if_exists: bool | None
+
+
 class Options(NamedTuple):
     """Options that have been checked, in a form that can be hashed."""
 
@@ -56,6 +74,8 @@ class Options(NamedTuple):
     max_calls: int | None = None
     runtime_env: tuple[tuple[str, str], ...] = ()
     """Its `env_vars`."""
+    role: Literal["task", "actor", "named actor"] = "task"
+    """Only the package itself sets this."""
 
     @property
     def is_spread(self) -> bool:
@@ -96,7 +116,7 @@ class Options(NamedTuple):
             if option == "_generator_backpressure_num_objects":  # This is its name in Ray.
                 option, value = "backpressure", None if value == -1 else value
             if option not in _CHECKS:
-                why = unsupported.OPTIONS.get(option) or f"The options are: {', '.join(self._fields)}."
+                why = unsupported.OPTIONS.get(option) or f"The options are: {', '.join(_CHECKS)}."
                 raise ValueError(f"Unknown option {option!r}. {why}")
             checked[option] = (
                 self._field_defaults[option] if value is None else _CHECKS[option](option, value)
@@ -153,6 +173,15 @@ def whole_number(least: int, most: int) -> Callable[[str, object], int]:
         return int(value)
 
     return check
+
+
+def check_name(option: str, value: object) -> str:
+    """That of an actor, or of a namespace."""
+    if not isinstance(value, str):
+        raise TypeError(f"{option} must be a str, not {value!r}.")
+    if not 0 < len(value.encode()) <= _LONGEST_NAME_BYTES:
+        raise ValueError(f"{option} must have from 1 to {_LONGEST_NAME_BYTES} bytes, not {value!r:.80}.")
+    return value
 
 
 def _instance_of(kind: type) -> Callable[[str, object], object]:

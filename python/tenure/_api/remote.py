@@ -31,7 +31,7 @@ from typing import (
 from cloudpickle import cloudpickle
 
 from tenure._api import session as _session
-from tenure._api.options import STREAMING, GroupedOptions, Options, TaskOptions
+from tenure._api.options import STREAMING, ActorOptions, GroupedOptions, Options, TaskOptions
 from tenure._code import sender
 from tenure._functions import loaded
 from tenure._functions.sending import Sending, numbers
@@ -40,10 +40,11 @@ from tenure._native import Client, Code, ObjectRef, Template
 from tenure._script_globals import anchors, keys, puts
 from tenure._script_globals.watch import Watch
 from tenure._state import caller, history, references
-from tenure._values import classes
+from tenure._values import classes, reach
 from tenure._values.digests import Uncompared
 
 if TYPE_CHECKING:
+    from tenure._actors import ActorClass
     from tenure._batches import Batch
     from tenure._streams import ObjectRefGenerator
 
@@ -404,11 +405,15 @@ class _Decorator(Protocol):
     @overload
     def __call__(self, function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
     @overload
+    def __call__(self, cls: type[R], /) -> "ActorClass[R]": ...  # type: ignore[overload-overlap]
+    @overload
     def __call__(self, function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
 
 
 @overload
 def remote(function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
+@overload
+def remote(cls: type[R], /) -> "ActorClass[R]": ...  # type: ignore[overload-overlap]
 @overload
 def remote(function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
 @overload
@@ -417,8 +422,12 @@ def remote(**options: Unpack[TaskOptions]) -> _Decorator: ...
 def remote(
     *, num_returns: int | Literal["streaming"] | None, **options: Unpack[TaskOptions]
 ) -> Callable[[Callable[..., object]], RemoteFunction[Any]]: ...
+@overload
+def remote(**options: Unpack[ActorOptions]) -> "Callable[[type[R]], ActorClass[R]]": ...
 def remote(function: Callable[..., object] | None = None, /, **options: object) -> object:
     """Makes a remote function of any picklable callable: `remote(f)`, or `remote(**options)(f)`.
+
+    Of a class it makes an actor's class, whose options are in `docs/actors.md`.
 
     Options:
         num_returns: How many results the task has (1). With 0, `remote` returns `None`.
@@ -442,15 +451,22 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
         max_calls: A worker exits after this many calls of it. 0 is no limit, the default without `num_gpus`.
         runtime_env: `{"env_vars": {...}}`, for it and the tasks that it submits.
     """
-    checked = Options().updated(options)
-    return functools.partial(_wrap, options=checked) if function is None else _wrap(function, checked)
+    from tenure._actors import classes as actors  # That package is built on this one.
+
+    def wrap(target: object) -> object:
+        if inspect.isclass(target) and target.__module__ != "builtins":
+            return actors.wrap(target, options)
+        return _wrap(target, Options().updated(options))
+
+    if function is not None:
+        return wrap(function)
+    (Options().updated if options.keys().isdisjoint(actors.OWN_OPTIONS) else actors.check_options)(options)
+    return wrap
 
 
 def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
-    if isinstance(function, RemoteFunction):
+    if reach.is_remote(type(function)):
         raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
-    if inspect.isclass(function) and function.__module__ != "builtins":
-        raise TypeError(f"{function.__name__} is a class, and {unsupported.ACTORS}")
     if not callable(function):
         raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
     if inspect.iscoroutinefunction(function):

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 from tenure import _state
 from tenure._api import job_outcome, runs, task_output
-from tenure._api.options import Options, check_amount, check_resources, whole_number
+from tenure._api.options import Options, check_amount, check_name, check_resources, whole_number
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
 from tenure._code.runtime_env import RuntimeEnv, setup_hook
@@ -24,11 +24,13 @@ _HARMLESS_RAY_OPTIONS = {
     "dashboard_port",
     "include_dashboard",
     "logging_config",
-    "namespace",
 }
 
 current: Client | None = None
 """In a forked child this is still the parent's client, which refuses every call and says why."""
+
+job_namespace: str | None = None
+"""That of the job's named actors. With `None`, no other job sees them."""
 
 _notices: task_output.Notices | None = None  # Only a driver has it.
 _lock = threading.RLock()
@@ -49,6 +51,7 @@ def init(
     logging_level: int | str | None = None,
     logging_format: str | None = None,
     name: str | None = None,
+    namespace: str | None = None,
     account: str | None = None,
     priority: int | None = None,
     weight: float = 1.0,
@@ -77,6 +80,7 @@ def init(
             default is the level that this process's has now.
         logging_format: The format of what they log, as for `logging.basicConfig`.
         name: What `tenure jobs` calls this job. The default is `TENURE_JOB_NAME`, or the script's name.
+        namespace: That of this job's named actors, which other jobs can then find. By default it has its own.
         account: Whose share of the cluster this job uses. The default is `TENURE_ACCOUNT`, or else the
             policy's account `default`, or else the user's own.
         priority: A higher one pre-empts a lower. The default is the account's, which is also the limit.
@@ -93,7 +97,7 @@ def init(
         ResumeError: The run has other code or packages, or a live driver, or its storage fails.
         ValueError: The cluster's policy does not allow this account or priority.
     """
-    global current, _notices
+    global current, job_namespace, _notices
     if unknown := sorted(ignored.keys() - _HARMLESS_RAY_OPTIONS):
         why = unsupported.INIT_OPTIONS.get(unknown[0], "")
         raise TypeError(f"init() has no option {', '.join(map(repr, unknown))}. {why}".rstrip())
@@ -122,10 +126,12 @@ def init(
         installed = packages.Inventory.of_this_process()
         setup = Setup.of_this_process(env, installed, bool(log_to_driver))
         setup = setup._replace(keep=Options().updated({"keep": keep}).keep)
+        setup = setup._replace(namespace=None if namespace is None else check_name("namespace", namespace))
         if configure_logging:
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
             setup = setup._replace(drivers_logging_level=logging.root.level)
+        job_namespace = setup.namespace
         main_module.note_start_of_driver()
         surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)
         driver = Client.start_driver(

@@ -44,6 +44,7 @@ class Setup(NamedTuple):
     logging_format: str | None = None
     drivers_logging_level: int = logging.WARNING
     keep: bool | None = None
+    namespace: str | None = None
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":

@@ -7,7 +7,7 @@ the saved values that stem from it.
 
 import functools
 import threading
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 from tenure._api.remote import RemoteFunction, remote
@@ -101,7 +101,7 @@ def _second(_verdict: str, value: object) -> object:
     return value
 
 
-def _as_task(function: Any) -> RemoteFunction[Any]:
+def _as_task(function: Callable[..., Any]) -> RemoteFunction[Any]:
     return remote(name="compare_inputs")(function)
 
 

@@ -101,7 +101,7 @@ def _decorated(module: str, path: str, spare_copy: bytes | None) -> object:
 
 
 def _is_remote(value: object) -> bool:
-    return scope.module_of(type(value)) == "tenure._api.remote"
+    return scope.module_of(type(value)) in ("tenure._api.remote", "tenure._actors.classes")
 
 
 def is_definition(value: object) -> bool:

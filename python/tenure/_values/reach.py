@@ -76,7 +76,7 @@ def is_jobs(kind: type) -> bool:
 
 
 def is_remote(kind: type) -> bool:
-    return getattr(kind, "__module__", None) == "tenure._api.remote"
+    return getattr(kind, "__module__", None) in ("tenure._api.remote", "tenure._actors.classes")
 
 
 def is_code(kind: type) -> bool:

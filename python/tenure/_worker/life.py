@@ -100,7 +100,7 @@ def run(newborn: Newborn) -> NoReturn:
 
 
 def _prepare(worker: Worker, setup: Setup) -> None:
-    session.current = worker.client
+    session.current, session.job_namespace = worker.client, setup.namespace
     surroundings.note_start_of_worker(setup.folder, setup.working_dir is not None)
     joblib_hook.introduce()
     main_module.install(loaded.definitions)

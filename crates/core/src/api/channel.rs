@@ -144,6 +144,7 @@ pub enum Request {
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
     Obstacle(RequestId, Vec<ResultId>),
     Stream(crate::StreamRequest),
+    Actor(crate::ActorRequest),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -305,6 +306,7 @@ pub enum Reply {
     Provenance(RequestId, Option<Box<crate::Provenance>>),
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
     Stream(RequestId, crate::StreamReply),
+    Actor(crate::ActorReply),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! The core's boundary on its own machine: a local process's requests and replies, and the shell's events and effects.
 
+mod actors;
 mod channel;
 mod effect;
 mod provenance;
 mod streams;
 
+pub use actors::*;
 pub use channel::*;
 pub use effect::*;
 pub use provenance::*;

@@ -174,6 +174,14 @@ impl Borrows {
         }
     }
 
+    /// Whether this node holds the result, and its owner has yet to list or refuse it.
+    pub fn is_unlisted(&self, result: ResultId) -> bool {
+        self.lenders
+            .get(&result.owner.node)
+            .and_then(|it| it.loans.get(&result))
+            .is_some_and(Loan::is_pending)
+    }
+
     pub fn is_owner_lost(&self, result: ResultId) -> bool {
         self.refusal(result) == Some(Refusal::OwnerLost)
     }

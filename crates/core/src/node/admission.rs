@@ -26,6 +26,10 @@ impl Admission {
         self.fenced.contains(&peer)
     }
 
+    pub fn check_order(&mut self, from: NodeId, attempt: AttemptId) -> Result<(), Violation> {
+        require(self.latest_attempts.insert(from, attempt) < Some(attempt), "an attempt out of order")
+    }
+
     pub fn on_verdict(&mut self, dead: Incarnation) {
         self.fenced.remove(&dead);
         self.latest_attempts.remove(&dead.node);
@@ -73,6 +77,7 @@ impl Node {
             Message::Stream(crate::StreamMessage::Item(item)) => {
                 require(item.task.owner.node == self.services.cx.me.node, "an item of another node's task")
             }
+            Message::Actor(message) => self.admit_actor_message(from, message),
             Message::OwnerGone(owner) => is_senders(*owner),
             Message::Want(wanter, _) => is_senders(wanter.worker),
             Message::Supply(Wanter { worker, .. }, _) => {
@@ -92,8 +97,7 @@ impl Node {
     }
 
     fn admit_run(&mut self, from: NodeId, attempt: &Attempt) -> Result<(), Violation> {
-        let latest = self.admission.latest_attempts.insert(from, attempt.id);
-        require(latest < Some(attempt.id), "an attempt out of order")?;
+        self.admission.check_order(from, attempt.id)?;
         self.runner.check_run(from, attempt)
     }
 

@@ -278,6 +278,7 @@ impl Node {
     fn on_verdict(&mut self, dead: &Member) {
         let node = dead.peer.incarnation.node;
         self.admission.on_verdict(dead.peer.incarnation);
+        self.names.on_verdict(dead, self.services.cx.now);
         self.parking.on_verdict(dead, self.services.cx.now);
         // Its job's workers go first. If they saw the driver's death they might catch the error, and
         // turn it into a different result for a driver that comes back.
@@ -353,6 +354,7 @@ impl Node {
             driver.claim_copies();
         }
         placement.policy.report_again();
+        self.names.on_reborn(cx);
         self.membership.on_reborn(cx);
     }
 
@@ -408,6 +410,7 @@ impl Node {
         }
         self.part_descendants_from(node);
         self.runner.on_submitter_gone(node, &mut self.services);
+        self.part_calls_from(node);
         self.sweeps.remove(&node);
         let services = &mut self.services;
         self.owners.strike_holder(node, departure, services.cx.now);
@@ -465,7 +468,9 @@ impl Node {
 
     pub(super) fn kill(&mut self, process: ProcessId, reason: KillReason) {
         let was_alive = self.runner.kill(process, reason, &mut self.services);
-        if matches!(reason, KillReason::Unwanted | KillReason::DeclaredDead) {
+        // An actor's end is an owner's death, whatever its cause.
+        if matches!(reason, KillReason::Unwanted | KillReason::DeclaredDead) || self.runner.is_actor(process)
+        {
             return self.dispossess(process);
         }
         if was_alive {

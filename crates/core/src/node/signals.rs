@@ -114,6 +114,9 @@ impl Node {
         match taker {
             Taker::Read(item) | Taker::LongWait(item) => self.reads.on_acquired(item, extent, services),
             Taker::Input { slot, index } => self.runner.on_input(slot, index, extent, services),
+            Taker::CallInput { life, number, index } => {
+                self.runner.on_call_input((life, number, index), extent, services)
+            }
             Taker::Upload(transfer) => services.store.upload(transfer, extent.ok(), &mut services.cx),
             Taker::Owner { copy, keeping } => {
                 if let Some(owner) = self.owners.get_mut(copy.result.owner) {

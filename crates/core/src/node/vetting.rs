@@ -25,8 +25,12 @@ impl Node {
             }
             Request::Submit(call, _) => {
                 let template = self.services.processes.account(process).templates.get(&call.template);
-                let numbers =
-                    template.ok_or(Violation("a call of a template that is not defined"))?.numbers();
+                let template = template.ok_or(Violation("a call of a template that is not defined"))?;
+                let numbers = template.numbers();
+                require(
+                    template.role != crate::Role::Method || !call.carried.is_empty(),
+                    "a call of no actor",
+                )?;
                 require(call.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
                 self.vet_names(worker, call.inputs.iter().chain(&call.carried))?;
                 self.vet_new_results(worker, call.seq.first_output(), numbers, call.site)
@@ -45,7 +49,13 @@ impl Node {
                 require(!is_open, "a read that is open already")
             }
             Request::Stream(request) => self.vet_stream(worker, request),
-            Request::Done(ending) => self.vet_ending(worker, ending),
+            Request::Done(ending) => self.vet_ending(worker, self.runner.returns_of_running(process), ending),
+            Request::Actor(crate::ActorRequest::Done(turn, ending)) => {
+                let is_answer =
+                    matches!(ending, Ending::Returned { .. } | Ending::Raised { .. } | Ending::NoRoom(_));
+                require(is_answer, "an ending that no call has")?;
+                self.vet_ending(worker, self.runner.returns_of_call(process, *turn), ending)
+            }
             Request::Enrol(_)
             | Request::Supply(..)
             | Request::CollectUnread(_)
@@ -65,8 +75,12 @@ impl Node {
         self.kill(process, KillReason::Corrupt);
     }
 
-    fn vet_ending(&mut self, worker: OwnerId, ending: &Ending) -> Result<(), Violation> {
-        let returns = self.runner.returns_of_running(worker.process);
+    fn vet_ending(
+        &mut self,
+        worker: OwnerId,
+        returns: Option<usize>,
+        ending: &Ending,
+    ) -> Result<(), Violation> {
         let returns = returns.ok_or(Violation("the end of a task that it was not given"))?;
         match ending {
             Ending::Returned { outputs, .. } => {

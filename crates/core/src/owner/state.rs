@@ -29,6 +29,7 @@ use crate::{JobId, NodeId, OwnerId, ResultId, Seq, TaskSeq, Time};
 pub(super) struct OwnerState {
     pub results: Results,
     pub tasks: Tasks,
+    pub actors: super::actors::Actors,
     pub waiters: Waiters,
     pub streams: Streams,
     pub chain_lengths: ChainLengths,
@@ -113,6 +114,7 @@ impl OwnerState {
             deferred: Deferred::default(),
             mirrors: Mirrors::default(),
             tasks: Tasks::default(),
+            actors: Default::default(),
             waiters: Waiters::default(),
             streams: Streams::default(),
             chain_lengths: ChainLengths::default(),

@@ -144,7 +144,8 @@ impl Owners {
             let id = state.results.owner.task(TaskSeq::of_first_output(seq));
             if let Some(task @ Task { template, args, .. }) = state.tasks.get(id.seq)
                 && query.matches(state.results.job, &template.name, id)
-                && let Some(step @ (Step::AwaitsInput(_) | Step::AwaitsRoom)) = step(state, task)
+                && let Some(step @ (Step::AwaitsInput(_) | Step::AwaitsRoom | Step::AwaitsActor(_))) =
+                    step(state, task)
             {
                 items.push(TaskRow::new(
                     id,
@@ -332,7 +333,11 @@ fn step(state: &OwnerState, task: &Task) -> Option<Step> {
         Phase::Waiting { input } => {
             task.needed().get(input as usize).map_or(Step::AwaitsRoom, |&input| Step::AwaitsInput(input))
         }
-        Phase::Resting | Phase::Stalled | Phase::Ready => Step::AwaitsRoom,
+        Phase::AwaitingActor if !task.template.role.is_actor() => {
+            Step::AwaitsActor(task.actor().first_output())
+        }
+        Phase::Called(_) => Step::SentToActor(task.actor().first_output()),
+        Phase::Resting | Phase::Stalled | Phase::Ready | Phase::AwaitingActor => Step::AwaitsRoom,
         Phase::Placed(node, _) => {
             let followed = task.inputs().iter().take(INPUTS).find(is_being_made);
             followed.map_or(Step::SentTo(node), |&input| Step::AwaitsInput(input))

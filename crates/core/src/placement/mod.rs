@@ -3,6 +3,7 @@
 //! Every attempt is remembered until its runner has ended it, or has had its verdict. What may run on after that, or
 //! beside a later attempt, is in `rivals`.
 
+pub(crate) mod calls;
 pub(crate) mod guardian;
 mod rivals;
 mod supervised;
@@ -34,6 +35,7 @@ pub(crate) struct Placement {
     pub supervised: Supervised,
     pub sweeps: Sweeps,
     pub guardian: Guardian,
+    pub calls: calls::SentCalls,
     rivals: Rivals,
     outstanding: Outstanding,
     defined: Map<NodeId, Defined>,
@@ -52,6 +54,7 @@ impl Placement {
             supervised,
             sweeps,
             guardian: Guardian::default(),
+            calls: Default::default(),
             rivals,
             outstanding,
             defined,
@@ -65,6 +68,7 @@ impl Placement {
     pub fn can_follow(&self, node: NodeId, leader: AttemptId, template: &Template) -> bool {
         !template.spread
             && template.node_affinity.is_none_or(|it| it.node == node)
+            && template.role == crate::Role::Task
             && self.policy.may_extend_lanes_on(node, template.job.id)
             && self.outstanding.get(&node).is_some_and(|lanes| lanes.can_follow(leader, template))
     }
@@ -420,6 +424,7 @@ impl Placement {
             ("watched attempts", self.policy.watched_attempts()),
             ("supervised attempts", self.supervised.len()),
             ("rivals", self.rivals.len()),
+            ("calls", self.calls.len()),
             ("attempts", self.outstanding.values().map(Lanes::len).sum()),
         ]
     }

@@ -494,6 +494,11 @@ impl Placement {
         })
     }
 
+    /// Whether every attempt that was sent to another node has stopped, for want of a lease.
+    pub fn is_lease_over(&self, runner: NodeId, cx: &Context) -> bool {
+        runner != cx.me.node && self.rivals.grant(runner).ends <= cx.now
+    }
+
     fn has_lease_ended(&self, rival: Rival, cx: &Context) -> bool {
         let ends = rival.loss.map_or_else(|| self.rivals.grant(rival.runner).ends, |loss| loss.lease_ends);
         rival.runner != cx.me.node && ends <= cx.now

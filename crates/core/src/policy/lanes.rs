@@ -117,6 +117,21 @@ pub(crate) struct Ended {
     pub extend: Option<TaskId>,
 }
 
+impl Ended {
+    /// An attempt that was in no lane.
+    pub fn alone(id: AttemptId, task: TaskId) -> Self {
+        Self {
+            id,
+            task,
+            is_void: false,
+            was_withheld: false,
+            leader: None,
+            awaits_leader: false,
+            extend: None,
+        }
+    }
+}
+
 impl Lanes {
     pub fn start(
         &mut self,

@@ -37,12 +37,24 @@ pub(super) struct Pool {
     /// Those that are using a CPU.
     pub running: BTreeSet<ProcessId>,
     last_id: ProcessId,
+    /// How many of the workers are actors. They are the program's own, so they do not make the node crowded.
+    actors: usize,
 }
 
 impl Pool {
     pub fn new(offer: Resources) -> Self {
         let (in_use, claimed, preemption, workers, idle, running) = Default::default();
-        Self { offer, in_use, claimed, preemption, workers, idle, running, last_id: ProcessId::DRIVER }
+        Self {
+            offer,
+            in_use,
+            claimed,
+            preemption,
+            workers,
+            idle,
+            running,
+            last_id: ProcessId::DRIVER,
+            actors: 0,
+        }
     }
 
     pub fn get(&self, id: ProcessId) -> Option<&Worker> {
@@ -172,7 +184,7 @@ impl Pool {
 
     /// Beyond this many processes, a new one needs a good reason.
     pub fn is_crowded(&self) -> bool {
-        self.workers.len() >= self.crowd()
+        self.workers.len() - self.actors >= self.crowd()
     }
 
     pub fn crowd(&self) -> usize {
@@ -189,8 +201,14 @@ impl Pool {
         let mut worker = Worker::new(self.last_id, template, first, cx.now);
         worker.environment.gpus = self.gpu_loads_for(&template.needs).choose().expect("the task fits");
         self.workers.insert(self.last_id, worker);
+        self.actors += usize::from(template.role.is_actor());
         cx.effects.push(Effect::Spawn(self.last_id, template.job.clone()));
         self.last_id
+    }
+
+    /// A new worker will not be given the attempt that it was started for. It has run nothing, so tasks may have it.
+    pub fn free_from_actor(&mut self, id: ProcessId) {
+        self.actors -= usize::from(std::mem::take(&mut self.worker(id).is_actor));
     }
 
     fn has_idle(&self, job: JobId) -> bool {
@@ -291,6 +309,7 @@ impl Pool {
         self.idle.retain(|_, idle| !idle.is_empty());
         let mut worker = self.workers.remove(&id).expect("it was just found");
         worker.state = state;
+        self.actors -= usize::from(worker.is_actor);
         worker
     }
 
@@ -298,7 +317,7 @@ impl Pool {
     /// its turn keeps its last worker, or it would spend that turn on starting another.
     pub fn surplus(&self, now: Time, is_waiting: impl Fn(JobId) -> bool) -> Vec<ProcessId> {
         let kept = self.offer.cpu.div_ceil(UNIT) as usize * (1 + self.preemption.extra_priorities);
-        let excess = self.workers.len().saturating_sub(kept);
+        let excess = self.workers.len().saturating_sub(kept + self.actors);
         let patience = if self.is_crowded() { SURPLUS_AFTER / 20 } else { SURPLUS_AFTER };
         let long = |state| self.iter().filter(move |it| it.state == state && now - it.since >= patience);
         let is_kept = |it: &Worker| is_waiting(it.job.id) && self.idle[&it.job.id].last() == Some(&it.id);

@@ -87,7 +87,9 @@ impl Runner {
 
     /// The running task has taken up handles under its attempt's cover, and these are other processes'.
     pub fn on_covered(&mut self, process: ProcessId, handles: &[ResultId]) {
-        if let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) {
+        if let Some(id) = self.pool.get(process).and_then(|worker| worker.running())
+            && !self.actors.cover(id, handles)
+        {
             let slot = self.slots.slot(id);
             slot.covered.extend(handles);
             slot.reach = Reach::Handles;

@@ -79,7 +79,7 @@ impl WorkerLimit {
     pub fn of(slots: &Slots, pool: &Pool, cx: &Context) -> Self {
         let mut jobs = Map::<JobId, Vec<Task>>::default();
         if pool.is_crowded() {
-            let on_workers = pool.iter().filter_map(|worker| {
+            let on_workers = pool.iter().filter(|worker| !worker.is_actor).filter_map(|worker| {
                 let status = match worker.state {
                     State::Starting(_) if slots.queue.jobs() > 1 => Status::Starting,
                     _ if pool.running.contains(&worker.id) => Status::Running,
@@ -111,7 +111,9 @@ impl WorkerLimit {
     /// `None` if the attempt must wait. A task on an idle worker costs no process now, but if it blocks then the task
     /// that it waits for will. So it is limited too, though later.
     pub fn admit(&self, Slot { attempt, template, .. }: &Slot, has_worker: bool) -> Option<Admission> {
-        let Some(tasks) = self.jobs.get(&template.job.id) else { return Some(Admission::AtOnce) };
+        let Some(tasks) = self.jobs.get(&template.job.id).filter(|_| !template.role.is_actor()) else {
+            return Some(Admission::AtOnce);
+        };
         let may_go_unread = template.has_backpressure() && !attempt.rank.has_reader && !attempt.rank.rebuild;
         let counts = |task: &Task| may_go_unread || !task.has_backpressure;
         let count = tasks.iter().filter(|task| counts(task)).count();

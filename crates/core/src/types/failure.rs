@@ -73,6 +73,11 @@ pub enum Cause {
     Cancelled,
     /// It may run only on the failure's node, which has gone, is not known or does not fit it.
     Unschedulable,
+    ActorDied(crate::ActorEnd),
+    /// The actor was silent or restarting for too long, or its process ended under the call. It may answer later calls.
+    ActorUnavailable {
+        may_have_run: bool,
+    },
 }
 
 /// A line of the user's code, and the task that it submits.

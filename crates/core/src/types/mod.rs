@@ -1,6 +1,7 @@
 //! The values that every layer uses: ids, tasks, values and failures. They are plain data.
 
 mod accounts;
+mod actor;
 mod failure;
 mod ids;
 mod platform;
@@ -10,6 +11,7 @@ mod value;
 mod worker;
 
 pub use accounts::*;
+pub use actor::*;
 pub use failure::*;
 pub use ids::*;
 pub use platform::*;

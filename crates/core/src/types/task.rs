@@ -75,6 +75,7 @@ pub struct Template {
     pub spread: bool,
     pub verify: bool,
     pub backup: BackupRule,
+    pub role: crate::Role,
 }
 
 impl Template {
@@ -101,6 +102,7 @@ impl Template {
             spread: false,
             verify: true,
             backup: BackupRule::IfStuck,
+            role: crate::Role::Task,
         }
     }
 

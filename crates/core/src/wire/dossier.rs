@@ -103,6 +103,9 @@ pub enum Step {
     AwaitsRoom,
     SentTo(NodeId),
     Securing(NodeId),
+    /// It is a call that waits for this actor to be up, or for its earlier calls to it.
+    AwaitsActor(ResultId),
+    SentToActor(ResultId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

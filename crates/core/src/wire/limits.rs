@@ -48,6 +48,7 @@ impl Message {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
             Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
+            Self::Actor(message) => message.check_limits(),
             Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. }
             | Self::Withheld { outcome: Outcome::Returned { outputs, .. }, .. } => {
                 outputs.iter().try_for_each(Output::check_limits)
@@ -74,6 +75,41 @@ impl Message {
             Self::Load(Load { others, blocked, fetching, backfill, .. }) => require(
                 [others, blocked, fetching, backfill].into_iter().all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl crate::ActorMessage {
+    fn check_limits(&self) -> Result<(), Violation> {
+        match self {
+            Self::Call(call) => {
+                let is_output = call.task.seq.first_output().kind() == ResultKind::Output;
+                require(
+                    is_output && (1..=RETURNS_LIMIT).contains(&call.returns),
+                    "a call's results out of range",
+                )?;
+                require(call.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
+                call.inputs.iter().try_for_each(|input| match input {
+                    Input::Inline(_) => Ok(()),
+                    Input::Stored(location) => location.check_limits(),
+                    Input::Followed(_) => Err(Violation("a call that follows an attempt")),
+                })
+            }
+            Self::Ended(_, crate::CallEnd::Finished(outcome) | crate::CallEnd::Abandoned(outcome)) => {
+                match outcome {
+                    Outcome::Returned { outputs, .. } => outputs.iter().try_for_each(Output::check_limits),
+                    Outcome::Raised { exception, .. } => {
+                        exception.iter().try_for_each(|it| it.check_limits())
+                    }
+                    Outcome::NoRoom(_) => Ok(()),
+                    _ => Err(Violation("an outcome that no call has")),
+                }
+            }
+            Self::Found { status: crate::ActorStatus::Dead(failure), .. } => require(
+                matches!(failure.cause, crate::Cause::ActorDied(_)) && !failure.is_provisional,
+                "a failure that is not an actor's death",
             ),
             _ => Ok(()),
         }

@@ -248,6 +248,7 @@ pub enum Message {
 
     Hint(HintMessage),
     Stream(crate::StreamMessage),
+    Actor(crate::ActorMessage),
 }
 
 /// What is to become of all the tasks that descend from an attempt.
@@ -565,7 +566,7 @@ pub enum Reach {
     Handles,
     /// Also values that its own tasks made on other kinds of platform. Nothing records which made which.
     OtherPlatforms,
-    /// Anything, since it loaded a pickled handle.
+    /// Anything, since it loaded a pickled handle or used an actor.
     Names,
 }
 

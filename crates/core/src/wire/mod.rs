@@ -2,6 +2,7 @@
 //!
 //! It is data, with the limits that a receiver checks. `crates/link/tests/protocol.txt` pins its encoding.
 
+mod actors;
 mod allocation;
 mod dossier;
 mod hints;
@@ -16,6 +17,7 @@ mod streams;
 mod task_list;
 mod window;
 
+pub use actors::*;
 pub use allocation::*;
 pub use dossier::*;
 pub use hints::*;

@@ -150,6 +150,8 @@ pub(crate) fn failed(of: ResultId, Failure { result, task, cause, .. }: &Failure
         Cause::StreamDiffers => format!("ran again on {node}, and did not repeat its items"),
         Cause::Cancelled => "was cancelled".into(),
         Cause::Unschedulable => format!("may run only on {node}, which has gone or does not fit it"),
+        Cause::ActorDied(_) => "ended with the death of its actor".into(),
+        Cause::ActorUnavailable { .. } => "got no answer from its actor".into(),
     };
     format!("{subject} {what}")
 }
@@ -174,6 +176,10 @@ fn obstacle(evidence: &Evidence, recipe: &Recipe) -> Option<String> {
             format!("its input {input}, which another process owns: explain that next")
         }
         Step::AwaitsRoom => room(evidence.survey, &recipe.needs),
+        Step::AwaitsActor(actor) => {
+            format!("its caller's earlier calls, or its actor {actor}: explain that next")
+        }
+        Step::SentToActor(actor) => format!("its actor {actor}, where it is running or queued"),
         Step::SentTo(node) => attempt(evidence, node, &recipe.needs),
         Step::Securing(node) => format!("its owner's node to fetch the value from {}", evidence.node(node)),
     })

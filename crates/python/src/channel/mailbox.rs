@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::PyErr;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Reply, RequestId, Warning};
+use tenure_core::{ActorReply, Reply, RequestId, Warning};
 use tenure_node::SpinPolicy;
 
 use crate::errors::TenureError;
@@ -117,6 +117,10 @@ impl Mailbox {
         self.contents.lock().orders.len()
     }
 
+    pub fn has_orders(&self) -> bool {
+        !self.contents.lock().orders.is_empty()
+    }
+
     /// Whether the node has asked for this turn to be interrupted. It is true only once.
     pub fn take_interrupt(&self, turn: u64) -> bool {
         self.contents.lock().interrupted.take_if(|interrupted| *interrupted == turn).is_some()
@@ -211,6 +215,7 @@ impl Contents {
             | Reply::Provenance(request, _)
             | Reply::Obstacle(request, _)
             | Reply::Stream(request, _)
+            | Reply::Actor(ActorReply::Holder(request, _))
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }
             | Reply::Waited { request, .. } => {
@@ -221,9 +226,15 @@ impl Contents {
             | Reply::Define(_)
             | Reply::UndefineAll
             | Reply::Run(_)
+            | Reply::Actor(ActorReply::Call(_))
             | Reply::Retire
             | Reply::Finish => {
                 self.orders.push_back(reply);
+                Topic::Orders
+            }
+            Reply::Actor(ActorReply::Cancel(_)) => {
+                // It must be seen before the call that it is for.
+                self.orders.push_front(reply);
                 Topic::Orders
             }
             Reply::Print { .. } => {

@@ -30,6 +30,7 @@ enum Bytes {
         _pin: Pin,
     },
     Loaded(Arc<Loaded>),
+    Shared(Arc<Source>),
 }
 
 impl Source {
@@ -55,6 +56,7 @@ impl Source {
             Bytes::Aligned(storage, range) => &storage[range.clone()],
             Bytes::Pinned { view, .. } => view,
             Bytes::Loaded(loaded) => loaded.bytes(),
+            Bytes::Shared(source) => source.bytes(),
         }
     }
 
@@ -69,6 +71,16 @@ impl Source {
             Parts::Pickle { buffers, .. } => !buffers.is_empty(),
         };
         (!has_views).then(|| self.bytes().into())
+    }
+
+    /// Another source of the same bytes, for a call that may be tried again.
+    pub fn duplicate(&mut self) -> Self {
+        let shared = match std::mem::replace(self, Self::inline(Blob::default())) {
+            Self(Bytes::Shared(shared)) => shared,
+            only => only.share(),
+        };
+        self.0 = Bytes::Shared(Arc::clone(&shared));
+        Self(Bytes::Shared(shared))
     }
 
     /// Makes it fit for buffers to share.

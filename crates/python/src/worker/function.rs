@@ -78,7 +78,7 @@ pub struct Function {
     pub time: u64,
     pub deferred_from: Option<u32>,
     pub keep: Option<bool>,
-    num_returns: usize,
+    pub num_returns: usize,
     cached: Unpickled,
 }
 
@@ -116,30 +116,6 @@ impl Function {
         Ok(loaded)
     }
 
-    /// One value for each of the template's results. A generator is run only as far as each is taken, because it may
-    /// go on to change what it has yielded.
-    pub fn outputs<'py>(
-        &self,
-        returned: &Bound<'py, PyAny>,
-    ) -> impl Iterator<Item = PyResult<Bound<'py, PyAny>>> {
-        let (py, expected) = (returned.py(), self.num_returns);
-        let mismatch = move |what: String| {
-            let name = &self.template.name;
-            PyValueError::new_err(format!("{name} has num_returns={expected}, but it returned {what}."))
-        };
-        let mut items = (expected > 1).then(|| returned.try_iter().ok()).flatten();
-        (0..=expected).map_while(move |index| match (expected, &mut items) {
-            (0, _) => Some(Ok(py.None().into_bound(py))),
-            (1, _) => (index == 0).then(|| Ok(returned.clone())),
-            (_, None) => Some(Err(mismatch(format!("one {}", returned.get_type())))),
-            (_, Some(items)) => match items.next() {
-                None if index < expected => Some(Err(mismatch(format!("only {index} values")))),
-                Some(Ok(_)) if index == expected => Some(Err(mismatch("more values than that".to_owned()))),
-                item => item,
-            },
-        })
-    }
-
     /// Whether `retry_exceptions` covers this exception. If the classes cannot be loaded, that is printed.
     pub fn retries(&self, py: Python<'_>, session: &Session, error: &PyErr) -> bool {
         let Program { retry_on: Some(classes), retry_mentions, .. } = program(&self.template) else {
@@ -150,6 +126,30 @@ impl Function {
             .inspect_err(|failure| failure.clone_ref(py).write_unraisable(py, None))
             .is_ok_and(|classes| error.is_instance(py, &classes))
     }
+}
+
+/// One value for each of a call's results. A generator is run only as far as each is taken, because it may
+/// go on to change what it has yielded.
+pub fn split_outputs<'py>(
+    name: &str,
+    expected: usize,
+    returned: &Bound<'py, PyAny>,
+) -> impl Iterator<Item = PyResult<Bound<'py, PyAny>>> {
+    let py = returned.py();
+    let mismatch = move |what: String| {
+        PyValueError::new_err(format!("{name} has num_returns={expected}, but it returned {what}."))
+    };
+    let mut items = (expected > 1).then(|| returned.try_iter().ok()).flatten();
+    (0..=expected).map_while(move |index| match (expected, &mut items) {
+        (0, _) => Some(Ok(py.None().into_bound(py))),
+        (1, _) => (index == 0).then(|| Ok(returned.clone())),
+        (_, None) => Some(Err(mismatch(format!("one {}", returned.get_type())))),
+        (_, Some(items)) => match items.next() {
+            None if index < expected => Some(Err(mismatch(format!("only {index} values")))),
+            Some(Ok(_)) if index == expected => Some(Err(mismatch("more values than that".to_owned()))),
+            item => item,
+        },
+    })
 }
 
 fn load_with<'py>(

@@ -104,6 +104,8 @@ impl Oracle {
         let fate = call.map(|call| call.fate.get()).unwrap_or_default();
         let grant = |exemption, applies: bool| applies && env.exemptions.grant(exemption, origin);
         let is_allowed = match failure.cause {
+            // No plan has an actor. `tests/actors` has those.
+            Cause::ActorDied(_) | Cause::ActorUnavailable { .. } => false,
             Cause::OwnerLost if origin == result => self.may_be_told_lost(reader, origin, env),
             Cause::OwnerLost => {
                 ensure!(!was_ready, ReadsRight, result, "it was ready, and now fails with an input's owner");
@@ -518,5 +520,6 @@ fn name(cause: &Cause) -> &'static str {
         Cause::NoWorker(_) => "error: no worker",
         Cause::StoreFull(_) => "error: store full",
         Cause::Cancelled => "error: cancelled",
+        Cause::ActorDied(_) | Cause::ActorUnavailable { .. } => "error: of an actor",
     }
 }

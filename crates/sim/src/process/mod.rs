@@ -294,6 +294,7 @@ impl Process {
             | Reply::Supplied { .. }
             | Reply::Whereabouts(..)
             | Reply::Provenance(..)
+            | Reply::Actor(_)
             | Reply::Obstacle(..)) => Err(violation!(ShellContract, None, "nobody asked for {reply:?}")),
         }
     }

@@ -34,7 +34,10 @@ def is_definition(kind: type) -> bool:
 
 
 def is_remote(kind: type) -> bool:
-    return module_of(kind) == "tenure._api.remote" and peek(kind, "__name__") == "RemoteFunction"
+    return module_of(kind).startswith("tenure.") and peek(kind, "__name__") in (
+        "ActorClass",
+        "RemoteFunction",
+    )
 
 
 def is_dispatcher(function: FunctionType) -> bool:

@@ -136,12 +136,18 @@ pub(in crate::owner) fn on_secured(
     };
     let raised = state.tasks.run(seq).raised.clone();
     undo(state, seq, services);
-    starting::restart(state, seq, Reason::OutputsLost);
+    let may_run_again = starting::restart(state, seq, Reason::OutputsLost);
     match why {
+        Insecure::Freed(handle) if !may_run_again => {
+            failing::fail(state, seq, crate::Failure::of(handle, Cause::Freed).into(), services)
+        }
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {
             // A task that has raised has had its last try, and its error does not depend on the room.
-            if raised.is_none() && failing::on_no_room_to_keep(state, seq, &full, services.cx.now) {
+            if raised.is_none()
+                && may_run_again
+                && failing::on_no_room_to_keep(state, seq, &full, services.cx.now)
+            {
                 return;
             }
             let me = services.cx.me.node;

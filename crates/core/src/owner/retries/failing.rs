@@ -337,7 +337,13 @@ pub(in crate::owner) fn give_up(state: &mut OwnerState, seq: TaskSeq, services: 
     }
 }
 
-fn stop(state: &mut OwnerState, seq: TaskSeq, failure: Arc<Failure>, how: Stop, services: &mut Services) {
+pub(in crate::owner) fn stop(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    failure: Arc<Failure>,
+    how: Stop,
+    services: &mut Services,
+) {
     let failure = crate::owner::views::with_call(state, seq, failure, &services.cx);
     securing::undo(state, seq, services);
     unread::on_failed(state, seq, &failure, services);

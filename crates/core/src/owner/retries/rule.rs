@@ -9,7 +9,7 @@
 use crate::owner::tasks::Task;
 use crate::policy::Strikes;
 use crate::services::Services;
-use crate::{BackupRule, TaskId};
+use crate::{BackupRule, Role, TaskId};
 
 /// A rebuild has run once without trouble, so it gets this many more tries whatever `max_retries` says.
 const REBUILD_RETRIES: u32 = 8;
@@ -32,6 +32,10 @@ pub(in crate::owner) enum Reason {
     Rested,
     /// Its outputs could not be kept.
     OutputsLost,
+    /// It is a call, and its actor's node has said that it has not run.
+    NotStarted,
+    /// It is a call that may have run, and whose answer will never come.
+    Interrupted,
 
     // Its current attempt may still be running.
     /// The attempt reads the outputs of another, and those have been given up.
@@ -61,7 +65,13 @@ pub(in crate::owner) fn ask(task: &mut Task, reason: Reason) -> bool {
 fn allows(task: &Task, reason: Reason) -> bool {
     let strikes = task.run.as_ref().and_then(|run| run.strikes.as_deref());
     match reason {
+        Reason::Interrupted => retries_left(task) > 0,
+        // A call changes its actor, and later calls wait behind it.
+        _ if task.template.role == Role::Method => matches!(reason, Reason::Requeued | Reason::NotStarted),
+        // Suspicion is not worth an actor's state.
+        Reason::NodeSilent | Reason::NodeStruck if task.template.role.is_actor() => false,
         Reason::Requeued
+        | Reason::NotStarted
         | Reason::NoOutputs
         | Reason::Stalled
         | Reason::Rested
@@ -111,6 +121,7 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
 pub(in crate::owner) fn may_be_confined(task: &Task) -> bool {
     !task.run.as_ref().is_some_and(|run| run.is_unconfinable)
         && !task.template.group.is_some_and(|group| group.is_stateful)
+        && task.template.role == Role::Task
 }
 
 /// Whether a second attempt may be started beside one that is merely late.
@@ -130,6 +141,10 @@ pub(in crate::owner) fn may_be_evicted(task: &Task) -> bool {
 /// How many times the task runs again after its worker's death, or after an exception that it has asked to have retried.
 pub(super) fn retries(task: &Task) -> u32 {
     task.template.max_retries.map_or(u32::MAX, |limit| limit.max(retries_of_any_exception(task)))
+}
+
+pub(in crate::owner) fn retries_left(task: &Task) -> u32 {
+    retries(task).saturating_sub(task.run.as_ref().map_or(0, |run| run.failures))
 }
 
 /// How many times it runs again after any other exception.

@@ -168,7 +168,7 @@ pub(in crate::owner) fn refuse_outputs(runner: NodeId, ended: Ended, outcome: &O
     settle(runner, ended.id, outcome.values(ended.task).map(|(_, value)| value), cx);
 }
 
-fn accept(
+pub(in crate::owner) fn accept(
     state: &mut OwnerState,
     runner: NodeId,
     ended: Ended,
@@ -328,15 +328,18 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
 /// Stops the attempts that are still out, and counts the run.
 pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = state.tasks.task(seq);
-    let (run, site) = (task.run.take().expect("it has a run"), task.site);
+    let (run, site, role) = (task.run.take().expect("it has a run"), task.site, task.template.role);
     if task.is_generator() {
         streams::attempts::on_run_ended(state, seq, (&end, run.is_rebuild), services);
     }
+    crate::owner::actors::on_run_ended(state, seq, role, run.phase, services);
     state.have_stalled.remove(&seq);
     let (how, failed) = match end {
         RunEnd::Succeeded => (Stop::IfQueued, 0),
         RunEnd::Failed(how) => (how, 1),
     };
+    // An actor's life would never end by itself.
+    let how = if role.is_actor() { Stop::EvenIfRunning } else { how };
     overlaps::on_run_ended(state.results.owner.task(seq), &run, services);
     repeats::on_run_ended(state, &run, &end, &mut services.cx);
     for (node, attempt) in run.attempts {
@@ -369,7 +372,13 @@ fn disregard(
 }
 
 /// Outputs that are not needed may still be copies of the values that stand.
-fn discard(state: &mut OwnerState, runner: NodeId, ended: Ended, outcome: &Outcome, cx: &mut Context) {
+pub(in crate::owner) fn discard(
+    state: &mut OwnerState,
+    runner: NodeId,
+    ended: Ended,
+    outcome: &Outcome,
+    cx: &mut Context,
+) {
     for copy in outcome.copies(ended.task) {
         copies::add_lasting(state, copy, runner, cx);
         state.waiters.wake(copy.result.seq);

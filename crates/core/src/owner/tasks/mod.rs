@@ -180,6 +180,10 @@ pub(super) enum Phase {
     /// For room on a node.
     Ready,
     Placed(NodeId, AttemptId),
+    /// A call that waits for its turn to be sent or to fail, or an actor that waits for its name.
+    AwaitingActor,
+    /// A call that has been sent to its actor.
+    Called(AttemptId),
     /// For this many things that the owner's node needs in order to keep the attempt's outputs. A follower's
     /// leader counts as one.
     Securing {
@@ -207,6 +211,15 @@ impl Task {
         } else {
             &self.handles[..(self.inputs + self.nested_reads) as usize]
         }
+    }
+
+    /// The actor that a call is for.
+    pub fn actor(&self) -> crate::ActorId {
+        crate::ActorId::of_first_output(self.handles[self.inputs as usize])
+    }
+
+    pub fn has_handles_besides_actor(&self) -> bool {
+        self.handles.len() > 1
     }
 
     pub fn nested_reads(&self) -> u32 {

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::ending::{self, RunEnd};
 use super::{Phase, Run, RunKind, Task, critical, hints, repeats, stalling};
 use crate::context::Context;
+use crate::owner::actors;
 use crate::owner::copies::replicas;
 use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::lineage::{spilled_lineage, verifying};
@@ -163,7 +164,10 @@ pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: 
     match readiness {
         Readiness::Failed(failure) => failing::inherit(state, seq, failure, services),
         Readiness::Ready => {
-            if pacing::may_start(state, seq) && !overlaps::hold_back(state, seq, services) {
+            if !actors::take_over(state, seq)
+                && pacing::may_start(state, seq)
+                && !overlaps::hold_back(state, seq, services)
+            {
                 enqueue(state, seq, services);
             }
         }
@@ -268,6 +272,7 @@ pub(in crate::owner) fn hurry_task(
         Phase::Placed(node, attempt) => services.cx.send(node, Message::Promote { attempt, rank }),
         Phase::Waiting { .. } if run.turn == Turn::Awaited => state.pacing.raise(rank),
         Phase::Waiting { .. } | Phase::Resting | Phase::Stalled | Phase::Securing { .. } => {}
+        Phase::AwaitingActor | Phase::Called(_) => {}
     }
     true
 }
@@ -471,6 +476,11 @@ fn follow(state: &mut OwnerState, leader: TaskSeq, seq: TaskSeq, services: &mut 
     can_follow
 }
 
+/// Whether all of a task's inputs can be read now.
+pub(in crate::owner) fn has_inputs(state: &OwnerState, seq: TaskSeq, services: &Services) -> bool {
+    matches!(readiness(state, seq, 0, None, services), Readiness::Ready)
+}
+
 /// Looks at a task's inputs from the `from`th, taking the outputs of `leader` for granted.
 fn readiness(
     state: &OwnerState,
@@ -569,30 +579,11 @@ fn send(
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     run.was_sent = true;
+    let inputs = inputs_for(state, seq, node, leader, services);
     let task = state.tasks.get(seq).expect("it has a run");
     let is_sole_reader = leader.is_some_and(|(leader, _)| is_sole_reader(state, leader, task));
-    let inputs = task.inputs().iter().map(|&input| {
-        let answer = match state.results.own(input) {
-            Some(&Entry { retains, .. }) => {
-                let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
-                if let Some(Answer::Stored(location)) = &mut answer {
-                    services.hubs.route(location, retains as usize, node, |hub| {
-                        services.placement.policy.is_well(hub)
-                    });
-                }
-                answer
-            }
-            None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
-        };
-        match (answer.map(|answer| services.route(answer, node)), leader) {
-            (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
-            (Some(Answer::Stored(location)), _) => Input::Stored(location),
-            (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
-            (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
-        }
-    });
     let attempt = Attempt {
-        inputs: inputs.collect(),
+        inputs,
         id,
         task: name,
         terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
@@ -619,8 +610,45 @@ fn send(
     id
 }
 
+/// What that node is told of the inputs of a task that is ready, or that lacks only its leader's outputs.
+pub(in crate::owner) fn inputs_for(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    node: NodeId,
+    leader: Option<(TaskSeq, AttemptId)>,
+    services: &mut Services,
+) -> Vec<Input> {
+    let task = state.tasks.get(seq).expect("it has a run");
+    let inputs = task.inputs().iter().map(|&input| {
+        let answer = match state.results.own(input) {
+            Some(&Entry { retains, .. }) => {
+                let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
+                if let Some(Answer::Stored(location)) = &mut answer {
+                    services.hubs.route(location, retains as usize, node, |hub| {
+                        services.placement.policy.is_well(hub)
+                    });
+                }
+                answer
+            }
+            None => task.run.as_ref().and_then(|run| run.borrowed[&input].clone()),
+        };
+        match (answer.map(|answer| services.route(answer, node)), leader) {
+            (Some(Answer::Inline(bytes)), _) => Input::Inline(bytes),
+            (Some(Answer::Stored(location)), _) => Input::Stored(location),
+            (None, Some((leader, _))) => Input::Followed(leader.index_of(input.seq)),
+            (answer, _) => unreachable!("{input:?} was ready, and is now {answer:?}"),
+        }
+    });
+    inputs.collect()
+}
+
 /// The runner may reach a name's owner though this node cannot, and its worker must not be killed for a stale name.
-fn announce_names(state: &OwnerState, task: &Task, runner: NodeId, services: &mut Services) {
+pub(in crate::owner) fn announce_names(
+    state: &OwnerState,
+    task: &Task,
+    runner: NodeId,
+    services: &mut Services,
+) {
     let unconfirmed = services.borrows.unconfirmed();
     for &handle in task.handles().iter().take_while(|_| !unconfirmed.is_empty()) {
         let inside = state.results.own(handle).map(|_| state.results.borrowed_within(handle.seq));

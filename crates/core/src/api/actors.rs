@@ -1,0 +1,45 @@
+//! What a process and its node say to each other about actors. Creating one and calling it are both a `Submit`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, RequestId, TaskId, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ActorRequest {
+    Kill(ActorId, Killing),
+    /// Asks who has a name, and gives it to this new actor of the process's if nobody does. Answered by `Holder`.
+    Name(RequestId, Box<(ActorName, Option<NamedActor>)>),
+
+    // From a worker whose running task is an actor's life
+    /// Answered by a `Waited`, which has one index if so.
+    WasRestarted(RequestId),
+    /// The constructor has returned, and the worker takes calls from now on.
+    Serve {
+        concurrency: u32,
+    },
+    /// This turn's method has raised, and is about to be called again.
+    Retrying(u64),
+    /// As [`Request::Done`](crate::Request::Done), for the call of this turn. It has returned, raised or had no room.
+    Done(u64, Ending),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ActorReply {
+    Holder(RequestId, NameHolder),
+    /// The actor starts its calls in the order that it gets them.
+    Call(Invocation),
+    /// Nobody waits for this turn's call any more. It still ends with a `Done`.
+    Cancel(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Invocation {
+    pub turn: u64,
+    pub task: TaskId,
+    /// These four are as in [`MethodCall`](crate::MethodCall).
+    pub method: Blob,
+    pub returns: u32,
+    pub retries: u32,
+    pub args: Blob,
+    pub inputs: Vec<View>,
+}

@@ -1,0 +1,132 @@
+//! Routes what processes and nodes say about actors.
+
+use super::Node;
+use crate::signal::SlotId;
+use crate::{
+    ActorAddress, ActorMessage, ActorRequest, CallEnd, Caller, Message, NameMessage, NodeId, Outcome,
+    OwnerId, ProcessId, Reply, Violation, Wanter, require,
+};
+
+impl Node {
+    pub(super) fn on_actor_request(&mut self, process: ProcessId, request: ActorRequest) {
+        let services = &mut self.services;
+        let worker = OwnerId { node: services.cx.me.node, process };
+        match request {
+            ActorRequest::Kill(actor, how) => {
+                if self.runner.allows_submit(process, Caller::Other, &mut services.cx)
+                    && self.runner.allows_use_of_actors(process, &mut services.cx)
+                {
+                    services.cx.send(actor.owner.node, Message::Actor(ActorMessage::Kill(actor, how)));
+                    self.owners.of(process).expect("it is alive").forget_actors_address(actor, services);
+                }
+            }
+            ActorRequest::Name(request, question) => {
+                if self.runner.allows_use_of_actors(process, &mut services.cx) {
+                    let ((name, claim), asker) = (*question, Wanter { worker, request });
+                    let driver = self.owners.job_of(process).expect("it is alive").driver();
+                    super::names::send(driver, NameMessage::Ask { asker, name, claim }, &mut services.cx);
+                }
+            }
+            ActorRequest::WasRestarted(request) => match self.runner.actor_of(process) {
+                Some((life, actor)) => {
+                    let question = ActorMessage::AskIfRestarted(Wanter { worker, request }, actor);
+                    services.cx.send(life.submitter, Message::Actor(question));
+                }
+                None => services.cx.reply(process, Reply::Waited { request, ready: Vec::new() }),
+            },
+            ActorRequest::Serve { concurrency } => {
+                self.runner.on_serving(process, concurrency, &mut services.cx)
+            }
+            ActorRequest::Retrying(turn) => self.runner.on_call_retrying(process, turn, &mut services.cx),
+            ActorRequest::Done(turn, ending) => self.runner.on_call_done(process, turn, ending, services),
+        }
+    }
+
+    pub(super) fn on_actor_message(&mut self, from: NodeId, message: ActorMessage) {
+        let services = &mut self.services;
+        let sender = |process| OwnerId { node: from, process };
+        match message {
+            ActorMessage::Up { actor, epoch, concurrency } => {
+                if let Some(owner) = self.owners.get_mut(actor.owner) {
+                    owner.on_actor_up(actor.seq, ActorAddress { host: from, epoch, concurrency }, services);
+                }
+            }
+            ActorMessage::Retire(attempt) => {
+                self.runner.retire_actor(SlotId { submitter: from, attempt }, &mut services.cx)
+            }
+            ActorMessage::AskIfRestarted(asker, actor) => {
+                let was = self.owners.get(actor.owner).is_some_and(|it| it.was_actor_restarted(actor.seq));
+                services.cx.send(from, Message::Actor(ActorMessage::WasRestarted(asker, was)));
+            }
+            ActorMessage::WasRestarted(Wanter { worker, request }, was) => {
+                if self.runner.actor_of(worker.process).is_some_and(|(life, _)| life.submitter == from) {
+                    let ready = if was { vec![0] } else { Vec::new() };
+                    services.cx.reply(worker.process, Reply::Waited { request, ready });
+                }
+            }
+            ActorMessage::Kill(actor, how) => {
+                if let Some(owner) = self.owners.get_mut(actor.owner) {
+                    owner.kill_actor(actor.seq, how, services);
+                }
+            }
+            ActorMessage::Find { actor, caller, ended } => {
+                self.owners.find_actor(actor, sender(caller), ended, services)
+            }
+            ActorMessage::Found { actor, caller, status } => {
+                if let Some(owner) = self.owners.of(caller) {
+                    owner.on_actor_found(actor, status, services);
+                }
+            }
+            ActorMessage::Call(call) => self.runner.on_call(call, services),
+            ActorMessage::Cancel { life, caller, attempt } => {
+                self.runner.cancel_call(life, sender(caller), attempt, services)
+            }
+            ActorMessage::Retrying(attempt) => {
+                if let Some(call) = services.placement.calls.task_of(from, attempt)
+                    && let Some(owner) = self.owners.get_mut(call.owner)
+                {
+                    owner.on_call_retrying(call.seq, attempt);
+                }
+            }
+            ActorMessage::Ended(attempt, end) => {
+                let call = services.placement.calls.remove(from, attempt).expect("a call ends once");
+                self.owners.on_call_ended(from, (attempt, call), Some(end), services);
+            }
+            ActorMessage::Name(message) => self.on_name_message(from, *message),
+        }
+    }
+
+    /// One of the two nodes has died, so no call between them will be answered.
+    pub(super) fn part_calls_from(&mut self, node: NodeId) {
+        for call in self.services.placement.calls.remove_all(node) {
+            self.owners.prolong_cover(call.1, &mut self.services);
+            self.owners.on_call_ended(node, call, None, &mut self.services);
+        }
+    }
+
+    /// See `admission.rs`.
+    pub(super) fn admit_actor_message(
+        &mut self,
+        from: NodeId,
+        message: &ActorMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            ActorMessage::Call(call) => {
+                require(call.task.owner.node == from, "a call in the name of a process on another node")?;
+                self.admission.check_order(from, call.id)
+            }
+            ActorMessage::Found { actor, .. } => {
+                require(actor.owner.node == from, "news of another node's actor")
+            }
+            ActorMessage::Ended(attempt, end) => {
+                let call = self.services.placement.calls.task_of(from, *attempt);
+                let call = call.ok_or(Violation("the end of a call that is not outstanding"))?;
+                let (CallEnd::Finished(outcome) | CallEnd::Abandoned(outcome)) = end else { return Ok(()) };
+                let Outcome::Returned { outputs, .. } = outcome else { return Ok(()) };
+                let returns = self.owners.get(call.owner).and_then(|owner| owner.returns_of(call.seq));
+                require(returns.is_none_or(|returns| outputs.len() == returns), "the wrong number of outputs")
+            }
+            _ => Ok(()),
+        }
+    }
+}

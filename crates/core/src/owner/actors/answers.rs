@@ -1,0 +1,148 @@
+//! What becomes of a call that has been sent to its actor.
+//!
+//! Its outputs could never be made again, so they are fetched to the caller's node before they are ready. **A call that may have
+//! run is sent again only if it has a retry left**, which [the rule](crate::owner::retries::rule) decides.
+
+use super::calls;
+use crate::owner::copies::securing;
+use crate::owner::results::exceptions;
+use crate::owner::retries::failing;
+use crate::owner::retries::rule::Reason;
+use crate::owner::state::OwnerState;
+use crate::owner::tasks::{Phase, ending, starting};
+use crate::policy::lanes::Ended;
+use crate::services::Services;
+use crate::signal::{Keeping, Unavailable};
+use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq};
+
+/// An output whose download has failed. Its host may only have paused.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unfetched {
+    call: TaskSeq,
+    attempt: AttemptId,
+    result: Seq,
+}
+
+pub(super) fn on_ended(
+    state: &mut OwnerState,
+    host: NodeId,
+    ended: Ended,
+    end: Option<CallEnd>,
+    services: &mut Services,
+) {
+    let call = ended.task.seq;
+    let is_current = state.tasks.phase(call) == Some(Phase::Called(ended.id));
+    if let Some(CallEnd::Abandoned(outcome)) = &end {
+        ending::discard(state, host, ended, outcome, &mut services.cx);
+    }
+    match end {
+        Some(CallEnd::Finished(outcome)) if is_current => on_finished(state, host, ended, &outcome, services),
+        Some(CallEnd::Finished(outcome)) => ending::discard(state, host, ended, &outcome, &mut services.cx),
+        _ if is_current => on_unfinished(state, ended, end, services),
+        _ => {}
+    }
+    state.attempts_outstanding -= 1;
+    state.tasks.uncover(call, &mut state.results, services);
+}
+
+fn on_finished(
+    state: &mut OwnerState,
+    host: NodeId,
+    ended: Ended,
+    outcome: &Outcome,
+    services: &mut Services,
+) {
+    let call = ended.task.seq;
+    services.cx.note_task(ended.task, Happening::ended(host, outcome));
+    state.tasks.run(call).phase = Phase::Securing { runner: host, attempt: ended.id, pending: 0 };
+    let (cause, exception) = match outcome {
+        Outcome::Returned { outputs, .. } => {
+            return ending::accept(state, host, ended, outputs, (Reach::Names, &[]), services);
+        }
+        Outcome::Raised { summary, exception, .. } => {
+            (Cause::Raised { summary: summary.clone(), exception: None }, exception.as_ref())
+        }
+        Outcome::NoRoom(full) => (Cause::StoreFull(full.clone()), None),
+        _ => unreachable!("{outcome:?} does not pass the check of limits"),
+    };
+    let failure = failing::failure(state, call, host, cause);
+    match exception {
+        Some(exception) => exceptions::secure(state, host, ended, exception, failure, services),
+        None => failing::fail(state, call, failure, services),
+    }
+}
+
+fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, services: &mut Services) {
+    let call = ended.task.seq;
+    let line = calls::wake_line_of(state, call);
+    line.remove_sent(ended.id);
+    if end == Some(CallEnd::HandedBack) {
+        line.handed_back.get_or_insert(ended.id);
+    } else {
+        // After this node's own verdict, another job's actor may still be in the same epoch.
+        line.ended = line.sent_to.filter(|_| end.is_some()).map_or(line.ended, |it| it.epoch);
+        if line.address() == line.sent_to {
+            line.ask_afresh(&mut services.cx);
+        }
+    }
+    if matches!(end, Some(CallEnd::HandedBack | CallEnd::NoActor)) {
+        line.put_back(call);
+        starting::restart(state, call, Reason::NotStarted);
+    } else {
+        on_interrupted(state, call);
+    }
+}
+
+/// The call is no longer among the sent. It may have run, and no answer will come.
+pub(super) fn on_interrupted(state: &mut OwnerState, call: TaskSeq) {
+    if starting::restart(state, call, Reason::Interrupted) {
+        let run = state.tasks.run(call);
+        run.failures = run.failures.saturating_add(1);
+        calls::wake_line_of(state, call).put_back(call);
+    } else {
+        give_up(state, call);
+    }
+}
+
+fn give_up(state: &mut OwnerState, call: TaskSeq) {
+    state.tasks.run(call).phase = Phase::AwaitingActor;
+    calls::wake_line_of(state, call).failing.push(call);
+}
+
+/// An output could not be fetched from its runner. Returns whether it is a call's, and so will be tried again.
+pub(in crate::owner) fn fetch_later(
+    state: &mut OwnerState,
+    (call, attempt): (TaskSeq, AttemptId),
+    result: Seq,
+    why: &Unavailable,
+) -> bool {
+    let is_due = *why == Unavailable::NoSource
+        && state.tasks.is_securing(call, attempt)
+        && state.tasks.task(call).template.role == Role::Method;
+    state.actors.unfetched.extend(is_due.then_some(Unfetched { call, attempt, result }));
+    is_due
+}
+
+pub(super) fn fetch_again(state: &mut OwnerState, services: &mut Services) {
+    for unfetched @ Unfetched { call, attempt, result } in std::mem::take(&mut state.actors.unfetched) {
+        if !state.tasks.is_securing(call, attempt) {
+            continue;
+        }
+        let (stored, cx) = (state.results.entry(result).stored(), &services.cx);
+        let is_readable = stored.map(|it| it.copies.iter().any(|&node| it.is_readable_on(node, cx)));
+        let line = calls::wake_line_of(state, call);
+        if is_readable == Some(true) {
+            if !securing::keep(state, result, Keeping::Output { task: call, attempt }, services) {
+                securing::on_secured(state, call, attempt, Ok(()), services);
+            }
+        } else if is_readable.is_some() && !line.has_lost_host(cx) {
+            state.actors.unfetched.push(unfetched);
+        } else {
+            // In the same epoch, a second run would come after later calls.
+            let is_epoch_over = line.address().filter(|it| !cx.roster.is_dead(it.host)) != line.sent_to;
+            line.remove_sent(attempt);
+            securing::undo(state, call, services);
+            if is_epoch_over { on_interrupted(state, call) } else { give_up(state, call) }
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! When a call is sent to its actor, and when it fails for want of one.
+//!
+//! A call waits for its inputs as any task does, and then for its turn in its [line](super::line). It waits for an actor's first
+//! start for as long as that takes. It waits for a silent or restarting actor only so long, unless it has a retry left.
+
+use std::time::Duration;
+
+use super::line::{ASK_EVERY, Line};
+use super::{Actors, answers, lives};
+use crate::context::Context;
+use crate::owner::retries::failing;
+use crate::owner::retries::rule::{self, Reason};
+use crate::owner::state::OwnerState;
+use crate::owner::tasks::stalling::may_return;
+use crate::owner::tasks::{Phase, Tasks, starting};
+use crate::services::Services;
+use crate::timing::{OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
+use crate::{
+    ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, Cause, Happening, JobId, Life, Message,
+    MethodCall, NodeId, TaskSeq,
+};
+
+/// It counts from when a silent node is suspected.
+const UNAVAILABLE_AFTER: Duration = PRESUME_LOST_AFTER.saturating_sub(SUSPECT_AFTER);
+
+/// An address is remembered this long after the last call, so that a worker's next task need not ask for it.
+const ADDRESS_KEPT_FOR: Duration = Duration::from_secs(5);
+
+impl Actors {
+    /// A line that has unfinished calls. It will be looked at again.
+    pub(super) fn wake(&mut self, actor: ActorId) -> &mut Line {
+        let line = self.lines.get_mut(&actor).expect("a line outlasts its calls");
+        if !std::mem::replace(&mut line.is_due, true) {
+            self.due.push_back(actor);
+        }
+        line
+    }
+}
+
+pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
+    let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
+    let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
+    line.unsent.push_back(call);
+    line.last_used = cx.now;
+}
+
+pub(super) fn wake_line_of(state: &mut OwnerState, call: TaskSeq) -> &mut Line {
+    state.actors.wake(state.tasks.task(call).actor())
+}
+
+pub(super) fn on_found(state: &mut OwnerState, actor: ActorId, status: ActorStatus, cx: &Context) {
+    let Some(line) = state.actors.lines.get(&actor) else { return };
+    // The owner may be later than this node to hear of a death.
+    let is_stale =
+        matches!(status, ActorStatus::Up(at) if at.epoch <= line.ended || cx.roster.is_dead(at.host));
+    state.actors.wake(actor).status = (!is_stale).then_some(status);
+}
+
+pub(super) fn on_run_ended(state: &mut OwnerState, call: TaskSeq, phase: Phase, cx: &mut Context) {
+    let (caller, line) = (state.results.owner.process, wake_line_of(state, call));
+    match (phase, line.sent_to) {
+        (Phase::Securing { attempt, .. }, _) => _ = line.remove_sent(attempt),
+        (Phase::Called(attempt), Some(ActorAddress { host, epoch, .. })) if line.remove_sent(attempt) => {
+            let life = Life { owner: line.actor.owner.node, epoch };
+            cx.send(host, Message::Actor(ActorMessage::Cancel { life, caller, attempt }));
+        }
+        _ => {}
+    }
+}
+
+/// Sends or fails one call. Returns whether there was any line to look at.
+pub(in crate::owner) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some(&actor) = state.actors.due.front() else { return false };
+    if state.is_suspended() || !advance(state, actor, services) {
+        state.actors.due.pop_front();
+        state.actors.lines.entry(actor).and_modify(|line| line.is_due = false);
+    }
+    true
+}
+
+/// Returns whether it has done anything.
+fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> bool {
+    let (line, cx) = (state.actors.lines.get_mut(&actor).expect("it is due"), &mut services.cx);
+    if line.is_empty() {
+        return false;
+    }
+    if line.address().is_some_and(|it| cx.roster.is_dead(it.host)) {
+        line.ask_afresh(cx);
+    }
+    let is_decided = line.status.is_some() || line.unavailable_for >= UNAVAILABLE_AFTER;
+    if let Some(call) = line.failing.pop_if(|_| is_decided) {
+        fail(state, actor, call, services);
+        return true;
+    }
+    if line.has_lost_host(cx)
+        && let Some(&(attempt, call)) = line
+            .sent
+            .iter()
+            .rfind(|&&(attempt, call)| state.tasks.phase(call) == Some(Phase::Called(attempt)))
+    {
+        line.remove_sent(attempt);
+        answers::on_interrupted(state, call);
+        return true;
+    }
+    let Some(&call) = line.unsent.front() else { return false };
+    let phase = state.tasks.phase(call);
+    if phase.is_none() || matches!(line.status, Some(ActorStatus::Dead(_))) {
+        line.unsent.pop_front();
+        fail(state, actor, call, services);
+        return true;
+    }
+    let Some(address) = line.open_address(cx).filter(|_| phase == Some(Phase::AwaitingActor)) else {
+        return false;
+    };
+    if starting::has_inputs(state, call, services) {
+        send(state, actor, call, address, services);
+    } else {
+        starting::restart(state, call, Reason::Requeued);
+    }
+    true
+}
+
+fn send(
+    state: &mut OwnerState,
+    actor: ActorId,
+    call: TaskSeq,
+    address: ActorAddress,
+    services: &mut Services,
+) {
+    let (id, task) = (services.placement.new_attempt(), state.results.owner.task(call));
+    let line = state.actors.lines.get_mut(&actor).expect("it is due");
+    line.unsent.pop_front();
+    line.sent.push_back((id, call));
+    line.sent_to = Some(address);
+    let resumes = line.handed_back.take().is_some();
+    state.tasks.cover(call, &mut state.results, services);
+    state.attempts_outstanding += 1;
+    let run = state.tasks.run(call);
+    assert!(std::mem::take(&mut run.has_leave), "call {call:?} may not run again");
+    (run.phase, run.was_sent) = (Phase::Called(id), true);
+    let inputs = starting::inputs_for(state, call, address.host, None, services);
+    let recipe = state.tasks.get(call).expect("it has a run");
+    starting::announce_names(state, recipe, address.host, services);
+    let message = MethodCall {
+        life: Life { owner: actor.owner.node, epoch: address.epoch },
+        id,
+        task,
+        job: state.results.job,
+        method: recipe.template.code.clone(),
+        returns: recipe.template.returns,
+        retries: rule::retries_left(recipe),
+        args: recipe.args.clone(),
+        may_have_handles: recipe.has_handles_besides_actor(),
+        inputs,
+        resumes,
+    };
+    services.cx.note_task(task, Happening::SentTo(address.host));
+    services.placement.calls.add(address.host, id, task);
+    services.cx.send(address.host, Message::Actor(ActorMessage::Call(message)));
+}
+
+/// Fails a call because its actor is dead or unavailable, unless it has ended already.
+fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Services) {
+    if state.tasks.phase(call).is_none() {
+        return;
+    }
+    let (line, run) = (&state.actors.lines[&actor], state.tasks.run(call));
+    let failure = if let Some(ActorStatus::Dead(failure)) = &line.status {
+        // The program has asked for that, so it needs no warning.
+        run.is_acknowledged |= matches!(failure.cause, Cause::ActorDied(ActorEnd::Killed | ActorEnd::Exited));
+        failure.clone()
+    } else {
+        let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
+        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent };
+        failing::failure(state, call, node, cause)
+    };
+    failing::fail(state, call, failure, services);
+}
+
+pub(super) fn tick(state: &mut OwnerState, gap: Duration, cx: &mut Context) {
+    if state.is_suspended() {
+        return;
+    }
+    let OwnerState { actors: Actors { lines, due, .. }, tasks, results, .. } = state;
+    lines.retain(|&actor, line| {
+        if !line.is_empty() {
+            line.last_used = cx.now;
+            watch(line, gap, (tasks, results.job), cx);
+            if !std::mem::replace(&mut line.is_due, true) {
+                due.push_back(actor);
+            }
+        }
+        line.is_due || cx.now - line.last_used < ADDRESS_KEPT_FOR
+    });
+}
+
+/// Keeps track of whether a line's actor is within reach, and gives up on the calls that have waited for long enough.
+fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut Context) {
+    let owner = line.actor.owner;
+    if cx.roster.is_dead(owner.node) && !may_return(owner, cx) {
+        line.status = Some(lives::dead(line.actor, ActorEnd::OwnerLost));
+    }
+    let hosts = [line.address(), line.sent_to.filter(|_| !line.sent.is_empty())];
+    hosts.into_iter().flatten().for_each(|it| cx.expect_owner(it.host));
+    if line.address().is_some_and(|it| !is_silent(it.host, cx)) {
+        line.unavailable_for = Duration::ZERO;
+        return;
+    }
+    cx.expect_owner(owner.node);
+    let is_owner_silent = is_silent(owner.node, cx);
+    // A job waits for its own driver. If that does not return, the job ends.
+    let is_worth_waiting = match line.status {
+        _ if is_owner_silent => owner.node == job.driver() && line.address().is_none(),
+        None => line.failing.is_empty() && line.sent_to.is_none(),
+        ref status => *status == Some(ActorStatus::Starting),
+    };
+    line.unavailable_for =
+        if is_worth_waiting { Duration::ZERO } else { line.unavailable_for + gap.min(OWN_PAUSE) };
+    if cx.now < line.ask_at {
+        return;
+    }
+    if is_owner_silent {
+        line.ask_at = cx.now + ASK_EVERY;
+    } else {
+        line.ask(cx);
+    }
+    if line.unavailable_for >= UNAVAILABLE_AFTER {
+        // A retry is of use only if the owner is there to restart the actor.
+        let may_retry = !is_owner_silent || owner.node == job.driver();
+        let gives_up =
+            |&call: &TaskSeq| !may_retry || tasks.get(call).is_none_or(|it| rule::retries_left(it) == 0);
+        line.failing.extend(line.sent.iter().map(|&(_, call)| call).filter(gives_up));
+        line.failing.extend(line.unsent.iter().copied().filter(gives_up));
+        line.unsent.retain(|call| !gives_up(call));
+    }
+}
+
+/// A driver that is cut off suspects nobody, but its calls must end in time all the same.
+fn is_silent(node: NodeId, cx: &Context) -> bool {
+    cx.roster.is_dead(node)
+        || cx.suspicion.is_suspect(node)
+        || cx.suspicion.unproven(node, cx.now) >= SUSPECT_AFTER
+}

@@ -1,0 +1,112 @@
+//! One caller's unfinished calls to one actor, and what it knows of that actor.
+//!
+//! Invariant: **an epoch of an actor is sent a caller's calls in the order that they were made.** Only the first unsent call is
+//! ever sent. Calls that come back return to their places, and nothing is sent while an earlier one may still come back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::placement::calls::position;
+use crate::{ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, Message, ProcessId, TaskSeq, Time};
+
+/// Beyond those that the actor runs at once, this many of one caller's calls may be at its host.
+const WINDOW: usize = 4096;
+
+/// A caller that lacks a working address asks this often. The owner tells it of any change, but a verdict may drop that word.
+pub(super) const ASK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub(super) struct Line {
+    pub actor: ActorId,
+    caller: ProcessId,
+    /// The oldest first. One whose run has ended stays until it reaches the front.
+    pub unsent: VecDeque<TaskSeq>,
+    /// Those that are at the host, or whose outputs are being fetched from it. The oldest first.
+    pub sent: VecDeque<(AttemptId, TaskSeq)>,
+    /// Where all of those went.
+    pub sent_to: Option<ActorAddress>,
+    /// Those that are to fail, as soon as it is known whether the actor is dead.
+    pub failing: Vec<TaskSeq>,
+    /// What the actor's owner last said, unless that is known to be out of date.
+    pub status: Option<ActorStatus>,
+    /// The latest epoch that its host has reported to be over.
+    pub ended: AttemptId,
+    /// The first attempt that the host has handed back since a call was last sent. All later ones are on their way back too.
+    pub handed_back: Option<AttemptId>,
+    pub ask_at: Time,
+    /// For how long the actor has been silent or restarting.
+    pub unavailable_for: Duration,
+    pub last_used: Time,
+    pub is_due: bool,
+}
+
+impl Line {
+    pub fn new(actor: ActorId, caller: ProcessId, cx: &mut Context) -> Self {
+        let (unsent, sent, sent_to, failing, status, ended, handed_back) = Default::default();
+        let (ask_at, last_used, unavailable_for, is_due) = (cx.now, cx.now, Duration::ZERO, false);
+        let mut line = Self {
+            actor,
+            caller,
+            unsent,
+            sent,
+            sent_to,
+            failing,
+            status,
+            ended,
+            handed_back,
+            ask_at,
+            unavailable_for,
+            last_used,
+            is_due,
+        };
+        line.ask(cx);
+        line
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unsent.is_empty() && self.sent.is_empty() && self.failing.is_empty()
+    }
+
+    pub fn ask(&mut self, cx: &mut Context) {
+        let Self { actor, caller, ended, .. } = *self;
+        self.ask_at = cx.now + ASK_EVERY;
+        cx.send(actor.owner.node, Message::Actor(ActorMessage::Find { actor, caller, ended }));
+    }
+
+    /// Sends nothing more until the owner has answered.
+    pub fn ask_afresh(&mut self, cx: &mut Context) {
+        self.status = None;
+        self.ask(cx);
+    }
+
+    pub fn address(&self) -> Option<ActorAddress> {
+        if let Some(ActorStatus::Up(address)) = self.status { Some(address) } else { None }
+    }
+
+    /// Where the first unsent call may go now, if it has its inputs.
+    pub fn open_address(&self, cx: &Context) -> Option<ActorAddress> {
+        let address = self.address().filter(|it| !cx.suspicion.is_suspect(it.host))?;
+        let Some(&(last, _)) = self.sent.back() else { return Some(address) };
+        let is_open = self.sent_to == Some(address)
+            && self.handed_back.is_none_or(|first| last < first)
+            && self.sent.len() < WINDOW + address.concurrency as usize;
+        is_open.then_some(address)
+    }
+
+    /// Whether the owner has said that the sent calls' epoch is over, and their host is not there to end them.
+    pub fn has_lost_host(&self, cx: &Context) -> bool {
+        self.status.is_some()
+            && self.address() != self.sent_to
+            && self.sent_to.is_some_and(|it| cx.suspicion.is_suspect(it.host))
+    }
+
+    /// Returns whether it was there.
+    pub fn remove_sent(&mut self, attempt: AttemptId) -> bool {
+        position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
+    }
+
+    pub fn put_back(&mut self, call: TaskSeq) {
+        self.unsent.insert(self.unsent.partition_point(|&other| other < call), call);
+    }
+}

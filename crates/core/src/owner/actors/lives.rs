@@ -1,0 +1,263 @@
+//! The actors that an owner has created: whether each is up, starts again or is dead.
+//!
+//! Callers learn of an epoch only from here. So an attempt that was never announced has served no call, and unless it has crashed
+//! it is replaced like any task's, without using a restart.
+//!
+//! Invariant: **two attempts of a life never run at once.** A life is never confined and never raced, so
+//! [the rule](crate::owner::retries::rule) admits the next attempt only once the last has exited or its lease has ended.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::owner::results::entry::Value;
+use crate::owner::results::unread;
+use crate::owner::retries::rule::Reason;
+use crate::owner::retries::{failing, overlaps};
+use crate::owner::state::OwnerState;
+use crate::owner::tasks::{Phase, starting};
+use crate::policy::lanes::Ended;
+use crate::services::Services;
+use crate::{
+    ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, Cause, Exit, Failure, Killing,
+    Message, NodeId, Outcome, OwnerId, Seq, Stop, TaskSeq, Time,
+};
+
+/// An actor with no handles has this long to finish its constructor and to clean up. With a dead holder's verdict and slack,
+/// that stays within 30 seconds.
+const RETIRE_WITHIN: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Debug)]
+pub(super) struct Life {
+    stage: Stage,
+    restarts: u32,
+    /// The callers to tell of the next change.
+    watchers: BTreeSet<OwnerId>,
+    /// Set once no handle is left: when it is killed, unless it has exited.
+    retire_by: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Unnamed,
+    Starting,
+    Up(ActorAddress),
+    /// It was up, and is being killed so that it restarts.
+    Stopping,
+}
+
+pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, is_named: bool) {
+    let stage = if is_named { Stage::Unnamed } else { Stage::Starting };
+    state.actors.lives.insert(seq, Life { stage, restarts: 0, watchers: BTreeSet::new(), retire_by: None });
+}
+
+pub(super) fn awaits_name(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.actors.lives.get(&seq).is_some_and(|life| life.stage == Stage::Unnamed)
+}
+
+pub(super) fn on_named(state: &mut OwnerState, seq: TaskSeq) {
+    let Some(life) = state.actors.lives.get_mut(&seq).filter(|it| it.stage == Stage::Unnamed) else { return };
+    life.stage = Stage::Starting;
+    if state.tasks.phase(seq) == Some(Phase::AwaitingActor) {
+        starting::restart(state, seq, Reason::Requeued);
+    }
+}
+
+pub(super) fn on_up(state: &mut OwnerState, seq: TaskSeq, address: ActorAddress, cx: &mut Context) {
+    let is_current = state.tasks.phase(seq) == Some(Phase::Placed(address.host, address.epoch));
+    let Some(life) = state.actors.lives.get_mut(&seq).filter(|_| is_current) else { return };
+    life.stage = Stage::Up(address);
+    if life.retire_by.is_some() {
+        cx.send(address.host, Message::Actor(ActorMessage::Retire(address.epoch)));
+    }
+    announce(state, seq, cx);
+}
+
+/// Whether the task is an actor that has finished its constructor.
+pub(in crate::owner) fn is_up(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.actors.lives.get(&seq).is_some_and(|life| matches!(life.stage, Stage::Up(_) | Stage::Stopping))
+}
+
+pub(super) fn is_alive(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.actors.lives.get(&seq).is_some_and(|life| life.retire_by.is_none())
+        && state.results.is_held(seq.first_output())
+}
+
+pub(super) fn was_restarted(state: &OwnerState, seq: TaskSeq) -> bool {
+    state.actors.lives.get(&seq).is_some_and(|life| life.restarts > 0)
+}
+
+/// An attempt of any task has ended. If that is an actor's death, this counts it, and returns an outcome that counts for nothing.
+pub(in crate::owner) fn count_death(
+    state: &mut OwnerState,
+    runner: NodeId,
+    ended: Ended,
+    outcome: Outcome,
+    services: &mut Services,
+) -> Outcome {
+    let seq = ended.task.seq;
+    if !state.actors.lives.contains_key(&seq)
+        || state.tasks.phase(seq) != Some(Phase::Placed(runner, ended.id))
+    {
+        return outcome;
+    }
+    match outcome {
+        Outcome::Returned { .. } => end(state, seq, ActorEnd::Exited, services),
+        Outcome::WorkerDied(exit) => on_death(state, seq, Some(exit), services),
+        _ if is_up(state, seq) => on_death(state, seq, None, services),
+        _ => return outcome,
+    }
+    crate::owner::tasks::ending::refuse_outputs(runner, ended, &outcome, &mut services.cx);
+    Outcome::HandedBack
+}
+
+/// Uses a restart, or ends the life if it has none left.
+fn on_death(state: &mut OwnerState, seq: TaskSeq, exit: Option<Exit>, services: &mut Services) {
+    let may_restart = may_restart(state, seq);
+    let life = state.actors.lives.get_mut(&seq).expect("it has a run");
+    let restarts = life.restarts;
+    if life.retire_by.is_some() {
+        end(state, seq, ActorEnd::Unreferenced, services);
+    } else if may_restart {
+        (life.stage, life.restarts) = (Stage::Starting, restarts.saturating_add(1));
+        announce(state, seq, &mut services.cx);
+    } else {
+        end(state, seq, ActorEnd::Crashed { exit, restarts }, services);
+    }
+}
+
+fn may_restart(state: &mut OwnerState, seq: TaskSeq) -> bool {
+    state.tasks.task(seq).template.max_retries.is_none_or(|most| state.actors.lives[&seq].restarts < most)
+}
+
+pub(super) fn kill(state: &mut OwnerState, seq: TaskSeq, how: Killing, services: &mut Services) {
+    let Some(&Life { stage, retire_by, .. }) = state.actors.lives.get(&seq) else { return };
+    match how {
+        Killing::AllowingRestart if may_restart(state, seq) => {
+            if let Stage::Up(ActorAddress { host, epoch, .. }) = stage {
+                state.actors.lives.entry(seq).and_modify(|life| life.stage = Stage::Stopping);
+                services.cx.send(host, Message::Stop { attempt: epoch, how: Stop::EvenIfRunning });
+            }
+        }
+        Killing::AllowingRestart | Killing::ForGood => end(state, seq, ActorEnd::Killed, services),
+        Killing::Exit if retire_by.is_some() => end(state, seq, ActorEnd::Unreferenced, services),
+        Killing::Exit => end(state, seq, ActorEnd::Exited, services),
+    }
+}
+
+/// Nothing holds this result any more. Calls hold their actor, so if it is one, it has none left to run.
+pub(in crate::owner) fn on_released(state: &mut OwnerState, result: Seq, services: &mut Services) {
+    let seq = TaskSeq::of_first_output(result);
+    let Some(life) = state.actors.lives.get_mut(&seq).filter(|it| it.retire_by.is_none()) else { return };
+    life.retire_by = Some(services.cx.now + RETIRE_WITHIN);
+    match life.stage {
+        Stage::Unnamed => end(state, seq, ActorEnd::Unreferenced, services),
+        Stage::Up(at) => services.cx.send(at.host, Message::Actor(ActorMessage::Retire(at.epoch))),
+        Stage::Starting | Stage::Stopping => {}
+    }
+}
+
+fn end(state: &mut OwnerState, seq: TaskSeq, why: ActorEnd, services: &mut Services) {
+    let run = state.tasks.run(seq);
+    // Nobody reads a life's result. The calls that fail for this are reported if they go unread.
+    run.is_acknowledged = true;
+    let node = if let Phase::Placed(host, _) = run.phase { host } else { services.cx.me.node };
+    let failure = failing::failure(state, seq, node, Cause::ActorDied(why));
+    failing::stop(state, seq, failure, Stop::EvenIfRunning, services);
+}
+
+pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    let life = state.actors.lives.remove(&seq);
+    for caller in life.into_iter().flat_map(|life| life.watchers) {
+        find(state, seq, caller, AttemptId::default(), cx);
+    }
+}
+
+pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    let Services { cx, placement, .. } = &*services;
+    let is_overdue = |life: &Life| life.retire_by.is_some_and(|due| due <= cx.now);
+    let has_no_lease = |seq| {
+        matches!(state.tasks.phase(seq), Some(Phase::Placed(host, _))
+            if cx.suspicion.is_suspect(host) && placement.is_lease_over(host, cx))
+    };
+    let due = state.actors.lives.iter().filter(|&(&seq, life)| is_overdue(life) || has_no_lease(seq));
+    for (seq, is_overdue) in due.map(|(&seq, life)| (seq, is_overdue(life))).collect::<Vec<_>>() {
+        if is_overdue {
+            end(state, seq, ActorEnd::Unreferenced, services);
+        } else {
+            on_lease_ended(state, seq, services);
+        }
+    }
+}
+
+/// With no head there is no verdict, but the host's kernel has killed the actor by now.
+fn on_lease_ended(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
+    // This gives the attempt up, before its host can be granted another lease.
+    overlaps::admit(state, seq, services);
+    if is_up(state, seq) {
+        on_death(state, seq, None, services);
+    }
+    if state.tasks.phase(seq).is_some() {
+        starting::restart(state, seq, Reason::Admitted);
+    }
+}
+
+pub(super) fn find(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    caller: OwnerId,
+    ended: AttemptId,
+    cx: &mut Context,
+) {
+    let actor = state.results.owner.task(seq);
+    let Some(life) = state.actors.lives.get_mut(&seq) else {
+        unread::acknowledge(state, seq.first_output());
+        return tell(caller, actor, cause_of_death(state, actor), cx);
+    };
+    let status = match life.stage {
+        Stage::Up(address) => ActorStatus::Up(address),
+        Stage::Stopping => ActorStatus::Restarting,
+        _ if life.restarts > 0 || state.tasks.phase(seq) == Some(Phase::Stalled) => ActorStatus::Restarting,
+        Stage::Unnamed | Stage::Starting => ActorStatus::Starting,
+    };
+    if !matches!(status, ActorStatus::Up(address) if address.epoch > ended) {
+        life.watchers.insert(caller);
+    }
+    tell(caller, actor, status, cx);
+}
+
+fn announce(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    for caller in std::mem::take(&mut state.actors.lives.get_mut(&seq).expect("it has a run").watchers) {
+        find(state, seq, caller, AttemptId::default(), cx);
+    }
+}
+
+pub(super) fn tell(caller: OwnerId, actor: ActorId, status: ActorStatus, cx: &mut Context) {
+    cx.send(caller.node, Message::Actor(ActorMessage::Found { actor, caller: caller.process, status }));
+}
+
+pub(super) fn dead(actor: ActorId, why: ActorEnd) -> ActorStatus {
+    ActorStatus::Dead(Arc::new(Failure::of(actor.first_output(), Cause::ActorDied(why))))
+}
+
+/// A life can also fail as any task does, before it is up.
+fn cause_of_death(state: &OwnerState, actor: ActorId) -> ActorStatus {
+    let result = actor.first_output();
+    let Some(Value::Failed(failure)) = state.results.get(result.seq).map(|entry| &entry.value) else {
+        return dead(actor, ActorEnd::Unreferenced);
+    };
+    let why = match &failure.cause {
+        Cause::Raised { summary, .. } => ActorEnd::Raised(summary.clone()),
+        _ if failure.result != result => ActorEnd::NoArguments,
+        Cause::ActorDied(why) => why.clone(),
+        Cause::Unschedulable => ActorEnd::Unschedulable,
+        Cause::Cancelled => ActorEnd::CreatorStopped,
+        Cause::StoreFull(_) => ActorEnd::NoArguments,
+        _ => ActorEnd::NoWorker,
+    };
+    if failure.result != result {
+        return dead(actor, why);
+    }
+    ActorStatus::Dead(Arc::new(Failure { cause: Cause::ActorDied(why), ..(**failure).clone() }))
+}

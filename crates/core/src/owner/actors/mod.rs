@@ -1,0 +1,163 @@
+//! The actors that an owner has created, and the calls that it makes to any actor.
+//!
+//! | File | Subject |
+//! |---|---|
+//! | `lives` | whether an actor is up, starts again or is dead |
+//! | `line`, `calls` | the order of one caller's calls to one actor, and when each is sent |
+//! | `answers` | what becomes of a call that was sent |
+//!
+//! Both are tasks in the owner's table, so they hold their arguments, wait for their inputs and fail as any task does.
+
+pub(super) mod answers;
+pub(super) mod calls;
+mod line;
+pub(super) mod lives;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::state::OwnerState;
+use super::tasks::{Phase, ending};
+use super::{Owner, Owners};
+use crate::policy::lanes::Ended;
+use crate::services::Services;
+use crate::{
+    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Killing, NodeId, OwnerId, Role, TaskId,
+    TaskSeq, Time,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Actors {
+    /// One for each life that has a run.
+    lives: BTreeMap<TaskSeq, lives::Life>,
+    lines: BTreeMap<ActorId, line::Line>,
+    /// The lines that may have a call to send or to fail.
+    due: VecDeque<ActorId>,
+    unfetched: Vec<answers::Unfetched>,
+    ticked: Time,
+}
+
+impl Actors {
+    pub fn is_idle(&self) -> bool {
+        self.due.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.lives.len() + self.lines.len() + self.unfetched.len()
+    }
+}
+
+/// A life or a call has been submitted, and has a run.
+pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, role: Role, services: &mut Services) {
+    match role {
+        Role::Task => {}
+        Role::Actor { is_named } => lives::on_submitted(state, seq, is_named),
+        Role::Method => calls::on_submitted(state, seq, &mut services.cx),
+    }
+}
+
+/// A task has all its inputs. Returns whether it now waits here, rather than for room on a node.
+pub(super) fn take_over(state: &mut OwnerState, seq: TaskSeq) -> bool {
+    let is_taken = match state.tasks.task(seq).template.role {
+        Role::Task => false,
+        Role::Actor { .. } => lives::awaits_name(state, seq),
+        Role::Method => {
+            calls::wake_line_of(state, seq);
+            true
+        }
+    };
+    if is_taken {
+        state.tasks.run(seq).phase = Phase::AwaitingActor;
+    }
+    is_taken
+}
+
+/// A task's run has ended in this phase.
+pub(super) fn on_run_ended(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    role: Role,
+    phase: Phase,
+    services: &mut Services,
+) {
+    match role {
+        Role::Task => {}
+        Role::Actor { .. } => lives::on_run_ended(state, seq, &mut services.cx),
+        Role::Method => calls::on_run_ended(state, seq, phase, &mut services.cx),
+    }
+}
+
+pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    let gap = services.cx.now - std::mem::replace(&mut state.actors.ticked, services.cx.now);
+    lives::tick(state, services);
+    answers::fetch_again(state, services);
+    calls::tick(state, gap, &mut services.cx);
+}
+
+impl Owner {
+    pub fn on_actor_up(&mut self, actor: TaskSeq, address: ActorAddress, services: &mut Services) {
+        lives::on_up(&mut self.state, actor, address, &mut services.cx);
+    }
+
+    pub fn on_actor_named(&mut self, actor: TaskSeq) {
+        lives::on_named(&mut self.state, actor);
+    }
+
+    pub fn kill_actor(&mut self, actor: TaskSeq, how: Killing, services: &mut Services) {
+        lives::kill(&mut self.state, actor, how, services);
+    }
+
+    pub fn was_actor_restarted(&self, actor: TaskSeq) -> bool {
+        lives::was_restarted(&self.state, actor)
+    }
+
+    /// Whether the actor may yet answer a call.
+    pub fn is_actor_alive(&self, actor: TaskSeq) -> bool {
+        lives::is_alive(&self.state, actor)
+    }
+
+    pub fn on_actor_found(&mut self, actor: ActorId, status: ActorStatus, services: &Services) {
+        calls::on_found(&mut self.state, actor, status, &services.cx);
+    }
+
+    /// The process has asked for the actor to be killed, so its next call must not overtake that.
+    pub fn forget_actors_address(&mut self, actor: ActorId, services: &mut Services) {
+        if let Some(line) = self.state.actors.lines.get_mut(&actor) {
+            line.ask_afresh(&mut services.cx);
+        }
+    }
+
+    pub fn on_call_retrying(&mut self, call: TaskSeq, attempt: AttemptId) {
+        if self.state.tasks.phase(call) == Some(Phase::Called(attempt)) {
+            let run = self.state.tasks.run(call);
+            run.failures = run.failures.saturating_add(1);
+        }
+    }
+}
+
+impl Owners {
+    pub fn find_actor(&mut self, actor: ActorId, caller: OwnerId, ended: AttemptId, services: &mut Services) {
+        let cx = &mut services.cx;
+        match self.get_mut(actor.owner) {
+            Some(owner) => lives::find(&mut owner.state, actor.seq, caller, ended, cx),
+            None => lives::tell(caller, actor, lives::dead(actor, ActorEnd::OwnerLost), cx),
+        }
+    }
+
+    /// There is no `end` if one of the two nodes has had a verdict.
+    pub fn on_call_ended(
+        &mut self,
+        host: NodeId,
+        (id, task): (AttemptId, TaskId),
+        end: Option<CallEnd>,
+        services: &mut Services,
+    ) {
+        let ended = Ended::alone(id, task);
+        if let Some(owner) = self.of(task.owner.process) {
+            return answers::on_ended(&mut owner.state, host, ended, end, services);
+        }
+        if let Some(CallEnd::Finished(outcome) | CallEnd::Abandoned(outcome)) = end {
+            ending::refuse_outputs(host, ended, &outcome, &mut services.cx);
+        }
+        self.estates.on_attempt_ended(task.owner.process);
+    }
+}

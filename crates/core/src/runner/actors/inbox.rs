@@ -1,0 +1,309 @@
+//! One actor's calls, from their arrival until its worker has ended them.
+//!
+//! Invariant: **the worker gets each caller's calls in the order that they came.** Between callers the oldest call goes first,
+//! but one that waits for an input holds up only its own caller.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::end;
+use crate::placement::calls::position;
+use crate::services::Services;
+use crate::signal::{SlotId, Taker, Unavailable};
+use crate::{
+    ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, MethodCall, NodeId, Outcome, OwnerId,
+    ProcessId, Reply, ResultId, TaskId, View,
+};
+
+/// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
+const SENT_AHEAD: usize = 512;
+
+/// The inputs of calls that have yet to start are fetched early while they take less than one part in this many of the store.
+const STORE_PARTS: u64 = 16;
+
+#[derive(Clone, Debug)]
+pub(super) struct Inbox {
+    life: SlotId,
+    pub process: ProcessId,
+    concurrency: usize,
+    /// For each caller that has any, by their numbers of arrival.
+    waiting: BTreeMap<OwnerId, VecDeque<(u64, Waiting)>>,
+    /// The first of each caller's, unless it is known to be fetching.
+    firsts: BTreeMap<u64, OwnerId>,
+    fetching: BTreeMap<u64, OwnerId>,
+    /// The callers whose calls are being handed back.
+    barred: BTreeSet<OwnerId>,
+    /// Those that the worker has, by their turns.
+    assigned: VecDeque<(u64, Assigned)>,
+    /// The handles that the worker has taken up under its calls' cover, and for which this node may not be listed yet.
+    /// Each has the turn of the last call that it can have come with.
+    covered: Vec<(u64, ResultId)>,
+    /// The size of the stored inputs that have been asked for, of all the calls that have not ended.
+    input_bytes: u64,
+    arrivals: u64,
+    turns: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Waiting {
+    call: MethodCall,
+    /// One for each input once they have been asked for. It has a pin on each that is stored.
+    views: Vec<Option<View>>,
+    missing: usize,
+    failure: Option<Unavailable>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Assigned {
+    pub id: SlotId,
+    pub task: TaskId,
+    pub job: JobId,
+    pub returns: u32,
+    /// If not, the caller's node has died.
+    pub has_caller: bool,
+    pub may_have_handles: bool,
+    input_bytes: u64,
+}
+
+pub(super) fn id_of(call: &MethodCall) -> SlotId {
+    SlotId { submitter: call.task.owner.node, attempt: call.id }
+}
+
+fn input_bytes(call: &MethodCall) -> u64 {
+    call.inputs.iter().map(|input| if let Input::Stored(location) = input { location.size } else { 0 }).sum()
+}
+
+impl Waiting {
+    fn has_asked(&self) -> bool {
+        self.views.len() == self.call.inputs.len()
+    }
+
+    /// Pins the inputs that are at hand, and starts to fetch the others.
+    fn ask(&mut self, life: SlotId, number: u64, Services { cx, store, .. }: &mut Services) {
+        let view = |(index, input): (u32, &Input)| match input {
+            Input::Inline(bytes) => Some(View::Inline(bytes.clone())),
+            Input::Stored(location) => {
+                let extent = store.acquire(location, Taker::CallInput { life, number, index }, cx);
+                extent.map(|extent| View::of(location.copy, extent))
+            }
+            Input::Followed(_) => unreachable!("it does not pass the check of limits"),
+        };
+        self.views = (0..).zip(&self.call.inputs).map(view).collect();
+        self.missing = self.views.iter().filter(|view| view.is_none()).count();
+    }
+}
+
+impl Inbox {
+    pub fn new(life: SlotId, process: ProcessId, concurrency: u32) -> Self {
+        let (waiting, firsts, fetching, barred, assigned, covered) = Default::default();
+        let (concurrency, input_bytes, arrivals, turns) = (concurrency as usize, 0, 0, 0);
+        Self {
+            life,
+            process,
+            concurrency,
+            waiting,
+            firsts,
+            fetching,
+            barred,
+            assigned,
+            covered,
+            input_bytes,
+            arrivals,
+            turns,
+        }
+    }
+
+    pub fn add(&mut self, call: MethodCall, services: &mut Services) {
+        let caller = call.task.owner;
+        if call.resumes {
+            self.barred.remove(&caller);
+        } else if self.barred.contains(&caller) {
+            return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
+        }
+        self.arrivals += 1;
+        let (number, bytes) = (self.arrivals, input_bytes(&call));
+        let mut call = Waiting { call, views: Vec::new(), missing: 0, failure: None };
+        if self.has_room_for(bytes, services) {
+            self.input_bytes += bytes;
+            call.ask(self.life, number, services);
+        }
+        if call.missing > 0 {
+            self.fetching.insert(number, caller);
+        } else if call.has_asked() && self.waiting.is_empty() && !self.is_worker_full() {
+            return self.assign(call, services);
+        }
+        let queue = self.waiting.entry(caller).or_default();
+        queue.push_back((number, call));
+        if queue.len() == 1 {
+            self.firsts.insert(number, caller);
+            self.advance(services);
+        }
+    }
+
+    pub fn on_input(
+        &mut self,
+        number: u64,
+        index: u32,
+        extent: Result<Extent, Unavailable>,
+        services: &mut Services,
+    ) {
+        let Some(&caller) = self.fetching.get(&number) else {
+            return services.store.unpin_if_acquired(extent);
+        };
+        let queue = self.waiting.get_mut(&caller).expect("a call that is fetching is waiting");
+        let place = position(queue, number).expect("a call that is fetching is waiting");
+        let call = &mut queue[place].1;
+        match (extent, &call.call.inputs[index as usize]) {
+            (Ok(extent), Input::Stored(it)) => call.views[index as usize] = Some(View::of(it.copy, extent)),
+            (Ok(_), input) => unreachable!("{input:?} is not fetched"),
+            (Err(why), _) => call.failure = Some(why),
+        }
+        call.missing -= 1;
+        if call.missing == 0 {
+            self.fetching.remove(&number);
+            self.firsts.extend((place == 0).then_some((number, caller)));
+            self.advance(services);
+        }
+    }
+
+    pub fn cover(&mut self, handles: &[ResultId]) {
+        self.covered.extend(handles.iter().map(|&handle| (self.turns, handle)));
+    }
+
+    /// The handles that may still need the cover of this turn's call.
+    pub fn covered_by(&mut self, turn: u64, services: &Services) -> Vec<ResultId> {
+        self.covered.retain(|&(_, handle)| services.borrows.is_unlisted(handle));
+        self.covered.iter().filter(|&&(last, _)| turn <= last).map(|&(_, handle)| handle).collect()
+    }
+
+    pub fn assigned(&self, turn: u64) -> Option<&Assigned> {
+        Some(&self.assigned[position(&self.assigned, turn)?].1)
+    }
+
+    pub fn finish(&mut self, turn: u64, services: &mut Services) -> Assigned {
+        let place = position(&self.assigned, turn);
+        let (_, call) = place.and_then(|it| self.assigned.remove(it)).expect("the request was vetted");
+        self.input_bytes -= call.input_bytes;
+        self.advance(services);
+        call
+    }
+
+    pub fn cancel(&mut self, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
+        let id = SlotId { submitter: caller.node, attempt };
+        let queue = self.waiting.get(&caller);
+        if let Some(place) = queue.and_then(|it| it.binary_search_by_key(&attempt, |(_, it)| it.call.id).ok())
+        {
+            let call = self.take(caller, place);
+            self.drop_inputs(call, services);
+            end(id, CallEnd::HandedBack, &mut services.cx);
+            self.advance(services);
+        } else if let Some(&(turn, _)) = self.assigned.iter().find(|(_, call)| call.id == id) {
+            services.cx.reply(self.process, Reply::Actor(ActorReply::Cancel(turn)));
+        }
+    }
+
+    /// That node has died, or this one has, so its calls are not to be answered.
+    pub fn forget_callers_on(&mut self, node: NodeId, services: &mut Services) {
+        for caller in self.waiting.keys().copied().filter(|it| it.node == node).collect::<Vec<_>>() {
+            self.end_waiting(caller, None, services);
+        }
+        self.barred.retain(|caller| caller.node != node);
+        self.assigned.iter_mut().for_each(|(_, call)| call.has_caller &= call.id.submitter != node);
+        self.advance(services);
+    }
+
+    /// The worker has exited.
+    pub fn close(mut self, services: &mut Services) {
+        for (_, call) in self.assigned.iter().filter(|(_, call)| call.has_caller) {
+            end(call.id, CallEnd::Interrupted, &mut services.cx);
+        }
+        while let Some(&caller) = self.waiting.keys().next() {
+            self.end_waiting(caller, Some(CallEnd::NoActor), services);
+        }
+    }
+
+    fn is_worker_full(&self) -> bool {
+        self.assigned.len() >= self.concurrency + SENT_AHEAD
+    }
+
+    fn has_room_for(&self, bytes: u64, services: &Services) -> bool {
+        bytes == 0 || self.input_bytes + bytes <= services.store.budget_bytes() / STORE_PARTS
+    }
+
+    /// Gives the worker all the calls that it may have now.
+    fn advance(&mut self, services: &mut Services) {
+        while !self.is_worker_full()
+            && let Some((&number, &caller)) = self.firsts.first_key_value()
+        {
+            let first = &self.waiting[&caller][0].1;
+            let bytes = if first.has_asked() { 0 } else { input_bytes(&first.call) };
+            // However large they are, the inputs of the call that is to start next are fetched meanwhile.
+            if !self.has_room_for(bytes, services) && self.assigned.len() > self.concurrency {
+                return;
+            }
+            self.firsts.remove(&number);
+            let first = &mut self.waiting.get_mut(&caller).expect("it has a first call")[0].1;
+            if !first.has_asked() {
+                self.input_bytes += bytes;
+                first.ask(self.life, number, services);
+            }
+            if first.missing > 0 {
+                self.fetching.insert(number, caller);
+            } else if first.failure == Some(Unavailable::NoSource) {
+                self.barred.insert(caller);
+                self.end_waiting(caller, Some(CallEnd::HandedBack), services);
+            } else {
+                let first = self.take(caller, 0);
+                self.assign(first, services);
+            }
+        }
+    }
+
+    fn assign(&mut self, mut waiting: Waiting, services: &mut Services) {
+        let (id, input_bytes) = (id_of(&waiting.call), input_bytes(&waiting.call));
+        if let Some(Unavailable::NoRoom(full)) = waiting.failure.take() {
+            self.drop_inputs(waiting, services);
+            return end(id, CallEnd::Finished(Outcome::NoRoom(full)), &mut services.cx);
+        }
+        let MethodCall { task, job, method, returns, retries, args, may_have_handles, .. } = waiting.call;
+        let inputs: Vec<_> = waiting.views.into_iter().flatten().collect();
+        for view in &inputs {
+            view.extent().inspect(|&it| services.processes.pin(self.process, it, &mut services.store));
+            services.store.unpin_view(view);
+        }
+        self.turns += 1;
+        self.assigned.push_back((
+            self.turns,
+            Assigned { id, task, job, returns, has_caller: true, may_have_handles, input_bytes },
+        ));
+        let call = Invocation { turn: self.turns, task, method, returns, retries, args, inputs };
+        services.cx.reply(self.process, Reply::Actor(ActorReply::Call(call)));
+    }
+
+    /// Takes a call out of its caller's queue.
+    fn take(&mut self, caller: OwnerId, place: usize) -> Waiting {
+        let queue = self.waiting.get_mut(&caller).expect("the call is there");
+        let (number, call) = queue.remove(place).expect("the call is there");
+        self.firsts.remove(&number);
+        self.fetching.remove(&number);
+        match queue.front() {
+            Some(&(first, _)) => _ = self.firsts.insert(first, caller),
+            None => _ = self.waiting.remove(&caller),
+        }
+        call
+    }
+
+    fn end_waiting(&mut self, caller: OwnerId, how: Option<CallEnd>, services: &mut Services) {
+        while self.waiting.contains_key(&caller) {
+            let call = self.take(caller, 0);
+            how.iter().for_each(|how| end(id_of(&call.call), how.clone(), &mut services.cx));
+            self.drop_inputs(call, services);
+        }
+    }
+
+    fn drop_inputs(&mut self, call: Waiting, services: &mut Services) {
+        if call.has_asked() {
+            self.input_bytes -= input_bytes(&call.call);
+        }
+        call.views.iter().flatten().for_each(|view| services.store.unpin_view(view));
+    }
+}

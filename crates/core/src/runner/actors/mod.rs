@@ -1,0 +1,207 @@
+//! The actors that this node hosts, and the calls that are sent to them. Each call is ended exactly once.
+//!
+//! An actor's life is an ordinary attempt, which keeps its slot, its lease and a worker of its own. Its calls need none of those,
+//! so they pass the queue by: each waits only in its actor's [inbox].
+
+mod inbox;
+
+use std::collections::BTreeMap;
+
+use self::inbox::Inbox;
+use super::halting::Halt;
+use super::{Runner, outputs};
+use crate::context::Context;
+use crate::services::Services;
+use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
+use crate::timing::SUSPECT_AFTER;
+use crate::{
+    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Life, Map, Message, MethodCall, NodeId,
+    Outcome, OwnerId, ProcessId, Reply, ResultId, TaskId, Time,
+};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Hosted {
+    /// The actors that are up, by the slots of their lives.
+    inboxes: Map<SlotId, Inbox>,
+    /// The outcomes that wait for this node to be listed. There is none if the caller's node has died meanwhile.
+    withheld: BTreeMap<SlotId, Option<Withheld>>,
+}
+
+#[derive(Clone, Debug)]
+struct Withheld {
+    life: SlotId,
+    task: TaskId,
+    outcome: Outcome,
+    /// When its actor was last seen to be up.
+    was_up: Time,
+}
+
+impl Hosted {
+    /// The worker has taken up these handles. Returns whether it is an actor that is up, so that its calls cover them.
+    pub fn cover(&mut self, life: SlotId, handles: &[ResultId]) -> bool {
+        self.inboxes.get_mut(&life).map(|inbox| inbox.cover(handles)).is_some()
+    }
+
+    /// Returns whether the outcome that waited was a call's.
+    pub fn on_listed(&mut self, id: SlotId, cx: &mut Context) -> bool {
+        let Some(withheld) = self.withheld.remove(&id) else { return false };
+        withheld.into_iter().for_each(|it| end(id, CallEnd::Finished(it.outcome), cx));
+        true
+    }
+
+    /// The worker that had this attempt has exited.
+    pub fn on_exited(&mut self, life: SlotId, services: &mut Services) {
+        if let Some(inbox) = self.inboxes.remove(&life) {
+            inbox.close(services);
+        }
+    }
+
+    pub fn needs_ticks(&self) -> bool {
+        !self.withheld.is_empty()
+    }
+
+    /// A dead actor's calls must end, since their callers hold back later ones until they have.
+    pub fn tick(&mut self, cx: &mut Context) {
+        for (&id, withheld) in &mut self.withheld {
+            if let Some(it) = withheld.as_mut().filter(|it| self.inboxes.contains_key(&it.life)) {
+                it.was_up = cx.now;
+            } else if let Some(it) = withheld.take_if(|it| cx.now - it.was_up >= SUSPECT_AFTER) {
+                end(id, CallEnd::Abandoned(it.outcome), cx);
+            }
+        }
+    }
+
+    pub fn on_callers_gone(&mut self, node: NodeId, services: &mut Services) {
+        self.inboxes.values_mut().for_each(|inbox| inbox.forget_callers_on(node, services));
+        self.withheld.iter_mut().filter(|(id, _)| id.submitter == node).for_each(|(_, it)| *it = None);
+    }
+
+    pub fn withheld(&self) -> impl Iterator<Item = (TaskId, &Outcome)> {
+        self.withheld.values().flatten().map(|it| (it.task, &it.outcome))
+    }
+
+    pub fn len(&self) -> usize {
+        self.inboxes.len() + self.withheld.len()
+    }
+}
+
+impl From<Life> for SlotId {
+    fn from(Life { owner, epoch }: Life) -> Self {
+        Self { submitter: owner, attempt: epoch }
+    }
+}
+
+fn end(call: SlotId, how: CallEnd, cx: &mut Context) {
+    cx.send(call.submitter, Message::Actor(ActorMessage::Ended(call.attempt, how)));
+}
+
+impl Runner {
+    /// Whether the process was started for an actor.
+    pub fn is_actor(&self, process: ProcessId) -> bool {
+        self.pool.get(process).is_some_and(|worker| worker.is_actor)
+    }
+
+    /// The actor whose life the worker is running.
+    pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
+        self.running_attempt(process).filter(|_| self.is_actor(process))
+    }
+
+    pub fn on_serving(&mut self, process: ProcessId, concurrency: u32, cx: &mut Context) {
+        let Some((life, actor)) = self.actor_of(process) else { return };
+        self.actors.inboxes.entry(life).or_insert_with(|| {
+            cx.send(
+                life.submitter,
+                Message::Actor(ActorMessage::Up { actor, epoch: life.attempt, concurrency }),
+            );
+            Inbox::new(life, process, concurrency)
+        });
+    }
+
+    pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) {
+        if let Some(inbox) = self.actors.inboxes.get(&life) {
+            cx.reply(inbox.process, Reply::Finish);
+        }
+    }
+
+    /// Whether a process may create, call or kill an actor. That changes the world outside its task, so a confined attempt is
+    /// ended instead, as if it had written a file. Any other attempt's outputs will be kept, since a rebuild would do it again.
+    pub fn allows_use_of_actors(&mut self, process: ProcessId, cx: &mut Context) -> bool {
+        let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) else { return true };
+        let slot = self.slots.slot(id);
+        slot.has_used_actors = true;
+        let is_confined = slot.attempt.terms.is_confined && !slot.has_free_children;
+        if is_confined {
+            slot.halt = slot.halt.max(Some(Halt::Unconfinable));
+            cx.signal(Signal::Kill(process, KillReason::Stopped));
+        }
+        !is_confined
+    }
+
+    pub fn on_call(&mut self, call: MethodCall, services: &mut Services) {
+        let life = SlotId::from(call.life);
+        let is_wanted = self.slots.get(life).is_some_and(|slot| slot.halt <= Some(Halt::Superseded));
+        match self.actors.inboxes.get_mut(&life).filter(|_| is_wanted) {
+            Some(inbox) => inbox.add(call, services),
+            None => end(inbox::id_of(&call), CallEnd::NoActor, &mut services.cx),
+        }
+    }
+
+    pub fn cancel_call(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
+        if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
+            inbox.cancel(caller, attempt, services);
+        }
+    }
+
+    pub fn on_call_input(
+        &mut self,
+        (life, number, index): (SlotId, u64, u32),
+        extent: Result<Extent, Unavailable>,
+        services: &mut Services,
+    ) {
+        match self.actors.inboxes.get_mut(&life) {
+            Some(inbox) => inbox.on_input(number, index, extent, services),
+            None => services.store.unpin_if_acquired(extent),
+        }
+    }
+
+    fn inbox_of(&self, process: ProcessId) -> Option<&Inbox> {
+        self.actors.inboxes.get(&self.pool.get(process)?.running()?)
+    }
+
+    /// How many outputs the call of this turn has, if the worker has been given it and has not ended it.
+    pub fn returns_of_call(&self, process: ProcessId, turn: u64) -> Option<usize> {
+        Some(self.inbox_of(process)?.assigned(turn)?.returns as usize)
+    }
+
+    pub fn on_call_retrying(&self, process: ProcessId, turn: u64, cx: &mut Context) {
+        if let Some(call) = self.inbox_of(process).and_then(|it| it.assigned(turn)).filter(|it| it.has_caller)
+        {
+            cx.send(call.id.submitter, Message::Actor(ActorMessage::Retrying(call.id.attempt)));
+        }
+    }
+
+    pub fn on_call_done(&mut self, process: ProcessId, turn: u64, ending: Ending, services: &mut Services) {
+        let life = self.pool.worker(process).running().expect("the request was vetted");
+        let inbox = self.actors.inboxes.get_mut(&life).expect("the request was vetted");
+        let call = inbox.finish(turn, services);
+        if !call.has_caller {
+            return outputs::discard(process, ending, services);
+        }
+        let outcome = outputs::store_values(process, call.task, call.job, ending, services);
+        let inner: Vec<_> = outcome.values(call.task).flat_map(|(_, value)| &value.inner).copied().collect();
+        for &name in inner.iter().filter(|&it| services.borrows.unconfirmed().contains(it)) {
+            services.cx.send(call.id.submitter, Message::Unconfirmed(name));
+        }
+        // The outcome ends the caller's cover.
+        let mut unlisted = if call.may_have_handles { inbox.covered_by(turn, services) } else { Vec::new() };
+        unlisted.extend(&inner);
+        self.slots.unsettled.hold(call.id, inner, services);
+        if !unlisted.is_empty() && services.borrows.wait(Gate::Outcome(call.id), &unlisted, &mut services.cx)
+        {
+            let withheld = Withheld { life, task: call.task, outcome, was_up: services.cx.now };
+            self.actors.withheld.insert(call.id, Some(withheld));
+        } else {
+            end(call.id, CallEnd::Finished(outcome), &mut services.cx);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! What nodes say to each other about actors. An actor has an *owner*, a *host* that runs it, and any number of *callers*.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, TaskId, Wanter};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ActorMessage {
+    // The owner and the host
+    /// The constructor has returned.
+    Up {
+        actor: ActorId,
+        epoch: AttemptId,
+        concurrency: u32,
+    },
+    /// No handle is left, so the actor of this epoch should clean up and exit.
+    Retire(AttemptId),
+    /// Answered by `WasRestarted`.
+    AskIfRestarted(Wanter, ActorId),
+    WasRestarted(Wanter, bool),
+
+    // The owner and a caller
+    Kill(ActorId, Killing),
+    /// Answered at once by `Found`. Unless that names a later epoch than `ended`, another follows when the status changes.
+    Find {
+        actor: ActorId,
+        caller: ProcessId,
+        ended: AttemptId,
+    },
+    Found {
+        actor: ActorId,
+        caller: ProcessId,
+        status: ActorStatus,
+    },
+
+    // A caller and the host
+    /// Each is answered by exactly one `Ended`.
+    Call(MethodCall),
+    /// The call need not start. An async method is cancelled even if it has.
+    Cancel {
+        life: Life,
+        caller: ProcessId,
+        attempt: AttemptId,
+    },
+    /// The method has raised, and is being called again, which uses one of the call's retries.
+    Retrying(AttemptId),
+    Ended(AttemptId, CallEnd),
+
+    Name(Box<NameMessage>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Killing {
+    ForGood,
+    /// As if it had crashed.
+    AllowingRestart,
+    /// The actor itself has asked to end.
+    Exit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ActorStatus {
+    /// It has never been up, and calls wait for as long as that takes.
+    Starting,
+    Up(ActorAddress),
+    /// It has died and is to start again, or its start has met a failure that may pass.
+    Restarting,
+    Dead(Arc<Failure>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ActorAddress {
+    pub host: NodeId,
+    /// The attempt of its life. Each restart has a higher one.
+    pub epoch: AttemptId,
+    /// How many calls it runs at once.
+    pub concurrency: u32,
+}
+
+/// One epoch of one actor, as its host knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Life {
+    pub owner: NodeId,
+    pub epoch: AttemptId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MethodCall {
+    pub life: Life,
+    pub id: AttemptId,
+    pub task: TaskId,
+    /// The caller's, against whose share of a store the outputs count.
+    pub job: JobId,
+    /// The code of the call's template. Only Python reads it.
+    pub method: Blob,
+    pub returns: u32,
+    /// How many times the actor may call the method again, if it raises an exception that is to be retried.
+    pub retries: u32,
+    pub args: Blob,
+    pub inputs: Vec<Input>,
+    /// In its arguments or its inputs.
+    pub may_have_handles: bool,
+    /// The caller has had back all that the host has [handed back](CallEnd::HandedBack), and starts again from here.
+    pub resumes: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CallEnd {
+    /// It has returned or raised, or there was no room for an input or an output.
+    Finished(Outcome),
+    /// The actor's process has ended, and the call may have run.
+    Interrupted,
+    /// As `Interrupted`, though it had finished. Its outcome was waiting for a handle's silent owner, and is to be discarded.
+    Abandoned(Outcome),
+    /// The epoch is over, and the call has not run.
+    NoActor,
+    /// It has not run, because an input of it or of an earlier call could not be fetched. To keep their order, the host hands
+    /// back all of that caller's calls until one `resumes`.
+    HandedBack,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ActorName {
+    /// `None` is the job's own, which no other job sees.
+    pub namespace: Option<String>,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NamedActor {
+    pub actor: ActorId,
+    /// Its methods. Only Python reads it.
+    pub description: Blob,
+}
+
+/// Who has a name.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NameHolder {
+    Nobody,
+    Actor(NamedActor),
+    /// No live actor has it, but one is claiming it, or one that had it may still be running.
+    Unsettled,
+    /// A node that might know has not answered.
+    Unknown,
+}
+
+/// Each job's driver keeps a register of that job's names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NameMessage {
+    /// To the asker's own driver: who has this name? If nobody does, it goes to `claim`. Answered by `Answer`.
+    Ask {
+        asker: Wanter,
+        name: ActorName,
+        claim: Option<NamedActor>,
+    },
+    Answer {
+        asker: Wanter,
+        holder: NameHolder,
+    },
+    /// From that driver to each that may have the name. Answered by `Polled`.
+    Poll {
+        round: u64,
+        name: ActorName,
+    },
+    Polled {
+        round: u64,
+        holder: NameHolder,
+    },
+    /// From a register to an actor's owner, perhaps for the sake of this driver's poll. Answered by `Checked`.
+    Check {
+        name: ActorName,
+        actor: ActorId,
+        poll: Option<(NodeId, u64)>,
+    },
+    Checked {
+        name: ActorName,
+        actor: ActorId,
+        poll: Option<(NodeId, u64)>,
+        vitality: Vitality,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Vitality {
+    Alive,
+    /// It is dead to its callers, but its process may not have stopped yet.
+    Dying,
+    Gone,
+}

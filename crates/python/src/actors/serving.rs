@@ -1,0 +1,231 @@
+//! An actor's end of its calls, inside the task that is its life. `tenure._actors.serving` decides which thread runs each.
+//!
+//! A call's answer is written before its thread starts another call, so a crash in that one does not lose it.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyString};
+use smallvec::SmallVec;
+use tenure_codec::Method;
+use tenure_core::{
+    ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
+};
+
+use crate::arguments::{self, Decoded};
+use crate::channel::Topic;
+use crate::client::Client;
+use crate::errors::{self, ObjectLostError};
+use crate::handle::ObjectRef;
+use crate::session::Unsent;
+use crate::value::{self, Encoded, Source};
+use crate::worker::{self, COLLECT_WITHIN};
+
+/// A cancel that has been on its way for this long is seen before the call that it is for starts.
+const READ_EVERY: Duration = Duration::from_millis(1);
+
+#[pyclass(module = "tenure._native")]
+pub struct ActorServer {
+    client: Py<Client>,
+    last_turn: u64,
+    /// The later turns that have been cancelled.
+    cancelled: BTreeSet<u64>,
+    last_read: Instant,
+    collect_at: Option<Instant>,
+}
+
+#[pymethods]
+impl ActorServer {
+    /// Tells the node that the actor takes calls from now on.
+    #[new]
+    fn new(client: Py<Client>, concurrency: u32) -> Self {
+        let channel = &client.get().session.channel;
+        channel.cork();
+        channel.post(Request::Actor(ActorRequest::Serve { concurrency }));
+        Self { client, last_turn: 0, cancelled: BTreeSet::new(), last_read: Instant::now(), collect_at: None }
+    }
+
+    /// Waits for the next call, or for the turn of an earlier one that has been cancelled. `None` once no handle is left.
+    fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let channel = &self.client.get().session.channel;
+        loop {
+            let now = Instant::now();
+            // Handles in garbage cycles last until the collector runs, which in a quiet actor is never.
+            if self.collect_at.take_if(|due| *due <= now).is_some() && channel.has_leases() {
+                py.import("gc")?.call_method0("collect")?;
+            }
+            let must_read = now - self.last_read >= READ_EVERY && channel.mailbox().has_orders();
+            if must_read {
+                self.last_read = now;
+                channel.catch_up();
+            }
+            let timeout = self.collect_at.map(|_| worker::COLLECT_CHECK);
+            match py.detach(|| channel.receive(Topic::Orders, timeout))? {
+                Some(Reply::Actor(ActorReply::Call(invocation))) => {
+                    self.last_turn = invocation.turn;
+                    self.collect_at.get_or_insert(now + COLLECT_WITHIN);
+                    let mut call = IncomingCall::new(py, self.client.clone_ref(py), invocation);
+                    if !self.cancelled.remove(&call.turn) {
+                        return call.into_bound_py_any(py).map(Some);
+                    }
+                    call.abandon(py);
+                }
+                Some(Reply::Actor(ActorReply::Cancel(turn))) if turn <= self.last_turn => {
+                    return turn.into_bound_py_any(py).map(Some);
+                }
+                Some(Reply::Actor(ActorReply::Cancel(turn))) => _ = self.cancelled.insert(turn),
+                Some(Reply::Finish) => return Ok(None),
+                Some(other) => unreachable!("{other:?} is not for an actor"),
+                None => py.check_signals()?,
+            }
+        }
+    }
+
+    /// Ends the running actor for good. The node kills this process soon after.
+    #[staticmethod]
+    fn exit(py: Python<'_>, client: &Client) {
+        if let Some((actor, _)) = client.activity.running() {
+            py.detach(|| {
+                client.session.channel.send(Request::Actor(ActorRequest::Kill(actor, Killing::Exit)))
+            });
+        }
+    }
+
+    #[staticmethod]
+    fn was_restarted(py: Python<'_>, client: &Client) -> PyResult<bool> {
+        let reply =
+            client.session.channel.ask(py, None, |it| Request::Actor(ActorRequest::WasRestarted(it)))?;
+        Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
+    }
+}
+
+/// One call. It is ended by `succeed`, by `abandon`, or by a `fail` that asks for no retry.
+#[pyclass(module = "tenure._native")]
+pub struct IncomingCall {
+    client: Py<Client>,
+    #[pyo3(get)]
+    turn: u64,
+    task: TaskId,
+    method: Blob,
+    retries: u32,
+    args: Blob,
+    /// `None` if one was unreadable.
+    inputs: Option<Vec<Source>>,
+    has_ended: bool,
+}
+
+#[pymethods]
+impl IncomingCall {
+    #[getter]
+    fn name<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyString>> {
+        Ok(PyString::intern(py, self.method()?.name))
+    }
+
+    /// Loads the arguments, afresh for each try, and calls the function with them.
+    fn start<'py>(&mut self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let may_retry = self.retries > 0 && !self.method()?.retry_on.is_empty();
+        let Some(inputs) = &mut self.inputs else {
+            return Err(ObjectLostError::new_err(format!(
+                "Call {} has not run, because its actor's node could not read an input from its disk. Check that \
+                 disk, and make the call again.",
+                self.task
+            )));
+        };
+        let inputs = if may_retry {
+            inputs.iter_mut().map(Source::duplicate).collect()
+        } else {
+            std::mem::take(inputs)
+        };
+        let session = &self.client.get().session;
+        let Decoded { args, kwargs } =
+            arguments::decode(function.py(), session, &self.args, inputs, None, || Ok(()))?;
+        worker::call(function, &args, kwargs.as_ref())
+    }
+
+    /// If the value cannot be pickled, this raises and the call has not ended.
+    fn succeed(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, session, method) = (value.py(), &self.client.get().session, self.method()?);
+        session.channel.check_open()?;
+        let values = worker::split_outputs(method.name, method.num_returns as usize, value);
+        let mut inner = SmallVec::new();
+        let ending = match worker::seal_outputs(session, method.name, values, Encoded::new)? {
+            Ok(unsent) => {
+                let outputs = unsent.into_iter().map(|it| send(it, &mut inner)).collect();
+                Ending::Returned { outputs, loaded_names: false, ran_us: 0 }
+            }
+            Err(full) => Ending::NoRoom(full),
+        };
+        self.end(py, ending);
+        Ok(())
+    }
+
+    /// Returns whether the method is to be called again instead.
+    fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<bool> {
+        let (py, session) = (error.py(), &self.client.get().session);
+        session.channel.check_open()?;
+        if self.retries > 0
+            && self
+                .is_retried(&error)
+                .inspect_err(|it| it.clone_ref(py).write_unraisable(py, None))
+                .unwrap_or(false)
+        {
+            self.retries -= u32::from(self.retries < u32::MAX);
+            py.detach(|| session.channel.send(Request::Actor(ActorRequest::Retrying(self.turn))));
+            return Ok(true);
+        }
+        let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
+        let mut inner = SmallVec::new();
+        self.end(
+            py,
+            Ending::Raised { summary, exception: exception.map(|it| send(it, &mut inner)), retry: false },
+        );
+        Ok(false)
+    }
+
+    /// Ends a call whose caller no longer waits for it.
+    fn abandon(&mut self, py: Python<'_>) {
+        self.end(py, Ending::Raised { summary: Blob::default(), exception: None, retry: false });
+    }
+}
+
+impl IncomingCall {
+    fn new(py: Python<'_>, client: Py<Client>, invocation: Invocation) -> Self {
+        let Invocation { turn, task, method, retries, args, inputs, .. } = invocation;
+        let inputs = if inputs.is_empty() {
+            Some(Vec::new())
+        } else {
+            client.get().session.sources(py, inputs).ok().flatten()
+        };
+        Self { client, turn, task, method, retries, args, inputs, has_ended: false }
+    }
+
+    fn method(&self) -> PyResult<Method<'_>> {
+        postcard::from_bytes(&self.method).map_err(|why| errors::malformed(why.into()))
+    }
+
+    fn is_retried(&self, error: &Bound<'_, PyAny>) -> PyResult<bool> {
+        let classes = self.method()?.retry_on;
+        if classes.is_empty() || self.inputs.is_none() {
+            return Ok(false);
+        }
+        error.is_instance(&value::unpickle(&PyBytes::new(error.py(), classes), None, Vec::new())?)
+    }
+
+    fn end(&mut self, py: Python<'_>, ending: Ending) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            let channel = &self.client.get().session.channel;
+            channel.cork();
+            self.inputs = None;
+            py.detach(|| channel.send(Request::Actor(ActorRequest::Done(self.turn, ending))));
+        }
+    }
+}
+
+/// The handles inside the value are to be dropped only once it has been posted.
+fn send(unsent: Unsent, inner: &mut SmallVec<[Py<ObjectRef>; 2]>) -> Sealed {
+    let (sealed, handles) = unsent.send();
+    inner.extend(handles);
+    Sealed { doubt: None, opaque_type: None, ..sealed }
+}

@@ -1,0 +1,155 @@
+//! What the processes have asked for, run and been told, and the rules that this must keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tenure_core::{
+    ActorEnd, ActorId, ActorName, Blob, Cause, Failure, JobId, NodeId, OwnerId, ResultId, TaskId, Time,
+};
+
+const FAILS_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct History {
+    pub actors: BTreeMap<ActorId, Actor>,
+    pub calls: BTreeMap<TaskId, Call>,
+    /// The handles in the arguments of each task and call.
+    pub carried: BTreeMap<TaskId, Vec<ResultId>>,
+    /// The calls whose callers are waiting, and since when.
+    pub unanswered: BTreeMap<TaskId, Time>,
+    /// The drivers that the head has declared dead at some time.
+    pub condemned: BTreeSet<NodeId>,
+    pub seen: BTreeMap<&'static str, u64>,
+    /// The latest call of each caller that each process has started.
+    latest: BTreeMap<(OwnerId, OwnerId), TaskId>,
+    /// The same for each actor over all its restarts, among the calls that have no retries.
+    latest_ever: BTreeMap<(ActorId, OwnerId), TaskId>,
+}
+
+pub struct Actor {
+    pub job: JobId,
+    pub name: Option<ActorName>,
+    pub max_restarts: Option<u32>,
+    pub process: Option<OwnerId>,
+    /// The processes that have run any of its calls.
+    pub servers: BTreeSet<OwnerId>,
+    /// When the last of those died, unless it has a new process.
+    pub down_since: Option<Time>,
+}
+
+pub struct Call {
+    pub actor: ActorId,
+    pub max_retries: Option<u32>,
+    /// Where each run was, and what it returned.
+    pub runs: Vec<(OwnerId, Option<Blob>)>,
+}
+
+impl History {
+    pub fn count(&mut self, what: &'static str) {
+        *self.seen.entry(what).or_default() += 1;
+    }
+
+    pub fn on_built(&mut self, id: ActorId, process: OwnerId) {
+        let actor = &self.actors[&id];
+        assert_eq!(actor.process, None, "{id:?} starts in {process:?} while it is running");
+        let is_shared = actor.name.as_ref().is_some_and(|it| it.namespace.is_some());
+        let namesakes = self.actors.iter().filter(|&(&other, it)| {
+            other != id && actor.name.is_some() && it.name == actor.name && (is_shared || it.job == actor.job)
+        });
+        let mut has_forerunner = false;
+        for (other, it) in namesakes {
+            // A job that has been declared dead may run on behind a cut, where no other job can reach its actors.
+            let is_apart = it.job != actor.job
+                && [it.job, actor.job].iter().any(|job| self.condemned.contains(&job.driver()));
+            assert!(it.process.is_none() || is_apart, "{id:?} and {other:?} both run as {:?}", actor.name);
+            has_forerunner |= !it.servers.is_empty();
+        }
+        let is_restart = !actor.servers.is_empty();
+        has_forerunner.then(|| self.count("name passed on"));
+        is_restart.then(|| self.count("restarted"));
+        let actor = self.actors.get_mut(&id).expect("it was created");
+        (actor.process, actor.down_since) = (Some(process), None);
+    }
+
+    pub fn on_exited(&mut self, process: OwnerId, actor: Option<ActorId>, now: Time) {
+        self.unanswered.retain(|call, _| call.owner != process);
+        if let Some(actor) = actor.and_then(|it| self.actors.get_mut(&it)) {
+            (actor.process, actor.down_since) = (None, actor.servers.contains(&process).then_some(now));
+        }
+    }
+
+    pub fn on_started(&mut self, id: TaskId, actor: ActorId, process: OwnerId) {
+        let call = self.calls.get_mut(&id).expect("it was made");
+        assert_eq!(call.actor, actor, "{id:?} has reached another actor");
+        let runs = call.runs.len() as u32;
+        assert!(call.max_retries.is_none_or(|most| runs <= most), "{id:?} runs again after {:?}", call.runs);
+        let latest = self.latest.entry((process, id.owner)).or_insert(id);
+        if call.runs.iter().any(|(at, _)| *at == process) {
+            // Only a driver outlives the verdict that has dropped its answers.
+            assert!(self.condemned.contains(&id.owner.node), "{id:?} runs twice in {process:?}");
+        } else {
+            assert!(std::mem::replace(latest, id) <= id, "{id:?} runs after a later call in {process:?}");
+        }
+        if call.max_retries == Some(0) {
+            let latest = self.latest_ever.insert((actor, id.owner), id);
+            assert!(latest < Some(id), "{id:?} runs after {latest:?}, across a restart");
+        }
+        call.runs.push((process, None));
+        let Actor { servers, max_restarts, .. } = self.actors.get_mut(&actor).expect("it was created");
+        servers.insert(process);
+        assert!(
+            max_restarts.is_none_or(|most| servers.len() as u32 <= most + 1),
+            "{actor:?} has run in {servers:?}"
+        );
+    }
+
+    pub fn on_returned(&mut self, id: TaskId, value: Blob) {
+        self.calls.get_mut(&id).and_then(|it| it.runs.last_mut()).expect("it has started").1 = Some(value);
+    }
+
+    pub fn on_answered(&mut self, id: TaskId, value: &Blob) {
+        let runs = &self.calls[&id].runs;
+        assert_eq!(
+            runs.last().and_then(|it| it.1.as_ref()),
+            Some(value),
+            "{id:?} has not its last run's value"
+        );
+        self.count(if runs.len() > 1 { "answered after a retry" } else { "answered" });
+        self.unanswered.remove(&id);
+    }
+
+    pub fn on_failed(&mut self, id: TaskId, failure: &Failure) {
+        self.unanswered.remove(&id);
+        let is_of_its_actor = failure.result == self.calls[&id].actor.first_output();
+        match failure.cause {
+            Cause::ActorDied(ActorEnd::Unreferenced) if is_of_its_actor => {
+                assert!(!self.condemned.is_empty(), "{id:?} has found its actor dropped, though it held it");
+            }
+            Cause::ActorDied(_) => self.count("died"),
+            Cause::ActorUnavailable { may_have_run } => {
+                let has_run = failure.result == id.first_output() && !self.calls[&id].runs.is_empty();
+                assert!(may_have_run || !has_run, "{id:?} is said not to have run");
+                self.count("unavailable");
+            }
+            Cause::Raised { .. } | Cause::Cancelled | Cause::WorkerDied { .. } | Cause::NodesCrashed(_) => {}
+            ref cause => panic!("{id:?} fails with {cause:?}"),
+        }
+    }
+
+    /// `is_excused` is given a caller, the node of the actor's owner, and the start of the time in which the call should have failed.
+    pub fn check_waits(&self, now: Time, is_excused: impl Fn(OwnerId, NodeId, Time) -> bool) {
+        for (id, &made) in &self.unanswered {
+            let call = &self.calls[id];
+            let Some(since) = self.actors[&call.actor].down_since.map(|died| died.max(made)) else {
+                continue;
+            };
+            let is_late = call.max_retries == Some(0) && now - since > FAILS_WITHIN;
+            let start = Time { micros: now.micros.saturating_sub(FAILS_WITHIN.as_micros() as u64) };
+            assert!(
+                !is_late || is_excused(id.owner, call.actor.owner.node, start),
+                "{id:?} still waits at {now:?}, though {:?} has been dead since {since:?}",
+                call.actor
+            );
+        }
+    }
+}

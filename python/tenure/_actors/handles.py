@@ -1,0 +1,117 @@
+"""An actor's handle, and the calls that are made through it."""
+
+from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
+
+from tenure import _native
+from tenure._actors.interface import Method, MethodOptions, interface_of
+from tenure._api import session
+from tenure._code import sender
+from tenure._interpreter import unsupported
+from tenure._native import MethodTemplate, ObjectRef
+
+T = TypeVar("T")
+
+
+class ActorHandle(Generic[T]):
+    """Calls an actor: `handle.method.remote(...)`. The actor lives for as long as any process has a handle.
+
+    It has no state of its own, so a function that closes over it is not pickled again after each call.
+    """
+
+    __slots__ = ("__weakref__", "_tenure_description", "_tenure_life")
+
+    def __init__(self, life: ObjectRef[None], description: bytes) -> None:
+        self._tenure_life, self._tenure_description = life, description
+
+    def __getattr__(self, name: str) -> "ActorMethod":
+        interface = interface_of(self._tenure_description)
+        if (method := interface.methods.get(name)) is None:
+            raise AttributeError(f"The actor {interface.class_name} has no method {name!r}.")
+        return ActorMethod(self, method)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return ActorHandle, (self._tenure_life, self._tenure_description)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ActorHandle) and self._tenure_life == other._tenure_life
+
+    def __hash__(self) -> int:
+        _native.note_doubt("its worker has used an actor's id")
+        return hash(self._tenure_life)
+
+    def __repr__(self) -> str:
+        _native.note_doubt("its worker has used an actor's id")
+        return f"Actor({interface_of(self._tenure_description).class_name}, {self._tenure_life.hex()})"
+
+
+class ActorMethod:
+    """A method of one actor. It keeps that actor alive, as a handle does."""
+
+    __slots__ = ("_handle", "_method")
+
+    def __init__(self, handle: ActorHandle[Any], method: Method) -> None:
+        self._handle = handle
+        self._method = method
+
+    def remote(self, /, *args: Any, **kwargs: Any) -> Any:
+        """Makes a call, and returns at once with a handle for each of its results.
+
+        The calls that one process makes to one actor start in the order in which they were made.
+        """
+        method = self._method
+        shape = (len(args), *kwargs) if kwargs else len(args)
+        if shape not in method.accepted_shapes:
+            method.check_call(shape, args, kwargs)
+        if (template := method.template) is None or template.client is not session.current:
+            template = self._define()
+        if (code := sender.current) is not None:
+            code.note_call()
+        return template.submit(self._handle._tenure_life, args, kwargs)
+
+    def _define(self) -> MethodTemplate:
+        self._handle._tenure_life._check_usable()  # One of an earlier session is no reason to start another.
+        method, options = self._method, self._method.options
+        method.template = template = MethodTemplate(
+            session.client(),
+            options.name or method.label,
+            method.name,
+            options.num_returns,
+            options.max_task_retries,
+            bytes.fromhex(options.retry_exceptions),
+        )
+        return template
+
+    def options(self, **options: object) -> "ActorMethod":
+        """The same method with a `name` for its calls, or with other options than `tenure.method` gave it."""
+        return ActorMethod(self._handle, self._method.with_options(self._method.options.updated(options)))
+
+    def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
+        raise TypeError(f"An actor's method cannot be called directly. Use .{self._method.name}.remote(...).")
+
+    if not TYPE_CHECKING:
+
+        def bind(self, /, *args, **kwargs):
+            raise NotImplementedError(unsupported.GRAPHS)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _method_of, (self._handle, self._method.name, *self._method.options)
+
+    def __repr__(self) -> str:
+        return f"<remote method {self._method.label}>"
+
+
+def _method_of(handle: ActorHandle[Any], name: str, *options: Any) -> ActorMethod:
+    return ActorMethod(handle, handle.__getattr__(name)._method.with_options(MethodOptions(*options)))
+
+
+def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
+    """Kills an actor's process at once, without its exit handlers. Its unfinished calls fail.
+
+    With `no_restart=False` it is as if the process had crashed, so the actor restarts if it may.
+    """
+    if not isinstance(actor, ActorHandle):
+        raise ValueError(
+            f"kill() takes an actor's handle, not {type(actor).__name__}. For a task, use cancel()."
+        )
+    actor._tenure_life._check_usable()
+    _native.kill_actor(session.client(), actor._tenure_life, not no_restart)

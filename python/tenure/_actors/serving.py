@@ -1,0 +1,166 @@
+"""The task that is an actor's life: it builds the object, and then runs its calls until the actor ends.
+
+Calls start in the order in which they arrive: on the task's own thread, on others, or on an event loop.
+"""
+
+import atexit
+import contextlib
+import functools
+import gc
+import os
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any, NoReturn
+
+from tenure._actors.handles import ActorHandle
+from tenure._api import cluster, session
+from tenure._native import ActorServer, IncomingCall
+from tenure._per_worker import cache
+
+
+class ActorExit(SystemExit):
+    """What `exit_actor` raises."""
+
+
+def exit_actor() -> NoReturn:
+    """Ends the actor that calls it, after its exit handlers. It does not restart."""
+    if cluster.running_actor is None:
+        raise TypeError("exit_actor() can be called only inside an actor.")
+    raise ActorExit
+
+
+_BUILT_IN: dict[str, Callable[..., object]] = {
+    "__ray_call__": lambda instance, function, /, *args, **kwargs: function(instance, *args, **kwargs),
+    "__ray_ready__": lambda _: True,
+    "__ray_terminate__": lambda _: exit_actor(),
+}
+
+
+class Actor:
+    """The one that this process runs."""
+
+    def __init__(self, description: bytes, name: str | None) -> None:
+        self.client = session.client()
+        task = self.client.running_task()
+        assert task is not None
+        self.id, self.name, self._description = task[0], name, description
+        self.instance: Any = None
+        self.is_ending = False
+        self._ending = threading.Lock()
+
+    def handle(self) -> ActorHandle[Any]:
+        return ActorHandle(self.client.load_name(bytes.fromhex(self.id)), self._description)
+
+    def was_restarted(self) -> bool:
+        return ActorServer.was_restarted(self.client)
+
+    def start(self, call: IncomingCall) -> Any:
+        if (name := call.name) in _BUILT_IN:
+            return call.start(functools.partial(_BUILT_IN[name], self.instance))
+        return call.start(getattr(self.instance, name))
+
+    def run(self, call: IncomingCall) -> None:
+        """Runs a call on this thread, as often as it is to be retried."""
+        while not self.is_ending:
+            try:
+                return call.succeed(self.start(call))
+            except BaseException as error:
+                if not self.on_error(call, error):
+                    return
+
+    def on_error(self, call: IncomingCall, error: BaseException) -> bool:
+        """Returns whether the method is to be called again."""
+        if isinstance(error, ActorExit):
+            self.is_ending = True
+            return False
+        if isinstance(error, SystemExit):  # On any thread, that ends the process, and counts as a crash.
+            _flush_output()
+            os._exit(error.code & 0xFF if isinstance(error.code, int) else int(error.code is not None))
+        if (frames := error.__traceback__) is not None:
+            while frames.tb_next is not None and frames.tb_frame.f_globals.get("__package__") == __package__:
+                frames = frames.tb_next
+            error.__traceback__ = frames
+        return call.fail(error)
+
+    def end(self) -> NoReturn:
+        """Runs the exit handlers, and waits to be killed."""
+        self.is_ending = True
+        self._ending.acquire()
+        try:
+            getattr(self.instance, "__ray_shutdown__", int)()
+        except BaseException:
+            traceback.print_exc()
+        self.instance = None
+        gc.collect()
+        atexit._run_exitfuncs()
+        _flush_output()
+        ActorServer.exit(self.client)
+        while True:
+            self._ending.acquire()
+
+
+def _flush_output() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with contextlib.suppress(Exception):
+            stream.flush()
+
+
+def live(
+    cls: Callable[..., object],
+    settings: tuple[bytes, str | None, int, bool],
+    /,
+    *args: object,
+    **kwargs: object,
+) -> NoReturn:
+    """An exception that leaves here is the constructor's."""
+    description, name, concurrency, is_async = settings
+    cluster.running_actor = actor = Actor(description, name)
+
+    def build() -> ActorServer:
+        actor.instance = cache.call(cls, args, kwargs)
+        return ActorServer(actor.client, concurrency)
+
+    with contextlib.suppress(ActorExit):
+        if is_async:
+            from tenure._actors import (
+                event_loop,  # Most workers never need `asyncio`, which is slow to import.
+            )
+
+            event_loop.serve(actor, build, concurrency)
+        elif concurrency > 1:
+            _serve_on_threads(actor, build(), concurrency)
+        else:
+            _serve_in_turn(actor, build())
+    actor.end()
+
+
+def _serve_in_turn(actor: Actor, server: ActorServer) -> None:
+    while not actor.is_ending and (call := server.next()) is not None:
+        if isinstance(call, IncomingCall):
+            actor.run(call)
+
+
+def _serve_on_threads(actor: Actor, server: ActorServer, concurrency: int) -> None:
+    turns: SimpleQueue[int] = SimpleQueue()
+    waiting: dict[int, IncomingCall] = {}
+    idle, threads = threading.Semaphore(0), 0
+
+    def work() -> None:
+        while not actor.is_ending:
+            if (call := waiting.pop(turns.get(), None)) is not None:
+                actor.run(call)
+            idle.release()
+        actor.end()
+
+    while (call := server.next()) is not None:
+        if isinstance(call, IncomingCall):
+            waiting[turn := call.turn] = call
+            turns.put(turn)
+            if threads < concurrency and not idle.acquire(blocking=False):
+                threads += 1
+                threading.Thread(target=work, name=f"actor-{threads}", daemon=True).start()
+        elif (cancelled := waiting.pop(call, None)) is not None:
+            cancelled.abandon()
