@@ -12,6 +12,7 @@ frozen when a task first imports it. These are the keys that workers ask for:
 | `piece/DIGEST/INDEX` | A piece of a parcel |
 | `text/...` | A file that a worker has found by itself: see `first_texts` |
 | `pins`, `missed`, `first/NAME` | What has changed since earlier calls: see `pins` |
+| `baseline/CHECKSUM` | The digests of the job's modules: see `_state.baselines` |
 | `packages` | The versions of the driver's installed packages |
 | `question/...` | What the driver's files are like now: see `questions` |
 | `report/loaded/...` | Nothing. The key says which modules a worker began with. |
@@ -69,6 +70,7 @@ class Sender:
         self._names_offered: set[str] = set()
         self._loaded_by_workers: set[str] = set()
         self.frozen: set[str] = set()
+        self.baselines: dict[str, bytes] = {}
         self._reloads, self._data = reloads.Reloads(), PackageData()
         self._mismatches = packages.Mismatches(installed)
         for archive in reversed(env.archives()):
@@ -90,6 +92,11 @@ class Sender:
         self._data.stop()
         if self._thread is not threading.current_thread():
             self._thread.join(_STOP_TIMEOUT_S)
+
+    def offer_baseline(self, key: str, packed: bytes) -> None:
+        if self._client.is_open:
+            self._client.offer(key, packed)
+        self.baselines[key] = packed
 
     def note_value(self) -> None:
         """A value has been pickled. There may be a million, so this is quick."""

@@ -8,7 +8,7 @@ import zlib
 from typing import Any, NamedTuple
 
 from tenure._native import ObjectRef, checksum
-from tenure._state import digests
+from tenure._state import baselines, digests
 from tenure._state.copies import Copy
 from tenure._state.declarations import Declared
 from tenure._state.sent import Values
@@ -57,7 +57,8 @@ class Snapshot:
 
     @functools.cached_property
     def _packed(self) -> bytes:
-        return zlib.compress(pickle.dumps(self.facts, protocol=5), 1)
+        parts = self.facts._replace(digests={}), baselines.shorten(self.facts.digests)
+        return zlib.compress(pickle.dumps(parts, protocol=5), 1)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _load, (self._packed, self.values, self.set_ups, self.later_globals, self.group)
@@ -87,7 +88,7 @@ def _load(
     """Functions that were sent with one snapshot share it, so a worker has nothing to do between them."""
     key = checksum(packed), group
     if (snapshot := _loaded.get(key)) is None:
-        snapshot = _loaded[key] = Snapshot(
-            pickle.loads(zlib.decompress(packed)), values, set_ups, later_globals, group
-        )
+        facts, difference = pickle.loads(zlib.decompress(packed))
+        facts = facts._replace(digests=baselines.restore(difference))
+        snapshot = _loaded[key] = Snapshot(facts, values, set_ups, later_globals, group)
     return snapshot
