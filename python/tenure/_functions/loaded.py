@@ -14,6 +14,7 @@ from tenure import _state
 from tenure._code import unsent
 from tenure._code.unsent import missing, placeholders
 from tenure._code.unsent.places import UnsentDataError
+from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
 from tenure._state import leftovers, surroundings
@@ -46,6 +47,9 @@ class Loaded:
         """Those of the script."""
         self._received: tuple[Surroundings, _state.Snapshot] | None = None
         """A pool's function has none, since each of its calls brings its own."""
+        self._at_rest: Signs | None = None
+        """While these hold, the worker's modules are as this function's last task found and left them."""
+        self._check_count = 0
         _namespaces.loading, torch_generator.loading, _loading[:] = [], [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -60,15 +64,21 @@ class Loaded:
         functions, _namespaces.loading = _namespaces.loading, None
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
         self._functions = functions
+        inner = getattr(function, "func", function)
+        self._key = getattr(inner, "__code__", type(inner))
+        """The same for every pickle of one function."""
 
     def is_stale(self) -> bool:
-        return any(map(classes.is_replaced, self._classes))
+        return any(map(classes.is_replaced, self._classes)) if self._classes else False
 
     def enter(self, time: int) -> None:
         """`time` is that of the function's pickle."""
         global _entered
         assert classes.running is not None
-        if self._received is not None:
+        if self._at_rest and self._at_rest.hold():
+            leftovers.last_function = self._token
+        elif self._received is not None:
+            self._at_rest = None
             _state.enter(self._received[1])
             _state.finish_loading_function()
             leftovers.clear_for(self._token, self._received[1])
@@ -100,8 +110,9 @@ class Loaded:
         assert task is not None
         task.has_started = True
         if self._received is not None:
-            _state.check()
-            surroundings.start_task(self._received[0], self._key(), self._names_of_functions)
+            if not (self._at_rest and self._at_rest.hold()):
+                _state.check()
+            surroundings.start_task(self._received[0], self._key, self._names_of_functions)
         bodies, task.bodies = task.bodies, []
         if self._script is not None and task.settled:
             self._script.prefer_own_methods(bodies)
@@ -110,11 +121,6 @@ class Loaded:
         for generator in self._generators:
             generator.note_start()
         return unsent.with_paths_checked(self._function)
-
-    def _key(self) -> object:
-        """The same for every pickle of one function."""
-        function = getattr(self._function, "func", self._function)
-        return getattr(function, "__code__", type(function))
 
     def _names_of_functions(self) -> set[str]:
         return {it.__code__.co_qualname for it in self._functions}
@@ -127,7 +133,11 @@ class Loaded:
 
     def confirm_so_far(self) -> None:
         """The same for a generator's item, after which its task goes on."""
-        _state.confirm()
+        if not (self._at_rest and self._at_rest.hold()):
+            _state.confirm()
+            self._check_count += 1
+            if self._received is not None and _state.are_signs_due(self._check_count):
+                self._at_rest = _state.signs_of_rest()
         for generator in self._generators:
             generator.confirm(self._ignored_seeds)
         torch_generator.confirm_others(self._ignored_seeds)

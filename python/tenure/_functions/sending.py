@@ -34,7 +34,6 @@ from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
-_MOST_CHECKS_BETWEEN_SIGNS = 64
 
 numbers = itertools.count()
 
@@ -159,9 +158,8 @@ class Sending:
         return is_current
 
     def note_full_check(self) -> None:
-        """A call has made every check. Signs cost several of those, so they are made ever more rarely."""
-        self._check_count = count = self._check_count + 1
-        if count > 1 and (count.bit_count() == 1 or count % _MOST_CHECKS_BETWEEN_SIGNS == 0):
+        self._check_count += 1
+        if _state.are_signs_due(self._check_count):
             signs = self._take_signs()
             # They must hold on both sides of a check, or another thread may have changed something between.
             if self.is_current() and signs.hold():

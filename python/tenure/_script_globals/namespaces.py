@@ -101,7 +101,9 @@ class _Borrowing(dict[str, Any]):
         return "of_held_functions"
 
     def start_task(self) -> None:
-        self._before = dict(self.items())
+        before = self._before
+        if len(self) != len(before) or any(before.get(name, before) is not it for name, it in self.items()):
+            self._before = dict(self.items())
 
     def confirm(self) -> None:
         assigned = (name for name, it in self.items() if it is not self._before.get(name))

@@ -8,8 +8,9 @@ the values that are `sent`, as the `declarations` and the `history` of assignmen
 **A guess may cause an error or an import. It never decides a value**, since the comparison comes after it.
 """
 
+from tenure._native import Parts, Signs
 from tenure._script_globals import namespaces
-from tenure._state import declarations, modules, references, refusal, subclasses, surroundings
+from tenure._state import declarations, leftovers, modules, references, refusal, subclasses, surroundings
 from tenure._state.caller import current, end_task, forget, setup
 from tenure._state.declarations import constant, local, send
 from tenure._state.imports import watch
@@ -37,8 +38,26 @@ def confirm() -> None:
     surroundings.confirm_task()
 
 
+def are_signs_due(check_count: int) -> bool:
+    """Signs cost several full checks and may not last, so they are made ever more rarely."""
+    return check_count > 1 and (check_count.bit_count() == 1 or check_count % 64 == 0)
+
+
+def signs_of_rest() -> Signs:
+    """It follows a `confirm`. While they hold, `enter`, `check` and `confirm` have nothing to do."""
+    worker.note_signs(signs := Signs())
+    surroundings.note_signs_of_rest(signs)
+    if worker.snapshot is not None:
+        leftovers.note_signs(signs, worker.snapshot)
+    namespaces.of_held_functions.start_task()
+    signs.add_variables(vars(namespaces.of_held_functions), "_before")
+    signs.add_parts(Parts((namespaces.of_held_functions,)))
+    return signs
+
+
 __all__ = [
     "Snapshot",
+    "are_signs_due",
     "check",
     "confirm",
     "constant",
@@ -55,6 +74,7 @@ __all__ = [
     "refusal",
     "send",
     "setup",
+    "signs_of_rest",
     "subclasses",
     "watch",
 ]

@@ -9,6 +9,7 @@ worker.
 import sys
 from collections.abc import Iterator
 
+from tenure._native import Signs
 from tenure._script_globals.watch import Watch
 from tenure._state import declarations, digests, modules, parts, references, refusal
 from tenure._state.history import LAST
@@ -17,13 +18,13 @@ from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 
 _watches: dict[Place, tuple[object, Watch]] = {}
-_last_function: object = None
+last_function: object = None
 
 
 def clear_for(function: object, snapshot: Snapshot) -> None:
     """Comes before a task's arguments are loaded. `function` stands for one pickle of a function."""
-    global _last_function
-    last, _last_function = _last_function, function
+    global last_function
+    last, last_function = last_function, function
     parts.finish_loading()
     if snapshot.values:
         _put_back_sent(snapshot, is_first=last is None)
@@ -32,6 +33,16 @@ def clear_for(function: object, snapshot: Snapshot) -> None:
             wanted = snapshot.facts.digests[place[0]].variables[place[1]].digest
             if _may_have_changed(place) and last is not None:
                 _insist(place, wanted)
+
+
+def note_signs(signs: Signs, snapshot: Snapshot) -> None:
+    """While those hold, `clear_for` has nothing to do for the function that has run last."""
+    if any(it[-1].time == LAST for it in snapshot.values.values()):
+        signs.spend()
+    elif snapshot.values or references.shared:
+        signs.add_variables(globals(), "last_function")
+    else:
+        signs.add_length(references.shared, 0)
 
 
 def _assigned(snapshot: Snapshot) -> Iterator[Place]:

@@ -10,6 +10,7 @@ import sys
 import threading
 from types import TracebackType
 
+from tenure._native import Parts, Signs
 from tenure._script_globals import namespaces
 from tenure._state import declarations, digests, history, modules, received, refusal
 from tenure._state.set_ups import SetUp
@@ -68,6 +69,24 @@ class Worker:
             if found := self._reader.cache_differences(snapshot.facts.digests):
                 refusal.note(found)
         refusal.raise_if_refused()
+
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, `enter` with the same snapshot and `check` have nothing to do."""
+        signs.add_variables(vars(self), "snapshot", "_before", "_is_compared")
+        signs.add_variables(vars(modules), "version")
+        signs.add_length(sys.modules, len(sys.modules))
+        if modules.lazy:
+            signs.add_parts(Parts(tuple(modules.lazy)))
+        refusal.note_signs(signs)
+        if (
+            self.snapshot is None
+            or self._before is not None
+            or not self._is_compared
+            or self._stamp != _stamp()
+        ):
+            signs.spend()
+        elif self._reader.awaits_cached_results():
+            signs.add_call([], self._reader.cache_differences, self.snapshot.facts.digests)
 
     def outcome_of(self, error: BaseException, is_first_task: bool) -> BaseException | None:
         """As `refusal.outcome_of`. The task may have raised because of a difference that is yet unseen."""

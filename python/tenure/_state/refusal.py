@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
-from tenure._native import take_no_more_tasks
+from tenure._native import Signs, take_no_more_tasks
 from tenure._state.modules import Place, prefixes
 from tenure.exceptions import StateError
 
@@ -86,6 +86,11 @@ def spoil() -> None:
 def raise_if_refused() -> None:
     if _findings or _others:
         raise _error()
+
+
+def note_signs(signs: Signs) -> None:
+    signs.add_length(_findings, 0)
+    signs.add_length(_others, 0)
 
 
 def report_here() -> None:

@@ -98,8 +98,6 @@ class Task:
         """For each that it has, `settings_of` it as a caller sent it, before any task changed it."""
         self.bodies: list[tuple[type, Attributes]] = []
         """All that it has loaded before its start, whether or not their classes were given them."""
-        self.functions = weakref.WeakValueDictionary[str, FunctionType]()
-        """Those of the script's that came with its arguments and inputs."""
         self.other_functions: set[str] = set()
         """The qualified names of those that do not share its function's globals."""
         self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
@@ -107,6 +105,11 @@ class Task:
         self.has_started = False
         self.time = 0
         """Later than that of any class that it has loaded."""
+
+    @functools.cached_property
+    def functions(self) -> weakref.WeakValueDictionary[str, FunctionType]:
+        """Those of the script's that came with its arguments and inputs. Most tasks have none."""
+        return weakref.WeakValueDictionary()
 
     def next_id(self, digest: int) -> str:
         self.made[digest] = self.made.get(digest, 0) + 1

@@ -120,11 +120,13 @@ class Objects:
     def costs_ns(self) -> dict[Node, int]:
         """The least that each object adds to `has_changed`. It goes by sizes, and reads no clock."""
         costs = collections.defaultdict[Node, int](int)
-        for node, part_count in self._parts.sizes():
+        is_all_read = not Parts.can_watch_pages()
+        for node, part_count in self._parts.sizes() if is_all_read else ():
             costs[node] += _HOLDER_NS + (0 if type(self.graph[node]) is dict and _HAS_SCAN else part_count)
         for node in filter(self.graph.is_watched, self.volatile):
-            costs[node] += 0 if node in self._with_footprints else _READING_NS
-            costs[node] += libraries.size_in_bytes(self.graph[node]) // _HASHED_BYTES_PER_NS
+            if is_all_read or node not in self._with_footprints:
+                costs[node] += 0 if node in self._with_footprints else _READING_NS
+                costs[node] += libraries.size_in_bytes(self.graph[node]) // _HASHED_BYTES_PER_NS
         return costs
 
     def read_changed(self) -> None:

@@ -104,6 +104,9 @@ class Reader:
         checks = self._cache_checks.items()
         return [it for name, check in checks if name in callers for it in check.differences(callers[name])]
 
+    def awaits_cached_results(self) -> bool:
+        return any(it.is_waiting for it in self._cache_checks.values())
+
     def drop_results_absent_from(self, callers: Mapping[str, ModuleDigest]) -> None:
         """An import or a set-up has just cached these here, so the caller must have cleared them."""
         for module, place, digest in self._newly_cached:

@@ -65,6 +65,10 @@ class CacheCheck:
                 self._compare(entry)
         return self._differences.values()
 
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._waiting)
+
     def _expect(self, results: Results) -> None:
         self._callers, self._versions, self._differences = results, {}, {}
         self._waiting = {

@@ -311,6 +311,11 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
         refusal.refuse("A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"])
 
 
+def note_signs_of_rest(signs: Signs) -> None:
+    """While those hold, `confirm_task` has nothing to do for a task."""
+    signs.add_length(library_variables.expected, 0)
+
+
 def confirm_task() -> None:
     _refuse_if_any(list(library_variables.skipped_set_ups()))
     if _entered is not None and _entered.kind != "task" and _entered.pins.changed_data:

@@ -100,18 +100,18 @@ def _has_changed(module: str, name: str, then: Any) -> bool:
     return any(map(operator.is_not, *pairs))
 
 
-_expected: dict[modules.Place, str] = {}
+expected: dict[modules.Place, str] = {}
 
 
 def expect(callers: dict[modules.Place, str]) -> None:
     """A step in the pickle of such a function."""
-    _expected.update(callers)
+    expected.update(callers)
 
 
 def skipped_set_ups() -> Iterator[tuple[str, str]]:
     """It is asked after the task, which may have filled a library's cache as the caller did."""
-    while _expected:
-        (module, variable), callers = _expected.popitem()
+    while expected:
+        (module, variable), callers = expected.popitem()
         if now(module).get(variable) != callers:
             explanation = (
                 f"The caller has changed {module}.{variable}, and the worker's differs. If a set-up of the "
