@@ -1,11 +1,11 @@
-"""A job on an in-house package that holds much reference data, in multiples of the least time that it could take.
+"""A job on a package that holds much reference data, in multiples of the least time that it could take.
 
     python reference_data.py --nodes 8 --cpus 4
     python reference_data.py --constant               # The data is declared constant.
     TENURE_WATCH_PAGES=0 python reference_data.py     # As on a kernel that cannot list written pages.
 
-The least time is the CPU time of the tasks, divided by the CPUs. `first_call_s` is how long it takes before that
-until every worker has imported and checked the package. It prints one line of JSON.
+The least time is the CPU time of the tasks, divided by the CPUs. `first_call_s` is how long it takes,
+before that, until every worker has imported and checked the package. It prints one line of JSON.
 """
 
 from __future__ import annotations
@@ -29,7 +29,7 @@ class Bond:
     coupon: float
     maturity: datetime.date
 
-BONDS = [Bond(f"bond{{n}}", n % 97 / 8, datetime.date(2030 + n % 30, 1 + n % 12, 1)) for n in range({objects})]
+BONDS = [Bond(f"bond{{n}}", n % 97 / 8, datetime.date(2030 + n % 30, 6, 1)) for n in range({objects})]
 
 def price(number, work_s):
     start, bond = time.thread_time(), BONDS[number * 7919 % len(BONDS)]

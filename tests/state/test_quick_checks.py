@@ -181,3 +181,45 @@ def test_a_write_to_shared_memory_by_another_process_is_seen(script, watches_pag
         os.waitpid(child, 0)
         assert parts.have_changed()
         """).succeed()
+
+
+def test_a_large_packages_digests_do_not_go_with_each_function_and_are_still_compared(script, tmp_path):
+    (tmp_path / "rates.py").write_text("\n".join(f"R{n} = [{n}]" for n in range(3000)))
+    script("""
+        import pickle, rates, tenure
+        from tenure import _state
+        tenure.init(num_cpus=2)
+        read = tenure.remote(lambda: rates.R7[0])
+        assert tenure.get([read.remote(), tenure.remote(lambda: tenure.get(read.remote())).remote()]) == [7, 7]
+        rates.R7 = [8]
+        assert tenure.get(read.remote()) == 8 and len(pickle.dumps(_state.current())) < 2000
+        rates.R9.append(0)
+        del vars(rates)["R10"]
+        try:
+            tenure.get(read.remote())
+        except tenure.exceptions.StateError as error:
+            assert error.variables == ["rates.R10", "rates.R9"]
+        else:
+            raise AssertionError("the worker has missed a difference")
+        """).succeed()
+
+
+def test_a_worker_that_has_run_many_like_tasks_still_compares_a_late_import_and_a_cache(script, tmp_path):
+    (tmp_path / "late.py").write_text("RATES = [1]")
+    (tmp_path / "model.py").write_text(
+        "import functools\n@functools.cache\ndef settings(): return {'paths': 1}\n"
+        "def run(what): return __import__(what).RATES if what == 'late' else what and settings()"
+    )
+    script("""
+        import late, model, tenure
+        tenure.init(num_cpus=1)
+        late.RATES[0], model.settings()["paths"], run = 2, 2, tenure.remote(model.run)
+        for what, variable in ("late", "late.RATES"), ("cache", "model.settings"):
+            assert tenure.get([run.remote(None) for _ in range(50)]) == [None] * 50
+            try:
+                tenure.get(run.remote(what))
+            except tenure.exceptions.StateError as error:
+                assert error.variables == [variable]
+            else:
+                raise AssertionError(what)
+        """).succeed()

@@ -7,7 +7,9 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 """
 
 import contextlib
-from collections.abc import Callable, Iterator
+import functools
+import pickle
+from collections.abc import Callable, Hashable, Iterator
 from types import FunctionType
 
 from tenure import _state
@@ -65,7 +67,7 @@ class Loaded:
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
         self._functions = functions
         inner = getattr(function, "func", function)
-        self._key = getattr(inner, "__code__", type(inner))
+        self._key: Hashable = getattr(inner, "__code__", type(inner))
         """The same for every pickle of one function."""
 
     def is_stale(self) -> bool:
@@ -176,6 +178,14 @@ def receive(around: Surroundings, snapshot: _state.Snapshot) -> None:
         around.before_imports()
     _state.enter(snapshot)
     around.before_imports()
+
+
+def receive_pickled(pickled: bytes) -> None:
+    receive(*_load_state(pickled))
+
+
+_load_state = functools.lru_cache(maxsize=1)(pickle.loads)
+"""A caller's functions usually have the same state, and then share one copy of it."""
 
 
 def functions_of_running_task() -> list[FunctionType]:

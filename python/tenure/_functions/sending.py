@@ -266,7 +266,7 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     pickled = file.getvalue()
     if sending.has_state:  # Only that first pickle shows what the function leads to.
         _note_contents(sending, pickler, handles)
-        pickled, handles = _dump_with_state(sending, function, pickler, stand_ins.may_have_nan(pickled))
+        pickled, handles = _dump_with_state(sending, function, pickler, pickled)
     if (code := sender.current) is not None:
         code.note_function()
     return pickled, [], handles
@@ -328,21 +328,50 @@ def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
 
 def _objects_of_modules(pickler: _TaskPickler, snapshot: _state.Snapshot) -> list[tuple[object, Loads]]:
     """Those that it has met inside other values, each with the step that loads the worker's own."""
-    met = [it for _, it in pickler.memo.copy().values()]
+    met: list[object] = [*pickler.script_functions]
+    if snapshot.facts.began:
+        met = [it for _, it in pickler.memo.copy().values()]
     return [(it, Loads(*step)) for it, step in parts.steps(met, snapshot)]
 
 
+_last_step: tuple[object, object, bytes | None] = None, None, None
+
+
+def _first_step(sending: Sending) -> bytes | None:
+    """Pickle's instructions to load the caller's state. They use no memo, so any pickle may follow them.
+
+    `None` if the state may have handles, large values or the script's classes.
+    """
+    global _last_step
+    around, snapshot = sending.surroundings, sending.snapshot
+    if around is None or snapshot is None or around.inherited or snapshot.handles:
+        return None
+    if (last := _last_step)[0] is not around or last[1] is not snapshot.facts:
+        pickler = pickle.Pickler(file := io.BytesIO(), protocol=3)
+        pickler.fast = True
+        state = pickle.dumps((around, snapshot), protocol=5)
+        stand_ins.write_step(pickler, file, Loads(loaded.receive_pickled, state))
+        last = _last_step = around, snapshot.facts, file.getvalue() if len(state) < _LARGE_BYTES else None
+    return last[2]
+
+
 def _dump_with_state(
-    sending: Sending, function: object, first: _TaskPickler, has_nan: bool
+    sending: Sending, function: object, first: _TaskPickler, plain: bytes
 ) -> tuple[bytes, list[ObjectRef[Any]]]:
-    """Writes one pickle, which loads the caller's state, then the function, and then its anchors."""
+    """Writes one pickle, which loads the caller's state, then the function, and then its anchors.
+
+    `plain` is the pickle that `first` has made of the function alone.
+    """
     if found := sending.globals.anchors(first.memo.copy):
         sending.watch.add_shallow(found)  # No other object may come to have the `id` of one.
         first.dump(last := Loads(anchors.receive, sending.globals.to_send(found)))
         function = Loads(operator.getitem, (function, last), 0)
-    pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
-    pickler.handles, pickler.slices = {}, slices.among(first.script_values, first.arrays)
+    views, has_nan = slices.among(first.script_values, first.arrays), stand_ins.may_have_nan(plain)
     shared = _objects_of_modules(first, sending.snapshot) if sending.snapshot else []
+    if not (found or views or shared or has_nan) and (step := _first_step(sending)) is not None:
+        return step + plain, list(first.handles)
+    pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
+    pickler.handles, pickler.slices = {}, views
     stand_ins.write_step(pickler, file, Loads(loaded.receive, sending.surroundings, sending.snapshot))
     stand_ins.write(pickler, file, shared)
     if isinstance(pickler, _NanKeepingPickler):

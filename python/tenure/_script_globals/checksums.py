@@ -120,6 +120,12 @@ class _Reducers(FunctionPickler):
     def __init__(self) -> None:
         super().__init__(io.BytesIO(), protocol=5)
 
+    def leaves_to_python(self, kind: Any) -> bool:
+        """It is known only once an instance has been reduced."""
+        is_default = kind.__reduce_ex__ is object.__reduce_ex__ and kind.__reduce__ is object.__reduce__
+        has_reducer = self.reducers.get(kind, ...) is not None or kind in self.dispatch_table
+        return is_default and not has_reducer and reach.is_jobs(kind)
+
     def reduce(self, obj: Any) -> Any:
         if (reduced := self.reducer_override(obj)) is not NotImplemented:
             return reduced
@@ -146,6 +152,8 @@ class _Reader(pickle.Pickler):
         self._reducers: _Reducers | None = None
         self._parts: list[object] = []
         self.code: list[object] = []
+        self._plain = set[int]()
+        """The `id`s of the classes that leave the pickling of their instances to Python."""
 
     def checksum_of(self, values: list[object], memo: _Memo) -> int:
         self.memo = memo
@@ -159,7 +167,7 @@ class _Reader(pickle.Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if obj is tuple:
             return NotImplemented
-        self._parts.append(self._parts_of(obj))
+        self._parts.append(obj.__reduce_ex__(5) if id(type(obj)) in self._plain else self._parts_of(obj))
         return tuple, ()
 
     def _parts_of(self, obj: Any) -> object:
@@ -175,6 +183,9 @@ class _Reader(pickle.Pickler):
         self._reducers = self._reducers or _Reducers()
         if isinstance(reduced := _without_caches(obj, self._reducers.reduce(obj)), str):
             return kind, reduced
+        if self._reducers.leaves_to_python(kind) and reduced[3:] == (None, None):
+            self._plain.add(id(kind))
+            return reduced
         return reduced[:3], [None if items is None else list(items) for items in reduced[3:5]]
 
     def _parts_of_code(self, obj: Any) -> object:

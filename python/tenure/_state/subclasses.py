@@ -4,6 +4,7 @@ They cost a pickle each, so they are sent only if some of the job's code has tha
 """
 
 import functools
+import sys
 from collections.abc import Iterable
 from types import CodeType, FunctionType
 
@@ -16,10 +17,9 @@ _NAME = "__subclasses__"
 
 def roots(script_code: Iterable[CodeType], script_classes: Iterable[type]) -> list[type]:
     """The classes whose subclasses to send with this code. It is empty for most programs."""
-    job = modules.job_modules()
-    files = (modules.namespace_of(it)["__spec__"].origin for it in job.values())
-    if not any(map(_is_in_code, script_code)) and not any(map(_is_in_file, files)):
+    if not any(map(_is_in_code, script_code)) and not _is_in_a_module(len(sys.modules), modules.version):
         return []
+    job = modules.job_modules()
     values = ((name, it) for name, module in job.items() for _, it in modules.variables_of(module))
     own = [it for name, it in values if issubclass(type(it), type) and vars(it).get("__module__") == name]
     return [*own, *script_classes]
@@ -58,6 +58,13 @@ def of_the_script() -> list[type]:
 
 def _is_in_code(code: CodeType) -> bool:
     return _NAME in code.co_names or any(_is_in_code(it) for it in code.co_consts if type(it) is CodeType)
+
+
+@functools.lru_cache(maxsize=1)
+def _is_in_a_module(*stamp: int) -> bool:
+    """The arguments only key the cache."""
+    job = (it for name, it in sys.modules.copy().items() if modules.is_job(name))
+    return any(_is_in_file(modules.namespace_of(it)["__spec__"].origin) for it in job)
 
 
 @functools.cache
