@@ -9,7 +9,7 @@ arguments, `before_inputs`, the loading of its inputs, `start`, the call, `confi
 import contextlib
 import functools
 import pickle
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Iterator
 from types import FunctionType
 
 from tenure import _state
@@ -67,7 +67,7 @@ class Loaded:
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
         self._functions = functions
         inner = getattr(function, "func", function)
-        self._key: Hashable = getattr(inner, "__code__", type(inner))
+        self._key: object = getattr(inner, "__code__", type(inner))
         """The same for every pickle of one function."""
 
     def is_stale(self) -> bool:
