@@ -3,6 +3,9 @@
 //! A value's *replay time* is how long it would take to make again from the nearest replicas, along its longest
 //! chain of tasks. It is replicated once that is far more than the copy would cost. So a node's death sets a chain
 //! back by a bounded time, however deep it is. A budget bounds what all of an owner's replicas cost together.
+//!
+//! A small value that the program holds is replicated sooner. A node runs only a few chains at once, but it collects the ends of all
+//! those that it has finished, so its death would otherwise undo its whole share of the job.
 
 /// About what a copy costs the nodes: its messages and wake-ups, and then its bytes.
 const COPY_US: u64 = 200;
@@ -13,6 +16,12 @@ const WORK_PER_COPY_COST: u64 = 200;
 
 /// And for this long besides. A death costs as much anyway, in noticing it and in moving the work.
 const NEGLIGIBLE_REPLAY_US: u64 = 300_000;
+
+/// A value that the program holds is replicated once it has this many times the cost of a copy behind it.
+const WORK_PER_HELD_COPY_COST: u64 = 100;
+
+/// Such a replica stays in memory for as long as the value is held, so a larger value gets none.
+const HELD_BYTES_LIMIT: u64 = 128 << 10;
 
 /// Replicas cost no more than one part in so many of the time that the owner's tasks have run. That leaves slack over
 /// [`WORK_PER_COPY_COST`], since the neighbours in a stencil do not all fall due at the same step.
@@ -54,6 +63,8 @@ pub(crate) struct Outputs {
     pub bytes: u64,
     /// Whether a pending task reads any of them.
     pub are_awaited: bool,
+    /// Whether anything but a pending task holds any of them.
+    pub are_held: bool,
 }
 
 impl Outputs {
@@ -71,8 +82,10 @@ impl Replication {
     /// are rebuilt side by side, in the time of one task.
     pub fn is_due(&self, replay: &Replay, outputs: Outputs) -> bool {
         let replay_us = if outputs.are_awaited { replay.total_us() } else { replay.inputs_us };
+        let is_deep = u64::from(replay_us) >= NEGLIGIBLE_REPLAY_US + WORK_PER_COPY_COST * outputs.copy_us();
+        let is_dear = u64::from(replay.inputs_us) >= WORK_PER_HELD_COPY_COST * outputs.copy_us();
         outputs.count > 0
-            && u64::from(replay_us) >= NEGLIGIBLE_REPLAY_US + WORK_PER_COPY_COST * outputs.copy_us()
+            && (is_deep || (outputs.are_held && outputs.bytes <= HELD_BYTES_LIMIT && is_dear))
             && self.unspent_us >= WORK_PER_BUDGET * outputs.copy_us()
     }
 
@@ -86,7 +99,7 @@ impl Replication {
 mod tests {
     use super::*;
 
-    const SMALL: Outputs = Outputs { count: 1, bytes: 8 << 10, are_awaited: true };
+    const SMALL: Outputs = Outputs { count: 1, bytes: 8 << 10, are_awaited: true, are_held: false };
 
     #[test]
     fn cheap_tasks_with_a_costly_history_keep_within_the_budget() {

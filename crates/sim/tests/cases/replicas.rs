@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::plan::Manner::Plain;
-use tenure_sim::plan::{Fault, Step};
+use tenure_sim::plan::{Fault, Place, Step, Task};
 
 use crate::script::*;
 
@@ -183,4 +183,28 @@ fn a_stencil_replays_only_its_last_few_steps_when_whole_strips_are_read() {
         saw(report, "task: run again", ..=4 * STRIPS as u64);
         saw(report, "disk: spilled", 2..=6 * STRIPS as u64);
     });
+}
+
+#[test]
+fn the_small_end_of_a_short_chain_outlives_its_node() {
+    read_at(20.0, chain(0.002, 8 << 10)).at(15.0, crash(1, Plain)).check(|report| {
+        saw(report, "message: replicate", 1..=1);
+        saw(report, "task: run again", ..1);
+    });
+}
+
+/// The reader's turn comes 5.5 s into the pause, which is before the verdict.
+#[test]
+fn what_a_pending_task_will_read_is_rebuilt_before_its_silent_nodes_verdict() {
+    let anywhere = |seconds| Task::new([sleep(seconds)], vec![value(LARGE, &[])]);
+    let steps = [
+        submit(anywhere(1.0), &[], &[]),
+        submit(Task::new([stall(0..1, 60.0)], vec![value(SMALL, &[])]), &[], &[]),
+        sleep(3.0),
+        submit(task_on(2, [sleep(6.5), get(0)], value(SMALL, &[])), &[], &[0]),
+        get(2),
+    ];
+    let mut script = Script::new(2, steps).at(4.0, Fault::Pause(Place::Node(1), Duration::from_secs(60)));
+    script.0.nodes[2].starts_after = Duration::from_secs(2);
+    script.check(|report| assert!(report.took.as_secs_f32() < 9.8, "{:?}", report.took));
 }

@@ -208,6 +208,7 @@ pub(super) fn on_released(state: &mut OwnerState, seq: Seq) {
 
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     requests::tick(state, services);
+    replicas::presume_losses(state, &services.cx);
     take_steps(STEPS_PER_TICK, || deferring::step(state, services));
     take_steps(STEPS_PER_TICK, || seconds::step(state, services));
     fetching::advance(state, services);

@@ -11,6 +11,7 @@ use super::requests::{self, Search};
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
+use crate::owner::tasks::starting;
 use crate::policy::{Outputs, Replay};
 use crate::services::Services;
 use crate::work::take_steps;
@@ -44,6 +45,7 @@ pub(in crate::owner) fn on_made(
             outputs.count += 1;
             outputs.bytes += stored.size;
             outputs.are_awaited |= entry.task_holds > 0;
+            outputs.are_held |= entry.holds > entry.task_holds;
         }
     }
     // A copy on the owner's node lasts as long as the owner does.
@@ -80,29 +82,37 @@ pub(in crate::owner) fn on_rebuilt(state: &mut OwnerState, seq: TaskSeq, cx: &Co
     }
 }
 
-/// A result is rebuilt while its copies are out of reach. There may never be a verdict, so the other results on those
-/// nodes count as lost from now on.
-pub(in crate::owner) fn on_stranded(state: &mut OwnerState, seq: Seq) {
+/// Call it on every tick, and before a rebuild. The results on a node that has been silent for too long to have stalled count as lost from now on,
+/// since its verdict may be seconds away, or may never come.
+pub(in crate::owner) fn presume_losses(state: &mut OwnerState, cx: &Context) {
     let OwnerState { results, presumed_lost, presuming, .. } = state;
-    for &node in results.get(seq).and_then(Entry::stored).into_iter().flat_map(|stored| &stored.copies) {
-        if !presumed_lost.contains(&node) {
+    for node in cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_have_stalled(node, cx.now)) {
+        if !presumed_lost.contains(&node)
+            && let Some(queue) = results.queue_stored_on(node)
+        {
             presumed_lost.push(node);
-            presuming.extend(results.queue_stored_on(node));
+            presuming.push(queue);
         }
     }
+}
+
+/// Looks at one of those results. Returns whether there was anything to do.
+pub(in crate::owner) fn presume_next(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some(queue) = state.presuming.last_mut() else { return false };
+    let Some(seq) = queue.pop() else { return state.presuming.pop().is_some() };
+    match state.results.get(seq).map(|entry| entry.task_holds) {
+        Some(0) => _ = state.lost.insert(seq),
+        // Left until its reader's turn came, the rebuild would run alone at the end of the job.
+        Some(_) => starting::demand_in_turn(state, seq, services),
+        None => {}
+    }
+    true
 }
 
 /// Takes one step towards bringing [`OwnerState::lost`] up to date. It then ends with a result that is still held and lost,
 /// and that nobody has asked for. Returns whether there was anything to do.
 pub(in crate::owner) fn review_lost(state: &mut OwnerState, cx: &Context) -> bool {
-    let OwnerState { results, tasks, lost, presuming, is_lost_stale, .. } = state;
-    if let Some(queue) = presuming.last_mut() {
-        match queue.pop() {
-            Some(seq) => lost.extend(results.get(seq).filter(|it| it.task_holds == 0).map(|_| seq)),
-            None => _ = presuming.pop(),
-        }
-        return true;
-    }
+    let OwnerState { results, tasks, lost, is_lost_stale, .. } = state;
     let may_yet_be_read = |seq| {
         results.get(seq).is_some_and(|entry| entry.holds > 0 && !entry.is_available(cx))
             && results.task_of(seq).is_some_and(|task| tasks.phase(task).is_none())

@@ -79,7 +79,9 @@ pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, service
             streams::attempts::demand(state, task, seq, services)
         }
         Some(task) if !is_irreplaceable && state.tasks.phase(task).is_none() => {
-            replicas::on_stranded(state, seq);
+            if is_stranded {
+                replicas::presume_losses(state, &services.cx);
+            }
             rebuild(state, task, services)
         }
         None if !is_stranded => {
