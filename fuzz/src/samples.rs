@@ -246,7 +246,7 @@ fn replies() -> Vec<Reply> {
             template: template().id,
             args: blob(),
             inputs,
-            is_confined: false,
+            confinement: None,
         }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },

@@ -116,7 +116,7 @@ impl Process {
     }
 
     fn claim(&mut self, scenario: &Scenario) -> Vec<Request> {
-        let Assignment { turn, template, args, inputs, is_confined, .. } =
+        let Assignment { turn, template, args, inputs, confinement, .. } =
             self.assignments.pop_front().expect("it can");
         assert_eq!(std::mem::replace(&mut self.turnstile, turn + 1), turn, "turns are claimed in order");
         let (mut arrivals, names): (Vec<Handle>, _) =
@@ -125,8 +125,8 @@ impl Process {
             let Argument::View(view) = input else { unreachable!("no two tasks need the same resources") };
             arrivals.extend(read(&view));
         }
-        self.is_confined |= is_confined;
-        self.writing = scenario.file_of(template).filter(|_| !is_confined);
+        self.is_confined |= confinement.is_some();
+        self.writing = scenario.file_of(template).filter(|_| confinement.is_none());
         let role = Role::Task { turn, loaded_names: false };
         let mut thread = Thread { names, ..Thread::new(self.unused_id(), role, scenario.ops(template)) };
         let hold = (!arrivals.is_empty()).then(|| thread.hold(arrivals, Cover::Attempt, false));

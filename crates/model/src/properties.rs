@@ -36,7 +36,9 @@ pub fn promises() -> Vec<Property<Check>> {
             world.short_files.is_empty() || !world.all_processes().any(has_finished)
         }),
         Property::always("a confined worker gets no ordinary attempt", |_, world: &World| {
-            world.all_processes().all(|it| !it.is_confined || it.assignments.iter().all(|it| it.is_confined))
+            world
+                .all_processes()
+                .all(|it| !it.is_confined || it.assignments.iter().all(|it| it.confinement.is_some()))
         }),
     ]
 }

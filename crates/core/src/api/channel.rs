@@ -342,10 +342,8 @@ pub struct Assignment {
     pub args: Blob,
     /// One for each of the call's inputs.
     pub inputs: Vec<Argument>,
-    /// Another attempt of the task may be running. So before it calls the function, the worker has the kernel end it with
-    /// [`Exit::SIGSYS`](crate::Exit::SIGSYS) at any system call that could spoil that one's work. Either all of a worker's
-    /// assignments are confined, or none is.
-    pub is_confined: bool,
+    /// Present if it may overlap another attempt. Every assignment of one worker has the same.
+    pub confinement: Option<Confinement>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -355,4 +353,13 @@ pub enum Argument {
     /// if that turn's ending was [`followable`](Ending::followable). The worker reads it from
     /// the payload that it sent. A written one is pinned for it, once for each such argument.
     Previous(u32),
+}
+
+/// The kernel ends a confined worker at any system call that could spoil another attempt's work. These are the exceptions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confinement {
+    /// Whether it may create a file that is not there. A backup may not, since it can be killed before it has filled that.
+    pub may_create_files: bool,
+    /// A task with `backup=True` has said that its requests to servers may be made twice at once.
+    pub may_connect: bool,
 }

@@ -222,7 +222,7 @@ impl Placement {
         match state {
             RunState::Running { ran_ms, is_cold } => {
                 let since = Time { micros: cx.now.micros.saturating_sub(u64::from(ran_ms) * 1000) };
-                self.watch(node, attempt, since, is_cold);
+                self.watch(node, attempt, since, is_cold, cx.now);
             }
             RunState::Waiting | RunState::Submitting => stop_loser(self.policy.unwatch(attempt, cx.now), cx),
             RunState::Stalled { .. } => {}
@@ -255,25 +255,32 @@ impl Placement {
                 cx.send(node, Message::Stop { attempt, how: Stop::IfQueued });
             }
         }
-        fronts.into_iter().for_each(|front| self.watch(node, front, cx.now, false));
+        fronts.into_iter().for_each(|front| self.watch(node, front, cx.now, false, cx.now));
     }
 
-    fn watch(&mut self, node: NodeId, id: AttemptId, since: Time, is_cold: bool) {
-        if let Some((task, job, function)) = self.outstanding.get(&node).and_then(|lanes| lanes.describe(id))
+    fn watch(&mut self, node: NodeId, id: AttemptId, since: Time, is_cold: bool, now: Time) {
+        if let Some(lanes) = self.outstanding.get(&node)
+            && let Some(((task, job, function), template)) =
+                lanes.describe(id).zip(lanes.template_of_lane(id))
         {
             let (backup, slowest_start) = (Backup::NotDue, Duration::ZERO);
-            self.policy.watch(Watched {
-                id,
-                node,
-                task,
-                job,
-                function,
-                since,
-                is_cold,
-                slowest_start,
-                backup,
-                tries: 0,
-            });
+            self.policy.watch(
+                Watched {
+                    id,
+                    node,
+                    task,
+                    job,
+                    function,
+                    since,
+                    is_cold,
+                    is_eager: template.backup == crate::BackupRule::IfLate,
+                    cpu: template.needs.cpu,
+                    slowest_start,
+                    backup,
+                    tries: 0,
+                },
+                now,
+            );
         }
     }
 

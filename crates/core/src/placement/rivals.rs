@@ -486,6 +486,7 @@ impl Placement {
         self.rivals.all.range(of_task(task)).all(|(_, rival)| match (rival.state, rival.loss) {
             (State::Counted, _) => true,
             (State::GivenUp(at), _) if cx.now - at >= SUSPECT_AFTER => true,
+            (State::Void { due, .. }, _) if due - cx.now >= SUSPECT_AFTER => true,
             (_, Some(loss)) => !self.sweeps.may_soon_clear(loss),
             (_, None) => {
                 cx.suspicion.is_suspect(rival.runner)

@@ -1,7 +1,7 @@
 //! Which running attempts get a backup attempt: a second attempt of the same task, which races the first.
 //!
-//! An attempt is a *straggler* once it is [late](super::task_times) by a second, or late at all on a node that is known
-//! to be slow. Times alone cannot tell a frozen worker from a long task, so wrong guesses are limited by a budget.
+//! An attempt is a *straggler* once it is [late](super::task_times) on a node that is known to be slow. With `backup=True` it also is
+//! once it is late by a second anywhere. Times alone cannot tell a frozen worker from a long task, so wrong guesses are limited by a budget.
 //!
 //! A backup that wins costs nothing, and one that loses has wasted the time that it ran for. Each is expected to last
 //! as long as its straggler has so far, and is started if the job's waste would then be at most 2% of its work. Beyond
@@ -46,6 +46,9 @@ pub(crate) struct Watched {
     pub since: Time,
     /// See [`RunState::Running`](crate::RunState::Running).
     pub is_cold: bool,
+    /// Whether its task has `backup=True`.
+    pub is_eager: bool,
+    pub cpu: u64,
     /// Its node's [`RunnerState::slowest_start`](super::runner_state::RunnerState::slowest_start) when it was first watched.
     pub slowest_start: Duration,
     pub backup: Backup,
@@ -85,6 +88,10 @@ struct Budget {
 impl Backups {
     pub fn get(&self, id: AttemptId) -> Option<&Watched> {
         self.watched.get(&id)
+    }
+
+    pub fn on(&self, node: NodeId) -> impl Iterator<Item = &Watched> {
+        self.watched.values().filter(move |it| it.node == node)
     }
 
     pub fn len(&self) -> usize {
@@ -220,8 +227,12 @@ impl Watched {
     pub(super) fn limit(&self, times: &TaskTimes, fleet: &Fleet) -> Option<Duration> {
         let times = times.get(self.function)?;
         let late_after = times.late_after(self.node)?;
-        if fleet.runner(self.node).is_some_and(RunnerState::is_lagging) {
-            return Some(late_after);
+        match (fleet.runner(self.node).is_some_and(RunnerState::is_lagging), self.is_eager) {
+            (true, true) => return Some(late_after),
+            // Any busy machine may lose a moment, and that is not worth repeating a task that has not asked for it.
+            (true, false) => return Some(late_after.max(HICCUP)),
+            (false, false) => return None,
+            (false, true) => {}
         }
         // Otherwise each new worker could be killed during its imports, and the node would never have a warm one.
         let start =

@@ -175,6 +175,10 @@ impl Lanes {
         Some((placed.task, self.lanes[&placed.lane].template.job.id, placed.function))
     }
 
+    pub fn template_of_lane(&self, attempt: AttemptId) -> Option<&Template> {
+        Some(&self.lanes[&self.attempts.get(&attempt)?.lane].template)
+    }
+
     pub fn constrain(&mut self, id: AttemptId, constraints: Option<Arc<Constraints>>) {
         let Some(placed) = self.attempts.get_mut(&id) else { return };
         if let Some(lane) = self.lanes.get_mut(&placed.lane).filter(|lane| lane.front == id) {

@@ -2,8 +2,7 @@
 //! against nodes.
 //!
 //! One long attempt says nothing against its node. Each that is late or loses to its backup earns the node strikes, and
-//! each that is on time takes one off. A node with many is degraded, or excluded if the last was for a loss: its losing
-//! workers are killed, so it would always look free.
+//! each that is on time takes one off. A node with many is degraded, or excluded if the last was for a loss.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,7 +31,7 @@ pub(super) struct Stragglers {
 }
 
 impl Stragglers {
-    /// Returns the attempt that was racing this one, if there is one. It should be stopped.
+    /// Returns the backup that was racing this attempt, if there is one. It should be stopped.
     pub fn on_ended(
         &mut self,
         node: NodeId,
@@ -45,7 +44,6 @@ impl Stragglers {
         if matches!(
             outcome,
             Outcome::HandedBack
-                | Outcome::Unconfinable { .. }
                 | Outcome::Evicted
                 | Outcome::InputMissing
                 | Outcome::NoRoom(_)
@@ -56,7 +54,10 @@ impl Stragglers {
         }
         let watched = self.backups.unwatch(turn.id, &mut self.times, now);
         let Outcome::Returned { ref outputs, ran_us, took_us, .. } = *outcome else {
-            let has_run = matches!(outcome, Outcome::Raised { .. } | Outcome::WorkerDied(_));
+            let has_run = matches!(
+                outcome,
+                Outcome::Raised { .. } | Outcome::WorkerDied(_) | Outcome::Unconfinable { .. }
+            );
             self.backups.on_failed(turn.id, has_run, &mut self.times, now);
             return watched?.sent_backup();
         };
@@ -76,7 +77,31 @@ impl Stragglers {
         self.count(node, timing.filter(|_| !turn.met_silence).unwrap_or(Timing::Unclear), fleet, now);
         let Some(loser) = self.backups.on_won(turn.id) else { return watched?.sent_backup() };
         self.on_lost_race(&loser, node, fleet, now);
-        Some((loser.node, loser.id))
+        None
+    }
+
+    /// An attempt has run for long, or is on a slow node. A task that has not asked for backups is watched only if it may
+    /// show that its node is slow, which is so if every CPU there has such a task, and they are at least two.
+    pub fn watch(&mut self, attempt: Watched, fleet: &mut Fleet, now: Time) {
+        let Some(runner) = fleet.runner(attempt.node).filter(|it| !attempt.is_eager && !it.is_lagging())
+        else {
+            return self.backups.watch(attempt);
+        };
+        let is_very_late = |it: &Watched| {
+            self.times.get(it.function).is_some_and(|times| {
+                let start = if it.is_cold { 2 * times.longest_cold() } else { Duration::ZERO };
+                times.timing(it.node, (now - it.since).saturating_sub(start), now) == Timing::VeryLate
+            })
+        };
+        if !is_very_late(&attempt) {
+            return;
+        }
+        self.backups.watch(attempt);
+        let late = || self.backups.on(attempt.node).filter(|it| is_very_late(it));
+        if late().count() >= 2 && late().map(|it| it.cpu).sum::<u64>() >= runner.share() {
+            self.strikes.insert(attempt.node, (self.strikes(attempt.node).max(SLOW_AT_STRIKES), now));
+            fleet.observe(attempt.node, Reason::Slow, now);
+        }
     }
 
     pub fn review(&mut self, fleet: &Fleet, has_idle_cpu: bool, now: Time) -> BackupPlan {

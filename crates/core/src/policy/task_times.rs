@@ -135,8 +135,16 @@ impl FunctionTimes {
 
     /// Judges an attempt that has just returned. Call it before the attempt is recorded.
     pub fn judge(&mut self, node: NodeId, took: Duration, now: Time) -> Timing {
-        if took <= Duration::from_micros(self.usual_us()) {
+        let timing = self.timing(node, took, now);
+        if timing == Timing::OnTime {
             self.last_on_time = (node, now, took);
+        }
+        timing
+    }
+
+    /// How an attempt compares with others, now that it has taken this long.
+    pub fn timing(&self, node: NodeId, took: Duration, now: Time) -> Timing {
+        if took <= Duration::from_micros(self.usual_us()) {
             return Timing::OnTime;
         }
         let Some(limit) = self.late_after(node).filter(|&limit| took > limit) else { return Timing::Unclear };

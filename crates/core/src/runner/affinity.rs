@@ -64,17 +64,17 @@ pub(super) fn first_not_waiting(first: Place, slots: &Slots, pool: &Pool, now: T
 }
 
 fn should_wait(slot: &Slot, waited: Duration, pool: &Pool) -> bool {
-    let (template, is_confined) = (&*slot.template, slot.attempt.terms.is_confined);
+    let (template, confinement) = (&*slot.template, slot.confinement());
     let Some(key) = template.affinity else { return false };
     let is_worth_waiting_for = |worker: &Worker| {
         (worker.job.id, worker.state) == (template.job.id, State::Busy)
-            && worker.suits(template, is_confined)
+            && worker.suits(template, confinement)
             && worker.built.current != Some(key)
             && worker.built.cost_of(key).is_some_and(|cost| waited < cost)
     };
     // One that is blocked in a read is not running, and may be waiting for this very attempt.
     !pool
-        .idle_for(template, is_confined)
+        .idle_for(template, confinement)
         .and_then(|id| pool.get(id))
         .is_some_and(|idle| idle.built.suits(template))
         && pool.running.iter().filter_map(|&id| pool.get(id)).any(is_worth_waiting_for)

@@ -2,6 +2,8 @@
 //!
 //! Only the runner knows when an attempt starts, and when it is blocked on other tasks. A short attempt costs no message.
 
+use std::time::Duration;
+
 use super::Runner;
 use super::slots::Slots;
 use crate::context::Context;
@@ -16,16 +18,22 @@ impl Runner {
             let ran = cx.now - worker.running_since();
             let Some(id) = worker.attempt().filter(|_| ran >= HICCUP) else { continue };
             let slot = self.slots.slot(id);
-            if std::mem::replace(&mut slot.is_long, true) {
-                continue;
-            }
-            if slot.template.backup == BackupRule::IfLate {
+            let is_news = !std::mem::replace(&mut slot.is_long, true);
+            if slot.template.backup != BackupRule::Never && (is_news || ran >= slot.next_report) {
+                // On default options the submitter forgets an attempt that is not late yet, so it needs reminding.
+                slot.next_report =
+                    if slot.template.backup == BackupRule::IfLate { Duration::MAX } else { ran * 3 / 2 };
                 let ran_ms = ran.as_millis().try_into().unwrap_or(u32::MAX);
-                let state = RunState::Running { ran_ms, is_cold: slot.delay_us.is_none() || worker.is_new() };
+                let is_cold = slot.delay_us.is_none() || worker.is_new();
+                let state = if slot.has_submitted {
+                    RunState::Submitting
+                } else {
+                    RunState::Running { ran_ms, is_cold }
+                };
                 cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state });
             }
             // The worker may have frozen before it could claim the attempt. A new one may still be setting up.
-            if !worker.is_new() {
+            if is_news && !worker.is_new() {
                 worker.revoke(cx);
             }
         }
@@ -37,7 +45,9 @@ impl Runner {
         let running = self.pool.get(process).and_then(|worker| worker.running());
         let Some(id) = running.filter(|_| caller != Caller::Idle) else { return true };
         let slot = self.slots.slot(id);
-        if !std::mem::replace(&mut slot.has_submitted, true) && slot.template.backup == BackupRule::IfLate {
+        if !std::mem::replace(&mut slot.has_submitted, true)
+            && (slot.template.backup == BackupRule::IfLate || slot.is_long || slot.attempt.is_backup)
+        {
             cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Submitting });
         }
         if slot.attempt.is_backup {
@@ -55,7 +65,7 @@ impl Runner {
 /// The attempt is blocked, or has been taken back from its worker.
 pub(super) fn on_waiting(id: SlotId, slots: &mut Slots, cx: &mut Context) {
     let slot = slots.slot(id);
-    if std::mem::take(&mut slot.is_long) && slot.template.backup == BackupRule::IfLate {
+    if std::mem::take(&mut slot.is_long) && slot.template.backup != BackupRule::Never {
         cx.send(id.submitter, Message::LongRun { attempt: id.attempt, state: RunState::Waiting });
     }
 }

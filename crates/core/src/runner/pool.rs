@@ -227,19 +227,28 @@ impl Pool {
     }
 
     /// The idle worker that such a task would get.
-    pub fn idle_for(&self, template: &Template, is_confined: bool) -> Option<ProcessId> {
+    pub fn idle_for(
+        &self,
+        template: &Template,
+        confinement: Option<crate::Confinement>,
+    ) -> Option<ProcessId> {
         let is_spoiled =
             |id: &ProcessId| self.preemption.cpu_below > 0 && self.preemption.has_spoiled(&self.workers[id]);
         let idle = self.idle.get(&template.job.id)?.iter().copied();
         let loads = self.gpu_loads_for(&template.needs);
-        let suits = |it: &Worker| it.suits(template, is_confined) && loads.allow(&it.environment.gpus);
+        let suits = |it: &Worker| it.suits(template, confinement) && loads.allow(&it.environment.gpus);
         let mut alike = idle.filter(|id| suits(&self.workers[id]) && !is_spoiled(id));
         // A build goes to the one that has been idle longest, since the others' next tasks may be on their way.
         alike.clone().rfind(|id| self.workers[id].built.suits(template)).or_else(|| alike.next())
     }
 
-    pub fn take_idle(&mut self, template: &Template, is_confined: bool, now: Time) -> Option<ProcessId> {
-        let id = self.idle_for(template, is_confined)?;
+    pub fn take_idle(
+        &mut self,
+        template: &Template,
+        confinement: Option<crate::Confinement>,
+        now: Time,
+    ) -> Option<ProcessId> {
+        let id = self.idle_for(template, confinement)?;
         self.set_state(id, State::Busy, now);
         Some(id)
     }

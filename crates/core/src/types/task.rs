@@ -129,9 +129,10 @@ impl Template {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum BackupRule {
     Never,
-    /// The default. Only if its attempt makes no progress, and only after that attempt has been killed.
+    /// The default. If its attempt makes no progress, and then only after that has been killed. Or if it is late on a node that
+    /// has shown itself slow, and then confined, beside the first attempt.
     IfStuck,
-    /// Also if it is merely late, and then beside the first attempt. The loser is killed wherever it has got to.
+    /// Also if it is merely late, wherever it runs.
     IfLate,
 }
 

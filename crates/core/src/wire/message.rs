@@ -390,7 +390,7 @@ pub struct Terms {
     pub level: u32,
     /// As in [`Message::Lease`], for the last that was sent.
     pub lag_ms: u32,
-    /// See [`Assignment::is_confined`](crate::Assignment::is_confined).
+    /// See [`Confinement`](crate::Confinement).
     pub is_confined: bool,
 }
 
@@ -607,7 +607,7 @@ pub enum Body {
 pub enum Stop {
     /// It has been superseded. If it has started, it may as well finish.
     IfQueued,
-    /// It has lost a race with another attempt of its task, or is a backup that is no longer wanted.
+    /// It is a backup that has lost its race, or is no longer wanted.
     EvenIfRunning,
     Cancel(Cancellation),
     /// If it is found again to have stalled for this long, its worker is killed and it is handed back.

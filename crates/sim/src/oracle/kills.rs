@@ -94,7 +94,7 @@ impl Oracle {
             (
                 Exemption::LostRace,
                 tasks.clone().any(|call| {
-                    call.task.backup == BackupRule::IfLate && self.has_raced(call, worker, machines, env)
+                    call.task.backup != BackupRule::Never && self.has_raced(call, worker, machines, env)
                 }),
             ),
             (

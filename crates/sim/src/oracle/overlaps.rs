@@ -1,4 +1,4 @@
-//! No two ordinary attempts of a task run at once, nor do the descendants of two, unless the task has `backup=True`.
+//! No two ordinary attempts of a task run at once, nor do the descendants of two.
 //!
 //! This goes only by what the fake workers have run. It also says what may rightly have been killed, cancelled or kept
 //! waiting in order to keep that rule.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tenure_core::timing::{HICCUP, LEASE, SUSPECT_AFTER};
-use tenure_core::{BackupRule, NodeId, OwnerId};
+use tenure_core::{NodeId, OwnerId};
 
 use super::attempts::Run;
 use super::{Call, Exemption, Oracle};
@@ -51,8 +51,7 @@ impl Oracle {
             let (run, was_read) =
                 (run_of((ancestor, number)), ancestor.runs_when_read.get() > Some(number as u32));
             ensure!(
-                !(run.is_confined && was_read && !run.was_heard)
-                    || ancestor.task.backup == BackupRule::IfLate,
+                !(run.is_confined && was_read && !run.was_heard),
                 OneAttemptAtATime,
                 ancestor.id.first_output(),
                 "it has been read, and {worker:?} starts {:?} for a confined run that has lost",
@@ -65,10 +64,7 @@ impl Oracle {
             let Some((depth, (one, two))) = pairs.find(|(_, (a, b))| (a.0.id, a.1) != (b.0.id, b.1)) else {
                 continue;
             };
-            if one.0.id != two.0.id
-                || one.0.task.backup == BackupRule::IfLate
-                || run_of(theirs[0]).is_confined
-            {
+            if one.0.id != two.0.id || run_of(theirs[0]).is_confined {
                 continue;
             }
             let earlier = if one.1 < two.1 { &ours } else { &theirs };

@@ -20,7 +20,7 @@ impl Oracle {
         let is_repeat = runs[..runs.len() - 1].iter().any(|run| !run.has_failed);
         // A backup attempt that stays on its owner's node is seen only now.
         let is_local_backup = is_repeat
-            && call.task.backup == BackupRule::IfLate
+            && call.task.backup != BackupRule::Never
             && runs.iter().any(|run| run.worker.node == call.id.owner.node)
             && runs[..runs.len() - 1].iter().any(|run| run.ended.unwrap_or(env.now()) - run.began >= HICCUP);
         self.history.has_had_mishap |= may_fail_in_passing || is_local_backup;

@@ -208,9 +208,10 @@ impl Process {
             reply @ (Reply::Define(_) | Reply::UndefineAll | Reply::Run(_)) => {
                 if let Reply::Run(assignment) = &reply {
                     let life = scene.oracle.history.life_mut(self.client.id);
-                    let is_alike = life.claimed.is_empty() || life.is_confined == assignment.is_confined;
+                    let is_alike =
+                        life.claimed.is_empty() || life.is_confined == assignment.confinement.is_some();
                     ensure!(is_alike, ShellContract, None, "{assignment:?} is on the wrong kind of worker");
-                    life.is_confined = assignment.is_confined;
+                    life.is_confined = assignment.confinement.is_some();
                 }
                 self.worker.enqueue(reply);
                 self.work(scene)

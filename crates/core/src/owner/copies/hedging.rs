@@ -164,7 +164,7 @@ fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> 
         }
         let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
-        may_all_race &= rule::may_race(task);
+        may_all_race &= rule::has_asked_to_race(task);
         for &input in task.needed() {
             // Nobody knows what the recipes in a pack would cost.
             let entry = state.results.own(input).filter(|_| !spilled_lineage::is_pack(input.seq))?;

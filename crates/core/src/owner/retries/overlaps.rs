@@ -3,14 +3,14 @@
 //! A confined attempt supersedes nothing: an earlier one's value counts until its lease ends, and whichever comes first is taken.
 //! An error counts only from an attempt that overlapped no other, since it may be the other's doing.
 //!
-//! Invariant: when an ordinary attempt is sent, no earlier one's outcome can count any more, unless the task has asked for backups.
+//! Invariant: when an ordinary attempt is sent, no earlier one's outcome can count any more.
 
 use super::rule::{self, Admission, Reason};
 use crate::owner::state::OwnerState;
-use crate::owner::tasks::{Phase, Run, followers, repeats, starting};
+use crate::owner::tasks::{Phase, Run, Task, followers, repeats, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
-use crate::timing::LEASE;
+use crate::timing::{FAR_SLOWER, LEASE};
 use crate::{AttemptId, TaskId, TaskSeq};
 
 /// A confined attempt is replaced by an ordinary one only if its task takes this many times as long as it has had.
@@ -20,8 +20,7 @@ const REPLACED_IF_LONGER_BY: u32 = 10;
 pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> Admission {
     let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
     let Services { cx, placement, .. } = services;
-    if !rule::may_race(task) && (placement.has_rivals(id) || task.run.as_ref().is_some_and(|it| it.was_sent))
-    {
+    if placement.has_rivals(id) || task.run.as_ref().is_some_and(|it| it.was_sent) {
         let Run { attempts, sent_at, .. } = state.tasks.run(seq);
         let before = attempts.clone();
         attempts.retain(|&mut (node, attempt)| placement.supersede(node, attempt, id, cx));
@@ -94,6 +93,15 @@ fn end_if_needless(state: &mut OwnerState, seq: TaskSeq, services: &mut Services
     }
 }
 
+/// A backup is confined more strictly than an attempt after a fault, so its end rules out only more backups.
+pub(in crate::owner) fn on_unconfinable(task: &mut Task, attempt: AttemptId, has_failed: bool) {
+    task.cannot_race = true;
+    if let Some(run) = task.run.as_mut().filter(|run| run.confined.contains(&attempt)) {
+        run.is_unconfinable = true;
+        run.has_failed_confined |= has_failed;
+    }
+}
+
 /// Whether a confined attempt was sent while this one was out.
 pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
     run.confined.last().is_some_and(|&latest| latest > attempt)
@@ -104,6 +112,14 @@ pub(in crate::owner) fn has_overlapped(run: &Run, attempt: AttemptId) -> bool {
 pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, services: &mut Services) {
     let (task, Services { cx, leases, placement, .. }) = (winner.task, services);
     placement.give_up_ended_besides((task, winner.id), cx);
+    if state.tasks.run(task.seq).backup == Some(winner.id) {
+        // The straggler may be filling a file which the backup found there and skipped. It is killed only if it seems endless.
+        let far_too_long = placement.policy.far_too_long(&state.tasks.task(task.seq).template);
+        let due = cx.now + LEASE.max(FAR_SLOWER * far_too_long);
+        for &(node, attempt) in &state.tasks.run(task.seq).attempts {
+            placement.let_end_by(due, node, (task, attempt), cx.now);
+        }
+    }
     if state.tasks.run(task.seq).confined.is_empty() {
         return;
     }

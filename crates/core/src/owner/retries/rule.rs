@@ -3,8 +3,8 @@
 //! A run begins with leave for one attempt. Whoever wants another gives a [`Reason`] to [`ask`], most often through
 //! `starting::restart`. **No attempt is sent without leave**, which `starting::send` asserts.
 //!
-//! [`admit`] then says when and how. **An ordinary attempt starts only once nothing is left of the earlier ones**, unless the
-//! task has asked for backups. While those are out of reach a confined attempt may start, since it can spoil nothing.
+//! [`admit`] then says when and how. **An ordinary attempt starts only once nothing is left of the earlier ones**. While those are
+//! out of reach or slow, a confined attempt may start, since it can spoil nothing.
 
 use crate::owner::tasks::Task;
 use crate::policy::Strikes;
@@ -58,7 +58,10 @@ pub(in crate::owner) enum Reason {
 /// Returns whether the task may start again for this reason, and if so gives it leave for one attempt.
 pub(in crate::owner) fn ask(task: &mut Task, reason: Reason) -> bool {
     let is_allowed = allows(task, reason);
-    task.run.as_mut().expect("it has a run").has_leave |= is_allowed && reason != Reason::Requeued;
+    let run = task.run.as_mut().expect("it has a run");
+    if is_allowed && reason != Reason::Requeued {
+        (run.has_leave, run.is_to_race) = (true, matches!(reason, Reason::Late | Reason::NodeShunned));
+    }
     is_allowed
 }
 
@@ -82,7 +85,7 @@ fn allows(task: &Task, reason: Reason) -> bool {
         | Reason::InputDropped => true,
         // A fault may cost only time, so this does not depend on `max_retries`.
         Reason::NodeSilent => true,
-        Reason::NodeShunned => may_race(task),
+        Reason::NodeShunned => has_asked_to_race(task),
         // An attempt is otherwise given up only when another node is well, and the task may have left none.
         Reason::NodeStruck => strikes.is_some_and(Strikes::call_for_hold),
         // A task that may be bringing nodes down must not have two attempts at a time.
@@ -106,11 +109,12 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
         return if may_be_confined(task) { Admission::Confined } else { Admission::NotYet };
     }
     // Away from its home, a call only finds that its state is lost.
-    if !placement.has_rivals(id) || may_race(task) || task.template.home.is_some() {
+    if !placement.has_rivals(id) || task.template.home.is_some() {
         let is_confined = task.has_finished_confined && may_be_confined(task);
         return if is_confined { Admission::Confined } else { Admission::Ordinary };
     }
-    if may_be_confined(task) && placement.are_rivals_silent(id, cx) {
+    let is_to_race = task.run.as_ref().is_some_and(|run| run.has_leave && run.is_to_race);
+    if may_be_confined(task) && (is_to_race || placement.are_rivals_silent(id, cx)) {
         Admission::Confined
     } else {
         Admission::NotYet
@@ -126,10 +130,16 @@ pub(in crate::owner) fn may_be_confined(task: &Task) -> bool {
 
 /// Whether a second attempt may be started beside one that is merely late.
 pub(in crate::owner) fn may_race(task: &Task) -> bool {
-    task.template.backup == BackupRule::IfLate
-        && !task.has_submitted
+    task.template.backup != BackupRule::Never
+        && !task.cannot_race
+        && may_be_confined(task)
         && task.template.required_node().is_none()
         && !task.is_generator()
+}
+
+/// Whether it may also run twice for a node whose link or disk is slow.
+pub(in crate::owner) fn has_asked_to_race(task: &Task) -> bool {
+    task.template.backup == BackupRule::IfLate && may_race(task)
 }
 
 /// Whether its next attempt may be killed to make room for a higher priority.

@@ -47,9 +47,9 @@ pub(in crate::owner) fn on_ended(
     if phase.is_some() {
         state.tasks.run(seq).attempts.retain(|(_, attempt)| *attempt != ended.id);
         poison::on_ended(state, seq, ended.id, &outcome);
-        state.tasks.run(seq).is_unconfinable |= matches!(outcome, Outcome::Unconfinable { .. });
-        state.tasks.run(seq).has_failed_confined |=
-            matches!(outcome, Outcome::Unconfinable { has_failed: true });
+        if let Outcome::Unconfinable { has_failed } = outcome {
+            overlaps::on_unconfinable(state.tasks.task(seq), ended.id, has_failed);
+        }
     } else if ended.is_void {
         services.placement.give_up((ended.task, ended.id), &mut services.cx);
     } else {

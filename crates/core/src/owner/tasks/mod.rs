@@ -85,8 +85,8 @@ pub(super) struct Task {
     /// So many of its first outputs have been found not to need it for a rebuild. If that is all, it is shielded.
     safe_outputs: u32,
     pub depth: u32,
-    /// One of its attempts has submitted tasks, which a backup attempt would submit again.
-    pub has_submitted: bool,
+    /// One of its attempts has submitted tasks, which a backup would submit again. Or a backup could not finish confined.
+    pub cannot_race: bool,
     /// It finished while its parent was confined, and the parent's rivals may still be running when it is rebuilt.
     pub has_finished_confined: bool,
     /// The kind of platform that made its results' values.
@@ -134,7 +134,7 @@ pub(super) struct Run {
     /// When its latest attempt was sent, and the longest that an earlier one had been out when it was superseded.
     pub sent_at: Time,
     pub longest_out: Duration,
-    /// Its confined attempts, in order.
+    /// Its confined attempts, in order. Backups are left out, since they create no file that could disturb another attempt.
     pub confined: Vec<AttemptId>,
     /// One of them has failed, so it waits until it can run alone.
     pub is_unconfinable: bool,
@@ -152,6 +152,8 @@ pub(super) struct Run {
     pub was_sent: bool,
     /// Whether [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
     pub has_leave: bool,
+    /// Whether that attempt is to race one that is slow.
+    pub is_to_race: bool,
     /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
     pub is_woken_by_answer: bool,
     pub attempts: SmallVec<[(NodeId, AttemptId); 1]>,
@@ -392,7 +394,7 @@ impl Tasks {
                 safe_outputs: 0,
                 depth,
                 made_on: None,
-                has_submitted: false,
+                cannot_race: false,
                 has_finished_confined: false,
                 head_start,
                 site: call.site,
@@ -524,6 +526,7 @@ impl Tasks {
             is_shelved: false,
             was_sent: false,
             has_leave: true,
+            is_to_race: false,
             is_woken_by_answer: false,
             attempts: SmallVec::new(),
             borrowed: Map::default(),

@@ -576,8 +576,8 @@ fn send(
     assert!(std::mem::take(&mut run.has_leave), "task {seq:?} may not run again");
     assert_ne!(admission, Admission::NotYet, "task {seq:?} may not run yet");
     run.sent_at = services.cx.now;
-    run.confined.extend(is_confined.then_some(id));
     let is_backup = matches!(run.phase, Phase::Placed(..));
+    run.confined.extend((is_confined && !is_backup).then_some(id));
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     run.was_sent = true;

@@ -521,10 +521,10 @@ impl Scheduler {
         self.stragglers.backups.len()
     }
 
-    pub fn watch(&mut self, attempt: Watched) {
+    pub fn watch(&mut self, attempt: Watched, now: Time) {
         let slowest_start =
             self.fleet.runner(attempt.node).map_or(Duration::ZERO, |runner| runner.slowest_start);
-        self.stragglers.backups.watch(Watched { slowest_start, ..attempt });
+        self.stragglers.watch(Watched { slowest_start, ..attempt }, &mut self.fleet, now);
     }
 
     /// The attempt is no longer running. Returns its backup, which should be stopped.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use libc::*;
 use seccompiler::SeccompCmpArgLen::{Dword, Qword};
 use seccompiler::{BpfProgram, SeccompAction, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule};
+use tenure_core::Confinement;
 
 use super::inherited::BarredDescriptors;
 use super::review::{APPROVED, REVIEWED};
@@ -49,7 +50,7 @@ const ALWAYS: &[&[c_long]] = &[
 ];
 
 /// Puts the filter on every thread, and so on all that they start.
-pub fn install(barred: &BarredDescriptors) -> seccompiler::Result<()> {
+pub fn install(barred: &BarredDescriptors, terms: Confinement) -> seccompiler::Result<()> {
     // The flags of `clone3` are in memory, where a filter cannot see them. The C library falls back on `clone`.
     let no_clone3 = (
         BTreeMap::from([(SYS_clone3, Vec::new())]),
@@ -57,7 +58,7 @@ pub fn install(barred: &BarredDescriptors) -> seccompiler::Result<()> {
         SeccompAction::Errno(ENOSYS as u32),
     );
     for (rules, otherwise, on_match) in
-        [no_clone3, (allowed(barred).0, SeccompAction::Trap, SeccompAction::Allow)]
+        [no_clone3, (allowed(barred, terms).0, SeccompAction::Trap, SeccompAction::Allow)]
     {
         let filter = SeccompFilter::new(rules, otherwise, on_match, std::env::consts::ARCH.try_into()?)?;
         seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?;
@@ -65,15 +66,18 @@ pub fn install(barred: &BarredDescriptors) -> seccompiler::Result<()> {
     Ok(())
 }
 
-fn allowed(barred: &BarredDescriptors) -> Rules {
+fn allowed(barred: &BarredDescriptors, terms: Confinement) -> Rules {
     let mut rules = Rules::default();
     ALWAYS.concat().into_iter().for_each(|call| rules.allow(call, []));
     REVIEWED.concat().into_iter().for_each(|call| rules.allow(call, [is_exactly(5, APPROVED)]));
-    rules.allow_opening(SYS_openat, 2);
+    rules.allow_opening(SYS_openat, 2, terms);
     #[cfg(target_arch = "x86_64")]
-    rules.allow_opening(SYS_open, 1);
+    rules.allow_opening(SYS_open, 1, terms);
     rules.allow_descriptors(barred);
     rules.allow_own_process();
+    if terms.may_connect {
+        rules.allow_connecting(barred);
+    }
     rules
 }
 
@@ -91,11 +95,13 @@ impl Rules {
         }
     }
 
-    fn allow_opening(&mut self, call: c_long, flags: u8) {
+    fn allow_opening(&mut self, call: c_long, flags: u8, terms: Confinement) {
         self.allow(call, [has_bits(flags, O_ACCMODE | O_TRUNC | O_CREAT, O_RDONLY)]);
         // A descriptor that could also read could be mapped, and the file then overwritten.
         self.allow(call, [has_bits(flags, O_ACCMODE | O_TRUNC | O_APPEND, O_WRONLY | O_APPEND)]);
-        self.allow(call, [has_bits(flags, O_CREAT | O_EXCL, O_CREAT | O_EXCL)]);
+        if terms.may_create_files {
+            self.allow(call, [has_bits(flags, O_CREAT | O_EXCL, O_CREAT | O_EXCL)]);
+        }
     }
 
     fn allow_descriptors(&mut self, BarredDescriptors { writing, reading }: &BarredDescriptors) {
@@ -127,6 +133,14 @@ impl Rules {
         }
         for request in [TCGETS, TCGETS2, TIOCGWINSZ, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX] {
             self.allow(SYS_ioctl, [is(1, request as c_int)]);
+        }
+    }
+
+    /// The C library binds a socket, and sends with `sendmmsg`, to look up a host's name.
+    fn allow_connecting(&mut self, barred: &BarredDescriptors) {
+        self.allow(SYS_socket, []);
+        for call in [SYS_connect, SYS_bind, SYS_shutdown, SYS_sendto, SYS_sendmsg, SYS_sendmmsg] {
+            self.allow(call, is_none_of(0, &barred.writing));
         }
     }
 

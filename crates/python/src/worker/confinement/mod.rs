@@ -31,12 +31,12 @@ impl Confinement {
     }
 
     /// There is no way back. If this returns false, the worker must run no task at all.
-    pub fn enter(&mut self, py: Python<'_>) -> bool {
-        self.is_entered = self.is_entered || self.install(py).is_ok();
+    pub fn enter(&mut self, py: Python<'_>, terms: tenure_core::Confinement) -> bool {
+        self.is_entered = self.is_entered || self.install(py, terms).is_ok();
         self.is_entered
     }
 
-    fn install(&self, py: Python<'_>) -> Result<(), Box<dyn Error>> {
+    fn install(&self, py: Python<'_>, terms: tenure_core::Confinement) -> Result<(), Box<dyn Error>> {
         crate::parts::stop_watching_pages();
         // `SIGSYS` would dump core.
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
@@ -44,7 +44,7 @@ impl Confinement {
         py.import("sys")?.setattr("dont_write_bytecode", true)?;
         let barred = self.own_files.barred_descriptors()?;
         review::handle_traps()?;
-        filter::install(&barred)?;
+        filter::install(&barred, terms)?;
         // Another thread may have opened or mapped a file just before the filter went on.
         if !barred.includes(&self.own_files.barred_descriptors()?) || inherited::has_shared_mapping()? {
             return Err("the process can write to a file in a way that the filter would not see".into());
