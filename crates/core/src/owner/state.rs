@@ -60,6 +60,7 @@ pub(super) struct OwnerState {
     pub presumed_lost: Vec<NodeId>,
     /// The results on those nodes that have yet to be added.
     pub presuming: Vec<SeqQueue>,
+    pub hedges: super::copies::hedging::Hedges,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
@@ -124,6 +125,7 @@ impl OwnerState {
             lost: BTreeSet::new(),
             is_lost_stale: false,
             presuming: Vec::new(),
+            hedges: Default::default(),
             presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),

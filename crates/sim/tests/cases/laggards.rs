@@ -246,10 +246,56 @@ fn nothing_runs_twice_when_cpus_are_free_only_because_the_submitter_is_behind() 
 }
 
 #[test]
-fn by_default_nothing_runs_twice_for_a_slow_cpu_and_a_clogged_link_still_ends() {
-    let task = Task { backup: BackupRule::IfStuck, ..anywhere(0.1, MIB) };
+fn with_backups_off_nothing_runs_twice_for_a_slow_cpu_and_a_clogged_link_still_ends() {
+    let task = Task { backup: BackupRule::Never, ..anywhere(0.1, MIB) };
     let script = || Script::new(NODES, rounds(12, 2, &task));
     script().at(0.5, slow(1, Part::Cpu, 30)).check(ran_once);
     script().at(0.5, slow(1, Part::Link, 300)).check(ran_once);
     script().at(0.5, slow(1, Part::Link, 100_000)).check(|report| took_under(35.0, report));
+}
+
+fn by_default(steps: impl Into<Vec<Step>>) -> Task {
+    Task::new(steps.into(), vec![value(MIB, &[])])
+}
+
+fn repeats_only_confined(report: &Report) {
+    let repeats = report.coverage.total("task: run again");
+    saw(report, "task: run confined", repeats..=repeats);
+    saw(report, "error", ..1);
+}
+
+#[test]
+fn by_default_a_slow_cpu_or_link_does_not_set_the_finish_time() {
+    let cases =
+        [(Part::Cpu, 30, 7.5), (Part::Cpu, 100, 7.5), (Part::Cpu, 300, 7.5), (Part::Link, 10_000, 8.5)];
+    for ((part, factor, limit), reach) in cases.into_iter().flat_map(|case| [(case, 1), (case, 2)]) {
+        let script = Script::new(NODES, rounds(12, reach, &by_default([sleep(0.1)])));
+        script.at(0.5, slow(1, part, factor)).check(|report| {
+            took_under(limit, report);
+            repeats_only_confined(report);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_writes_is_ended_by_its_confinement_and_its_slow_node_is_waited_for() {
+    for (part, factor) in [(Part::Cpu, 100), (Part::Link, 1_000)] {
+        let script = Script::new(NODES, rounds(1, 1, &by_default([Step::WriteFile, sleep(0.1)])));
+        script.at(0.5, slow(1, part, factor)).check(|report| {
+            let repeats = report.coverage.total("task: run confined");
+            saw(report, "process: killed by its confinement", 1..=repeats);
+            saw(report, "error", ..1);
+            if matches!(part, Part::Cpu) {
+                repeats_only_confined(report);
+            }
+        });
+    }
+}
+
+#[test]
+fn by_default_long_tasks_among_short_ones_run_once() {
+    let mut rng = fastrand::Rng::with_seed(0);
+    let call = |_| submit(by_default([sleep((0.05 / rng.f32()).min(60.0))]), &[], &[]);
+    let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(call)).collect();
+    with_cpus(8, Script::new(NODES, steps)).check(ran_once);
 }

@@ -101,15 +101,15 @@ fn a_task_that_writes_waits_for_the_lease_and_uses_no_retry() {
 }
 
 #[test]
-fn it_does_not_wait_if_it_has_asked_for_backups() {
+fn so_does_one_that_has_asked_for_backups() {
     job(Task { backup: BackupRule::IfLate, ..writer() }, [pause(1, 60)]).check(|report| {
-        ends_after_the_fault(report, 0.0..2.0);
-        saw(report, "task: run confined", ..1);
+        ends_after_the_fault(report, 24.0..26.0);
+        saw(report, "process: killed by its confinement", 1..=1);
     });
 }
 
 #[test]
-fn nor_if_its_node_has_been_killed() {
+fn it_does_not_wait_if_its_node_has_been_killed() {
     for task in [writer(), ancestor(true), ancestor(false)] {
         job(task, [crash(1, Manner::Plain)]).check(|report| {
             ends_after_the_fault(report, 0.0..0.8);

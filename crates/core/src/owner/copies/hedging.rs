@@ -2,8 +2,8 @@
 //!
 //! It names another copy if there is one, and otherwise has one made, if that would be sooner. Such a *hedge* is
 //! an ordinary rebuild of a value that is not lost. The download goes on meanwhile, and the value stands
-//! whatever becomes of the rebuild. But side effects repeat, so while the download is getting on, a hedge runs only tasks
-//! that have asked for backup attempts.
+//! whatever becomes of the rebuild. Nothing has failed while the download is getting on, so the hedge's tasks then
+//! run confined. If one cannot, the owner calls off its hedges, and from then on makes them only for downloads that are stuck.
 
 use std::time::Duration;
 
@@ -11,11 +11,12 @@ use crate::owner::lineage::{pacing, spilled_lineage};
 use crate::owner::results::entry::{Entry, Stored, Value};
 use crate::owner::retries::rule;
 use crate::owner::state::OwnerState;
-use crate::owner::tasks::starting;
+use crate::owner::tasks::ending::{self, RunEnd};
+use crate::owner::tasks::{Phase, starting};
 use crate::services::Services;
-use crate::timing::{HICCUP, PING_AFTER};
+use crate::timing::{HICCUP, PING_AFTER, REBUILD_AFTER};
 use crate::wire::prorate;
-use crate::{Crawl, Message, NodeId, Output, Seq, Set, TaskSeq};
+use crate::{Crawl, Message, NodeId, Output, Seq, Set, Stop, TaskSeq};
 
 /// A value that would take more tasks than this to make again is waited for.
 const TASKS_LIMIT: usize = 256;
@@ -26,7 +27,14 @@ struct Cost {
     longest: Duration,
     /// The archived values that they would make again, rather than read from a shunned node.
     bypassed: Vec<Seq>,
-    may_all_race: bool,
+    tasks: Vec<TaskSeq>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::owner) struct Hedges {
+    /// The tasks that have been marked to run confined. A mark goes when its run ends.
+    confined: Vec<TaskSeq>,
+    has_confinement_failed: bool,
 }
 
 pub(in crate::owner) fn on_crawling(
@@ -128,17 +136,57 @@ fn hedge(state: &mut OwnerState, crawl: Crawl, cpus: usize, services: &mut Servi
     if state.tasks.phase(task).is_some() {
         return true;
     }
+    // Any busy machine may lose a second, and that is not worth repeating a task that has not asked for it.
+    let may_race = |&seq: &TaskSeq| {
+        let task = state.tasks.get(seq).expect("it has been costed");
+        rule::has_asked_to_race(task) || (rule::may_race(task) && crawl.wait >= REBUILD_AFTER)
+    };
     let is_worth_it = |cost: &Cost| {
-        (cost.may_all_race || crawl.is_stuck)
+        (crawl.is_stuck || (!state.hedges.has_confinement_failed && cost.tasks.iter().all(may_race)))
             && cost.longest <= crawl.wait
             && cost.total / cpus as u32 <= crawl.own_wait
     };
-    let Some(Cost { bypassed, .. }) = cost(state, task, services).filter(is_worth_it) else { return false };
+    let Some(Cost { bypassed, tasks, .. }) = cost(state, task, services).filter(is_worth_it) else {
+        return false;
+    };
+    if !crawl.is_stuck {
+        confine(state, tasks);
+    }
     bypassed.into_iter().for_each(|seq| state.results.free_copies(seq, |_| true, &mut services.cx));
     state.results.entry(seq).stored_mut().expect("it is on the source").is_hedged = true;
     starting::rebuild(state, task, services);
     pacing::on_wanted(state, task);
     true
+}
+
+fn confine(OwnerState { tasks, hedges, .. }: &mut OwnerState, hedged: Vec<TaskSeq>) {
+    hedges.confined.retain(|&seq| tasks.get(seq).is_some_and(|task| task.is_hedged));
+    let is_news = |&seq: &TaskSeq| !std::mem::replace(&mut tasks.task(seq).is_hedged, true);
+    hedges.confined.extend(hedged.into_iter().filter(is_news));
+}
+
+/// A hedge's task cannot run confined. If a value has really been lost meanwhile, its readers ask for an ordinary rebuild.
+pub(in crate::owner) fn call_off(state: &mut OwnerState, services: &mut Services) {
+    state.hedges.has_confinement_failed = true;
+    for seq in std::mem::take(&mut state.hedges.confined) {
+        if !state.tasks.get(seq).is_some_and(|task| task.is_hedged) {
+            continue;
+        }
+        state.tasks.task(seq).is_hedged = false;
+        if matches!(state.tasks.phase(seq), None | Some(Phase::Securing { .. })) {
+            continue;
+        }
+        for result in state.tasks.task(seq).outputs(seq) {
+            state.waiters.wake(result);
+            state
+                .results
+                .get_mut(result)
+                .and_then(Entry::stored_mut)
+                .into_iter()
+                .for_each(|it| it.is_hedged = false);
+        }
+        ending::end_run(state, seq, RunEnd::Failed(Stop::IfQueued), services);
+    }
 }
 
 /// What it would take to run the task, with the ancestors that it would need and that are not running already.
@@ -156,7 +204,7 @@ fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> 
     // Each with the time of the tasks that come after it, one upon another.
     let (mut needed, mut seen) = (vec![(task, Duration::ZERO)], Set::default());
     let (mut total, mut longest, mut bypassed) = (Duration::ZERO, Duration::ZERO, Vec::new());
-    let mut may_all_race = true;
+    let mut tasks = Vec::new();
     while let Some((seq, after)) = needed.pop() {
         let task = state.tasks.get(seq).expect("a result depends on it");
         if task.run.is_some() || !seen.insert(seq) {
@@ -164,7 +212,7 @@ fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> 
         }
         let time = placement.policy.time_elsewhere(&task.template).filter(|_| seen.len() <= TASKS_LIMIT)?;
         (total, longest) = (total + time, longest.max(after + time));
-        may_all_race &= rule::has_asked_to_race(task);
+        tasks.push(seq);
         for &input in task.needed() {
             // Nobody knows what the recipes in a pack would cost.
             let entry = state.results.own(input).filter(|_| !spilled_lineage::is_pack(input.seq))?;
@@ -174,5 +222,5 @@ fn cost(state: &OwnerState, task: TaskSeq, services: &Services) -> Option<Cost> 
             }
         }
     }
-    Some(Cost { total, longest, bypassed, may_all_race })
+    Some(Cost { total, longest, bypassed, tasks })
 }

@@ -110,7 +110,7 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
     }
     // Away from its home, a call only finds that its state is lost.
     if !placement.has_rivals(id) || task.template.home.is_some() {
-        let is_confined = task.has_finished_confined && may_be_confined(task);
+        let is_confined = (task.has_finished_confined || task.is_hedged) && may_be_confined(task);
         return if is_confined { Admission::Confined } else { Admission::Ordinary };
     }
     let is_to_race = task.run.as_ref().is_some_and(|run| run.has_leave && run.is_to_race);
@@ -137,7 +137,7 @@ pub(in crate::owner) fn may_race(task: &Task) -> bool {
         && !task.is_generator()
 }
 
-/// Whether it may also run twice for a node whose link or disk is slow.
+/// Whether it has asked for that, and so needs less evidence.
 pub(in crate::owner) fn has_asked_to_race(task: &Task) -> bool {
     task.template.backup == BackupRule::IfLate && may_race(task)
 }

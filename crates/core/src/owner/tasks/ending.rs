@@ -58,6 +58,7 @@ pub(in crate::owner) fn on_ended(
     doubted::on_ended(state, &outcome);
     state.repeats.on_ended(ended.id);
     let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
+    let was_unconfinable = matches!(outcome, Outcome::Unconfinable { .. });
     let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
@@ -101,6 +102,9 @@ pub(in crate::owner) fn on_ended(
         followers::give_up(state, ended.id, services);
     }
     deferring::review(state, ended.id, services);
+    if was_unconfinable && state.tasks.task(seq).is_hedged {
+        hedging::call_off(state, services);
+    }
     state.attempts_outstanding -= 1;
     state.tasks.uncover(seq, &mut state.results, services);
 }
@@ -329,6 +333,7 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
 pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
     let task = state.tasks.task(seq);
     let (run, site, role) = (task.run.take().expect("it has a run"), task.site, task.template.role);
+    task.is_hedged = false;
     if task.is_generator() {
         streams::attempts::on_run_ended(state, seq, (&end, run.is_rebuild), services);
     }
