@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import time
 
 import psutil
@@ -99,6 +100,51 @@ def test_a_backup_that_fails_does_not_fail_its_task(cluster, trace):
     assert get(work.options(max_retries=0).remote(trace, 1, crash_if_second)) == 2
 
 
+def test_a_backup_may_call_a_server_if_its_task_has_asked_for_backups(cluster, trace):
+    def call_or_spin(run):
+        while run == 1:
+            time.sleep(0.01)
+        with socket.create_connection(address) as connection:
+            connection.sendall(b"request")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = ("localhost", server.getsockname()[1])
+        cluster.start(2)
+        get([work.remote(trace, 0) for _ in range(20)])
+        assert get(work.remote(trace, 1, call_or_spin)) == 2
+        with server.accept()[0] as connection:
+            assert connection.recv(7) == b"request"
+
+
+def test_a_straggler_finishes_the_file_that_its_backup_has_found_and_skipped(cluster, trace, tmp_path):
+    def write_unless_there(run):
+        if not (tmp_path / "rows").exists():
+            with open(tmp_path / "rows", "w") as file:
+                trace.stop_at("opened")
+                file.write("whole")
+
+    cluster.start(2)
+    get([work.remote(trace, 0) for _ in range(20)])
+    assert get(work.remote(trace, 1, write_unless_there)) == 2
+    get([work.remote(trace, 0) for _ in range(20)])
+    trace.open("opened")
+    eventually(lambda: (tmp_path / "rows").read_text() == "whole", "the straggler to finish")
+
+
+def test_a_backup_creates_no_file_that_it_could_leave_short(cluster, trace, tmp_path):
+    def create(run):
+        if run == 1:
+            backup = trace.wait_for("odd", 2).pid
+            eventually(lambda: not psutil.pid_exists(backup), "the backup's worker to end")
+        with open(tmp_path / "rows", "x") as file:
+            file.write(f"run {run}")
+
+    cluster.start(2)
+    get([work.remote(trace, 0) for _ in range(20)])
+    assert get(work.options(max_retries=0).remote(trace, 1, create)) == 2
+    assert (tmp_path / "rows").read_text() == "run 1"
+
+
 def test_a_task_with_backups_turned_off_runs_once(cluster, trace):
     cluster.start(2)
     get([work.remote(trace, 0) for _ in range(20)])
@@ -189,6 +235,7 @@ def test_a_task_leaves_a_node_on_which_every_worker_freezes(site, when):
     site.cluster.add_node(1, prefix=["env", f"PYTHONPATH={site.root / 'startup'}"])
     driver = site.start("""
         import signal
+import socket
 
         @tenure.remote(max_retries=0)
         def task():

@@ -36,6 +36,24 @@ def test_what_a_slow_node_has_started_is_done_again_once_others_are_free(cluster
     assert trace.count("never") >= 1
 
 
+def test_by_default_a_job_leaves_behind_a_node_on_which_no_task_ends(cluster, trace):
+    @tenure.remote
+    def work(number):
+        if this_node() == "n0":
+            trace.stop_at("slow")
+        time.sleep(0.02)
+        return number
+
+    cluster.start(3, cpus=2)
+    handles = [work.remote(number) for number in range(200)]
+    # The other nodes must go on showing what is usual, however long the workers take to start.
+    while tenure.wait(handles, num_returns=200, timeout=0.2)[1]:
+        tenure.wait([work.remote(0) for _ in range(4)], timeout=0.2)
+    assert get(handles) == list(range(200))
+    assert trace.count("slow") >= 2
+    trace.open("slow")
+
+
 @pytest.mark.parametrize(("backup", "most_runs"), [(False, 1), (None, 1), (True, 2)])
 def test_one_long_task_among_short_ones_runs_once_besides_its_backup(cluster, trace, backup, most_runs):
     @tenure.remote(backup=backup)

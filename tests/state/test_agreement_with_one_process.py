@@ -324,8 +324,7 @@ def test_a_task_that_appends_to_a_file_that_git_ignores_reads_the_drivers_rows_t
     assert driver.read() in ("driver task", "error"), driver.output()
 
 
-def test_a_backup_that_loses_its_race_may_leave_a_file_that_it_opened_short(site):
-    """A stated limit: the task has asked to overlap. `test_output_files.py` has the remedy."""
+def test_a_backup_cannot_leave_short_a_file_that_its_straggler_has_written(site):
     site.add_nodes(2)
     driver = site.start("""
         import pathlib
@@ -333,19 +332,23 @@ def test_a_backup_that_loses_its_race_may_leave_a_file_that_it_opened_short(site
 
         @tenure.remote(backup=True)
         def write(number):
+            if is_backup := number == 20 and (FOLDER / "begun").exists():
+                with open(FOLDER / "backup", "a") as note: print(os.getpid(), file=note)
             with open(FOLDER / f"rows{number}", "wb", buffering=0) as file:
-                if number == 20 and (FOLDER / "begun").exists():
+                if is_backup:
                     (FOLDER / "reopened").touch()
                     time.sleep(600)
                 file.write(b"rows")
             if number == 20:
+                (note := FOLDER / "backup").touch()
                 (FOLDER / "begun").touch()
-                while not (FOLDER / "reopened").exists(): time.sleep(0.01)
+                while not (pid := note.read_text().strip()): time.sleep(0.01)
+                while os.path.exists(f"/proc/{pid}") and not (FOLDER / "reopened").exists(): time.sleep(0.01)
 
         tenure.get([write.remote(number) for number in range(21)], timeout=80)
         report((FOLDER / "rows20").read_text())
         """)
-    assert driver.read() == "", driver.output()
+    assert driver.read() == "rows", driver.output()
 
 
 def test_two_attempts_within_reach_do_not_append_to_one_file(site):

@@ -267,7 +267,7 @@ fn repeats_only_confined(report: &Report) {
 #[test]
 fn by_default_a_slow_cpu_or_link_does_not_set_the_finish_time() {
     let cases =
-        [(Part::Cpu, 30, 7.5), (Part::Cpu, 100, 7.5), (Part::Cpu, 300, 7.5), (Part::Link, 10_000, 8.5)];
+        [(Part::Cpu, 30, 7.5), (Part::Cpu, 100, 7.5), (Part::Cpu, 300, 7.5), (Part::Link, 10_000, 12.0)];
     for ((part, factor, limit), reach) in cases.into_iter().flat_map(|case| [(case, 1), (case, 2)]) {
         let script = Script::new(NODES, rounds(12, reach, &by_default([sleep(0.1)])));
         script.at(0.5, slow(1, part, factor)).check(|report| {

@@ -60,7 +60,8 @@ pub(in crate::owner) fn ask(task: &mut Task, reason: Reason) -> bool {
     let is_allowed = allows(task, reason);
     let run = task.run.as_mut().expect("it has a run");
     if is_allowed && reason != Reason::Requeued {
-        (run.has_leave, run.is_to_race) = (true, matches!(reason, Reason::Late | Reason::NodeShunned));
+        run.has_leave = true;
+        run.is_to_race |= matches!(reason, Reason::Late | Reason::NodeShunned);
     }
     is_allowed
 }

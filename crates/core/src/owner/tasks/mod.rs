@@ -154,7 +154,7 @@ pub(super) struct Run {
     pub was_sent: bool,
     /// Whether [the rule](super::retries::rule) has allowed an attempt that has yet to be sent.
     pub has_leave: bool,
-    /// Whether that attempt is to race one that is slow.
+    /// Whether its next attempts are to race one that is slow, or is on a shunned node.
     pub is_to_race: bool,
     /// Whether it is among the runnable tasks because the owner of a borrowed input has answered.
     pub is_woken_by_answer: bool,

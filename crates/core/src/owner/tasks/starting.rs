@@ -431,6 +431,7 @@ pub(in crate::owner) fn place_backup(
     } else {
         Backup::Due { from: services.cx.now + HICCUP }
     };
+    state.tasks.run(seq).is_to_race = false;
     services.placement.policy.set_backup(straggler, backup);
 }
 
