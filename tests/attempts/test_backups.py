@@ -235,7 +235,6 @@ def test_a_task_leaves_a_node_on_which_every_worker_freezes(site, when):
     site.cluster.add_node(1, prefix=["env", f"PYTHONPATH={site.root / 'startup'}"])
     driver = site.start("""
         import signal
-import socket
 
         @tenure.remote(max_retries=0)
         def task():

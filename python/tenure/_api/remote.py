@@ -445,8 +445,8 @@ def remote(function: Callable[..., object] | None = None, /, **options: object) 
         verify: Whether a rebuilt result must equal the one that was handed out (`True`).
         keep: With `True` each result has a second copy before it is ready. With `False` you vouch that a
             rebuild gives the same value. By default, results that might be rebuilt differently are kept.
-        backup: With `True`, a second attempt races one that runs far longer than is usual for it. By
-            default only an attempt that hangs is stopped and started again, and with `False` none is.
+        backup: By default a confined second attempt races one that is late on a slow node, and one that
+            hangs is started again. With `True` the race may start on any node. `False` turns both off.
         timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.
         max_calls: A worker exits after this many calls of it. 0 is no limit, the default without `num_gpus`.
         runtime_env: `{"env_vars": {...}}`, for it and the tasks that it submits.

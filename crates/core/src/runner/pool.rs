@@ -388,8 +388,8 @@ mod tests {
         let process = pool.spawn(SlotId { submitter: NodeId(1), attempt: AttemptId(1) }, &grouped, &mut cx);
         pool.set_state(process, State::Idle, at_ms(0));
         assert_eq!(pool.surplus(at_ms(3_600_000), |_| false), []);
-        assert_eq!(pool.take_idle(&ordinary, false, at_ms(0)), None);
-        assert_eq!(pool.take_idle(&grouped, false, at_ms(0)), Some(process));
+        assert_eq!(pool.take_idle(&ordinary, None, at_ms(0)), None);
+        assert_eq!(pool.take_idle(&grouped, None, at_ms(0)), Some(process));
     }
 
     #[test]
