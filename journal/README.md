@@ -21,6 +21,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [confined-attempts](confined-attempts.md) | The kernel ends an attempt at its lease, and confines one that overlaps. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [orphans](orphans.md) | The driver decides whether the children of a lost submitter run. When a first attempt that only waits is stopped. |
+| [stragglers](stragglers.md) | Backups and hedges are confined, and so are on by default. |
+| [cost-of-a-fault](cost-of-a-fault.md) | What one lost node costs the main job, and how that was cut. |
 | [seeds-and-exemptions](seeds-and-exemptions.md) | What nine failing seeds showed, and how four of the oracle's exemptions were tightened. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |

@@ -56,3 +56,4 @@ that the sound first attempt has created, so one short pause would have failed e
 |---|---|---|
 | The oracle's `ChildLeftRunning` | It excused a child whose parent's submitter was lost. | That excuse is gone. |
 | `…_although_its_first_hangs[polls-lasts]` and `…_after_its_second_attempt_has_raised[polls]` | Expected failures that were not strict, with waits of 20 and 15 s. | They must pass, within the 70 s of the `hangs` cases beside them. The `works` case forbids a stop before 12 s, so 15 s left no room. |
+| The model's property "no gap is seen" | No read fails unless an owner has died. The search of `--faults stall childs-file` broke it after 1.3 million states: a confined loser read its cancelled child, as the design intends. | It allows that one error, in a confined worker, once the driver has read all its values. |
