@@ -123,6 +123,7 @@ fn member() -> Member {
         resources: resources(),
         store_bytes: 9,
         platform: Default::default(),
+        site: Default::default(),
     };
     Member { peer: peer(), profile: Some(Arc::new(profile)), verdict: Some(Verdict::Silent) }
 }

@@ -226,6 +226,9 @@ pub(crate) struct Node {
     /// The port to listen on [default: any free one]
     #[arg(long)]
     pub(crate) port: Option<u16>,
+    /// The data centre or zone that this machine is in [default: none]
+    #[arg(long, value_name = "NAME", env = "TENURE_SITE")]
+    pub(crate) site: Option<String>,
     /// Where to spill results [default: a temporary folder]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,

@@ -72,6 +72,7 @@ pub(crate) fn node(
     let options = || NodeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(0),
+        site: arguments.site.clone().unwrap_or_default(),
         dir: arguments.dir.clone(),
         cpus: arguments.cpus,
         resources: resources.clone(),

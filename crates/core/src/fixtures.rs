@@ -17,6 +17,7 @@ pub(crate) fn profile(cpus: u64) -> Arc<Profile> {
         started: Default::default(),
         has_driver: false,
         platform: Default::default(),
+        site: Default::default(),
         store_bytes: 1 << 20,
     })
 }

@@ -32,14 +32,16 @@ impl Services {
         if let Answer::Stored(location) = &mut answer {
             let is_shunned = |node| self.placement.policy.is_shunned(node);
             if location.hops == 0 {
-                location.sources.sort_by_key(|&source| is_shunned(source));
+                location
+                    .sources
+                    .sort_by_key(|&source| (is_shunned(source), !self.cx.share_a_site(source, reader)));
             }
-            let Context { me, now, roster, suspicion, .. } = &self.cx;
+            let Context { me, my_site, now, roster, suspicion, .. } = &self.cx;
             self.trees.route(
                 location,
                 reader,
                 is_shunned,
-                ClusterView { me: me.node, now: *now, roster, suspicion },
+                ClusterView { me: me.node, my_site, now: *now, roster, suspicion },
             );
         }
         answer

@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub excluded: Vec<ExclusionStatus>,
     pub address: SocketAddr,
     pub hostname: String,
+    /// It is empty unless the node was given one.
+    pub site: String,
     pub pid: u32,
     pub has_driver: bool,
     pub platform: String,
@@ -138,6 +140,7 @@ impl NodeStatus {
             excluded: Vec::new(),
             address: member.peer.address,
             hostname: profile.hostname.clone(),
+            site: profile.site.to_string(),
             pid: profile.pid,
             has_driver: profile.has_driver,
             platform: profile.platform.0.clone(),
@@ -180,6 +183,15 @@ impl fmt::Display for Status {
             ByteSize(total(|node| node.store_bytes)),
             ByteSize(total(|node| node.store_capacity_bytes)),
         )?;
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        for &node in alive.iter().filter(|node| !node.site.is_empty()) {
+            sites.entry(node.site.escape_default().to_string()).or_default().push(node);
+        }
+        for (site, nodes) in sites {
+            let used = Amount(words::total(nodes.iter().map(|node| node.cpus_in_use.0)));
+            let cpus = Amount(words::total(nodes.iter().map(|node| node.cpus.0)));
+            write!(f, "\nSite {site}: {} alive; {used} of {cpus} CPUs in use", nodes.len())?;
+        }
         for node in alive {
             node.excluded
                 .iter()

@@ -260,6 +260,7 @@ impl Scenario {
             started: Moment::default(),
             has_driver,
             platform: Default::default(),
+            site: Default::default(),
             resources,
             store_bytes: 1 << 20,
         }

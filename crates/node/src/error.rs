@@ -16,6 +16,10 @@ pub enum StartError {
     HiddenGpus { offered: f64, allowed: usize },
     #[error("a store cannot have {bytes} bytes; give a size from 1 to {limit}")]
     StoreSize { bytes: u64, limit: u64 },
+    #[error(
+        "a site cannot be called {0:?}; give --site or TENURE_SITE up to 63 letters, digits, '-', '_' and '.'"
+    )]
+    Site(String),
     #[error("cannot use {} as the node's folder: {source}; name another with --dir or TMPDIR", path.display())]
     Folder { path: PathBuf, source: io::Error },
     #[error("cannot make the store: {0}; it takes address space but no memory, so lift `ulimit -v` and `-f`")]

@@ -29,6 +29,8 @@ pub struct NodeOptions {
     pub host: Option<IpAddr>,
     /// 0 is any free port.
     pub port: u16,
+    /// The data centre or zone that it is in. By default it is empty.
+    pub site: String,
     /// By default a new folder in the temporary one.
     pub dir: Option<PathBuf>,
     /// By default as many as this process may use. A node with none, and no other resources, runs no tasks.
@@ -63,6 +65,7 @@ impl NodeOptions {
             platform: Platform::default(),
             host: None,
             port: 0,
+            site: String::new(),
             dir: None,
             cpus: None,
             resources: BTreeMap::new(),
@@ -82,6 +85,10 @@ impl NodeOptions {
         if !(1..=STORE_LIMIT_BYTES).contains(&store_bytes) {
             return Err(StartError::StoreSize { bytes: store_bytes, limit: STORE_LIMIT_BYTES });
         }
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.".contains(it);
+        if self.site.len() > tenure_core::SITE_NAME_LIMIT || !self.site.chars().all(is_plain) {
+            return Err(StartError::Site(self.site.clone()));
+        }
         Ok(Profile {
             hostname: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             pid: std::process::id(),
@@ -91,6 +98,7 @@ impl NodeOptions {
             resources: self.offer(memory_bytes.saturating_sub(store_bytes))?,
             store_bytes,
             platform: self.platform.clone(),
+            site: self.site.as_str().into(),
         })
     }
 

@@ -83,6 +83,7 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         resources: options.resources.into_iter().collect(),
         store_bytes: options.store_bytes,
         program: name.clone(),
+        site: variable("TENURE_SITE").unwrap_or_default(),
         id_prefix: variable("TENURE_SUBMISSION").and_then(|id| u64::from_str_radix(&id, 16).ok()),
         platform: if cpus == Some(0.0) { Platform::default() } else { platform(py)? },
         head_patience: Some(HEAD_PATIENCE),
@@ -91,9 +92,10 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
         ..NodeOptions::new(heads.clone(), credentials.clone(), interpreter(py)?)
     })
     .map_err(|error| match error {
-        StartError::Amount { .. } | StartError::HiddenGpus { .. } | StartError::StoreSize { .. } => {
-            PyValueError::new_err(error.to_string())
-        }
+        StartError::Amount { .. }
+        | StartError::HiddenGpus { .. }
+        | StartError::StoreSize { .. }
+        | StartError::Site(_) => PyValueError::new_err(error.to_string()),
         StartError::Bind(tenure_link::BindError::NoRoute { .. }) => could_not_connect(error),
         _ => could_not_start(error),
     })?;

@@ -25,6 +25,7 @@ pub(crate) struct Roster {
     /// The latest of the forgotten that may yet join again, oldest first.
     forgotten: VecDeque<(NodeId, Option<Arc<Profile>>)>,
     horizon: Horizon,
+    has_sites: bool,
 }
 
 /// What a line of news changed.
@@ -97,6 +98,7 @@ impl Roster {
         } else if joined {
             self.rejoined.record(node);
         }
+        self.has_sites |= news.profile.as_ref().is_some_and(|it| !it.site.is_empty());
         self.long_dead.remove(&node);
         self.members.insert(node, news);
         Some(Change { died, joined })
@@ -168,6 +170,16 @@ impl Roster {
 
     pub fn get(&self, node: NodeId) -> Option<&Member> {
         self.members.get(&node)
+    }
+
+    /// It is empty if the node has named none, or is not known.
+    pub fn site_of(&self, node: NodeId) -> Arc<str> {
+        self.get(node).and_then(|line| line.profile.as_ref()).map(|it| it.site.clone()).unwrap_or_default()
+    }
+
+    /// Whether any member has ever named its site.
+    pub fn has_sites(&self) -> bool {
+        self.has_sites
     }
 
     /// The live incarnation, if one is known.

@@ -20,13 +20,15 @@ use crate::policy::{
     Watched,
 };
 use crate::{
-    Attempt, AttemptId, Defined, Definition, Effect, Map, Message, NodeId, Outcome, OwnerId, ProcessId,
+    Attempt, AttemptId, Defined, Definition, Echo, Effect, Map, Message, NodeId, Outcome, OwnerId, ProcessId,
     Profile, RunState, Set, Sizes, Stop, Symptom, TaskId, Template, Time, ToHead, Warning, WorkerGroup,
 };
 use guardian::Guardian;
 use rivals::Rivals;
 use supervised::Supervised;
 use sweeps::Sweeps;
+
+const ECHO_REPEATS: u8 = 3;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
@@ -86,6 +88,9 @@ impl Placement {
             let demand = self.policy.on_lane_started(node, template, cx.now);
             lanes.start(attempt.id, attempt.task, template.clone(), demand);
         }
+        if !self.defined.contains_key(&node) && !cx.roster.site_of(node).is_empty() {
+            cx.send(node, Message::Echo(Echo { sent_us: cx.now.micros, repeats: ECHO_REPEATS }));
+        }
         let definition = self.defined.entry(node).or_default().add(template);
         if definition != Definition::Known {
             if definition == Definition::NewAfterForgetting {
@@ -100,6 +105,15 @@ impl Placement {
             self.on_sent_confined(node, (attempt.task, attempt.id));
         }
         cx.send(node, Message::Run(attempt));
+    }
+
+    pub fn on_echoed(&mut self, node: NodeId, Echo { sent_us, repeats }: Echo, cx: &mut Context) {
+        if repeats < ECHO_REPEATS {
+            self.policy.on_round_trip(node, cx.now - Time { micros: sent_us });
+        }
+        if let Some(repeats) = repeats.min(ECHO_REPEATS).checked_sub(1) {
+            cx.send(node, Message::Echo(Echo { sent_us: cx.now.micros, repeats }));
+        }
     }
 
     /// Tells every node that may have some of the group's workers.

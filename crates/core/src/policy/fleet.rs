@@ -20,12 +20,15 @@ use super::pools::Pools;
 use super::runner_state::{Request, RunnerState, Standing, Totals};
 use crate::{Blob, ClaimId, Exclusion, JobId, NodeId, Profile, Resources, Template, Time, UNIT};
 
+const TRIED_IN_EACH_SITE: usize = 8;
+
 const PASS_OVER_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Fleet {
     me: NodeId,
     nodes: BTreeMap<NodeId, RunnerState>,
+    by_site: BTreeMap<Arc<str>, BTreeSet<NodeId>>,
     /// Those whose health has any finding.
     with_findings: BTreeSet<NodeId>,
     /// Those that the drivers have yet to be told of.
@@ -65,6 +68,7 @@ impl Fleet {
         Self {
             me,
             nodes: BTreeMap::new(),
+            by_site: BTreeMap::new(),
             passed_over: BTreeMap::new(),
             with_findings: BTreeSet::new(),
             new_exclusions: Vec::new(),
@@ -82,6 +86,7 @@ impl Fleet {
         if !profile.resources.runs_tasks() || self.nodes.contains_key(&node) {
             return;
         }
+        self.by_site.entry(profile.site.clone()).or_default().insert(node);
         self.pools.add(node, &profile.resources);
         let runner = RunnerState::new(node, profile.clone(), preference(self.me, node), is_suspect);
         self.totals.replace(Totals::default(), runner.totals());
@@ -96,6 +101,13 @@ impl Fleet {
         self.with_findings.remove(&node);
         self.leaving.remove(&node);
         self.return_borrowed(node);
+        if self
+            .by_site
+            .get_mut(&runner.profile.site)
+            .is_some_and(|nodes| nodes.remove(&node) && nodes.is_empty())
+        {
+            self.by_site.remove(&runner.profile.site);
+        }
         self.pools.remove(node, &runner.profile.resources);
     }
 
@@ -193,6 +205,7 @@ impl Fleet {
     }
 
     /// The nodes outside the job's scope that fit these needs and are not known to be busy, in this node's own order.
+    /// Those in the sites that the job is using come first.
     pub fn candidates(&self, claim: &ClaimId, needs: &Resources) -> Vec<NodeId> {
         let is_candidate = |runner: &RunnerState| {
             runner.is_well_for(claim.job)
@@ -202,7 +215,10 @@ impl Fleet {
         };
         let mut nodes: Vec<_> =
             self.nodes.iter().filter(|(_, runner)| is_candidate(runner)).map(|(&node, _)| node).collect();
-        nodes.sort_by_cached_key(|node| self.nodes[node].preference);
+        let sites: BTreeSet<_> = self.ranked(claim).map(|(_, runner)| &runner.profile.site).collect();
+        nodes.sort_by_cached_key(|node| {
+            (!sites.contains(&self.nodes[node].profile.site), self.nodes[node].preference)
+        });
         nodes
     }
 
@@ -515,6 +531,21 @@ impl Fleet {
     pub fn round_from(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
         let later = self.nodes.range((Bound::Excluded(last), Bound::Unbounded));
         later.chain(self.nodes.range(..=last)).map(|(&node, _)| node)
+    }
+
+    pub fn has_several_sites(&self) -> bool {
+        self.by_site.len() > 1
+    }
+
+    pub fn outside_site(&self, site: &str, start: NodeId) -> impl Iterator<Item = NodeId> {
+        // Each site turns to the next, so that one does not take the copies of all the others.
+        let later = self.by_site.range::<str, _>((Bound::Excluded(site), Bound::Unbounded));
+        let others = later.chain(self.by_site.range::<str, _>((Bound::Unbounded, Bound::Excluded(site))));
+        others
+            .flat_map(move |(_, nodes)| {
+                nodes.range(start..).chain(nodes.range(..start)).take(TRIED_IN_EACH_SITE)
+            })
+            .copied()
     }
 
     pub fn note_turn(&mut self, node: NodeId) {

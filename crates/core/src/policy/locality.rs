@@ -27,6 +27,9 @@ const PATIENCE_IN_TASKS: u32 = 3;
 const PATIENCE_FOR_EACH: Duration = Duration::from_millis(50);
 const MOST_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A byte that crosses between sites counts for this many. A transfer there spends most of its time in TCP's slow start.
+const COST_BETWEEN_SITES: u64 = 64;
+
 /// Nobody steals from a queue that is newer than this, since the driver may be about to submit other work. A theft that
 /// is not worth making is looked at again after the same time.
 const THEFT_DELAY: Duration = Duration::from_millis(5);
@@ -78,8 +81,9 @@ impl Locality {
             let runner = fleet.runner(node)?;
             let saved = missing_on(best).filter(|part| expected.is_on(part, node));
             let saved_bytes = saved.map(|(part, _)| part.bytes).sum::<u64>();
-            let is_worth_a_wait =
-                saved_bytes >= least_worth_a_wait(runner, kind) && cost <= cost_on_best - cost_on_best / 4;
+            let is_worth_a_wait = saved_bytes.saturating_mul(cost_of_a_byte(node, best, fleet))
+                >= least_worth_a_wait(runner, kind)
+                && cost <= cost_on_best - cost_on_best / 4;
             let may_use = saved_bytes >= WORTH_LEAVING_FOR_BYTES || fleet.is_in_scope(node, kind.request);
             let queued = self.queues.get(kind.id, node).map_or(0, NodeQueue::len);
             let advice = if may_wait && is_worth_a_wait && can_be_waited_for(runner, kind, queued + 1, now) {
@@ -135,7 +139,10 @@ impl Locality {
         let first = queue.best_to_steal();
         let is_on_thief = |result| has_copy(result, thief) || self.queues.expected.contains(result, thief);
         let missing = first.parts().iter().filter(|part| !is_on_thief(part.result));
-        let moving_takes = time_to_move(missing.map(|part| part.bytes).sum()).min(MOST_PATIENCE);
+        let missing_bytes: u64 = missing.map(|part| part.bytes).sum();
+        let moving_takes =
+            time_to_move(missing_bytes.saturating_mul(cost_of_a_byte(runner.node, thief, fleet)))
+                .min(MOST_PATIENCE);
         // Its tasks take at least as long as it has had no room.
         let each = kind.runs_for.unwrap_or_default().max(now - runner.last_sent);
         let rounds = (queue.len() as u64 * cpu + runner.excess()).div_ceil(runner.share());
@@ -144,6 +151,11 @@ impl Locality {
         let fair_share = class.len().div_ceil(fleet.nodes_in_scope(kind.id.job).max(1));
         is_worth_it.then(|| (runner.node, first.clone(), fair_share.min(queue.len().div_ceil(2))))
     }
+}
+
+fn cost_of_a_byte(from: NodeId, to: NodeId, fleet: &Fleet) -> u64 {
+    let site_of = |node| fleet.runner(node).map(|runner| &runner.profile.site);
+    if fleet.has_several_sites() && site_of(from) != site_of(to) { COST_BETWEEN_SITES } else { 1 }
 }
 
 fn least_worth_a_wait(runner: &RunnerState, kind: Kind) -> u64 {

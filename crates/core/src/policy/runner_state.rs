@@ -15,6 +15,12 @@ use crate::{ClaimId, JobId, Load, NodeId, Profile, Resources, Time, UNIT};
 /// Windows that differ by less than about a sixteenth count as equally full.
 const FILL_BITS: u32 = 5;
 
+/// A longer one is taken for a stall.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// A lane takes a worker at least this long, whatever its tasks do.
+const SHORTEST_LANE_US: u64 = 50;
+
 /// This node's standing with one runner.
 #[derive(Clone, Debug)]
 pub(super) struct RunnerState {
@@ -49,6 +55,8 @@ pub(super) struct RunnerState {
     pub is_warm: bool,
     /// Among nodes that are otherwise equal, the lowest is used first.
     pub preference: u64,
+    /// The shortest that has been measured. It is measured only for a node in a named site.
+    round_trip_us: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,6 +87,8 @@ pub(super) struct Request<'a> {
     pub inherits_resources: bool,
     /// How many lanes may queue behind each CPU, in sixteenths.
     pub backlog_16ths: u64,
+    /// How long each runs. If it is given, a distant node is also sent what it can run in a round trip.
+    pub lane_us: Option<u64>,
 }
 
 /// Amounts of CPU, for one node or summed over many.
@@ -105,6 +115,7 @@ impl<'a> Request<'a> {
             store_bytes: 0,
             inherits_resources: false,
             backlog_16ths: 0,
+            lane_us: None,
         }
     }
 }
@@ -130,6 +141,7 @@ impl RunnerState {
             allocated: 0,
             is_warm: false,
             preference,
+            round_trip_us: None,
         }
     }
 
@@ -277,13 +289,26 @@ impl RunnerState {
         let backlog = if self.has_no_backlog() || request.needs.cpu < request.needs.weight() {
             0
         } else {
-            share * request.backlog_16ths / 16
+            share * request.backlog_16ths / 16 + self.in_flight(share, request)
         };
         let can_backfill = (1..=self.backfill()).contains(&request.needs.cpu);
         // Such a task can start though every CPU is busy. Any lane that is blocked may be one of its kind.
         let unblocked = self.cpuless_lanes.saturating_sub(self.load.blocked / Resources::default().weight());
         let needs_no_cpu = request.needs.cpu == 0 && unblocked < self.cpus().div_ceil(UNIT);
         self.active() < share + backlog || can_backfill || needs_no_cpu
+    }
+
+    pub fn on_round_trip(&mut self, took: Duration) {
+        let took_us = took.min(LONGEST_ROUND_TRIP).as_micros() as u32;
+        self.round_trip_us = Some(self.round_trip_us.map_or(took_us, |least| least.min(took_us)));
+    }
+
+    /// How much work must be on its way there, or its outcomes on their way back, to keep this share busy.
+    fn in_flight(&self, share: u64, request: Request) -> u64 {
+        let times = self.round_trip_us.zip(request.lane_us);
+        times.map_or(0, |(round_trip_us, lane_us)| {
+            share * u64::from(round_trip_us) / lane_us.max(SHORTEST_LANE_US)
+        })
     }
 
     pub fn takes(&self, request: Request) -> bool {

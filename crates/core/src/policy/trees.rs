@@ -2,7 +2,7 @@
 //!
 //! Each node that is sent to fetch it is also named, to a few who come later, as their first source. It
 //! [forwards](crate::store) the bytes as they arrive, so the value flows down a tree in little more than the
-//! time of [`FAN_OUT`] transfers. It crosses to each machine once.
+//! time of [`FAN_OUT`] transfers. It crosses to each site once, and to each machine once.
 //!
 //! A tree mends itself, with no message. If a relay fails, its eldest reader takes its place, and the others read
 //! from that one. So each reader is named its relay, then that relay's elder readers, then the relay's own sources.
@@ -11,6 +11,7 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -36,10 +37,14 @@ pub(crate) struct Trees {
     by_copy: Map<CopyId, Tree>,
 }
 
+/// A node's site and its machine.
+type Place = (Arc<str>, IpAddr);
+
 /// What a node knows of the others.
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterView<'a> {
     pub me: NodeId,
+    pub my_site: &'a Arc<str>,
     pub now: Time,
     pub roster: &'a Roster,
     pub suspicion: &'a Suspicion,
@@ -49,7 +54,9 @@ pub(crate) struct ClusterView<'a> {
 struct Tree {
     /// `None` for those that had a finished copy when they joined.
     members: Map<NodeId, Option<Way>>,
-    remote: Openings,
+    /// For readers in a site that has no copy, on a machine that has none, and on one that has.
+    abroad: Openings,
+    remote: Map<Arc<str>, Openings>,
     local: Map<IpAddr, Openings>,
     ends: Time,
 }
@@ -101,24 +108,24 @@ impl Trees {
         if location.sources.is_empty() || location.sources.contains(&reader) {
             return;
         }
-        let machine_of = |node| {
+        let place_of = |node| {
             if node == cluster.me {
-                Some(self.my_machine)
+                Some((cluster.my_site.clone(), self.my_machine))
             } else {
-                Some(cluster.roster.peer(node)?.address.ip())
+                Some((cluster.roster.site_of(node), cluster.roster.peer(node)?.address.ip()))
             }
         };
-        let Some(machine) = machine_of(reader) else { return };
+        let Some(place) = place_of(reader) else { return };
         let tree = self.by_copy.entry(location.copy).or_default();
         if !tree.members.contains_key(&reader) {
             for &root in &location.sources {
-                if let Some(machine) = machine_of(root).filter(|_| !tree.members.contains_key(&root)) {
-                    tree.add(root, machine, None);
+                if let Some(place) = place_of(root).filter(|_| !tree.members.contains_key(&root)) {
+                    tree.add(root, place, None);
                 }
             }
             let is_fit =
                 |node| !is_slow(node) && !cluster.suspicion.is_suspect(node) && !cluster.roster.is_dead(node);
-            tree.join(reader, machine, is_fit);
+            tree.join(reader, place, is_fit);
             tree.ends = cluster.now + LINGER + Duration::from_micros(location.size / LINGER_BYTES_PER_US);
         }
         let Some(Way { sources, hops }) = &tree.members[&reader] else { return };
@@ -142,21 +149,26 @@ impl Trees {
 }
 
 impl Tree {
-    fn join(&mut self, reader: NodeId, machine: IpAddr, is_fit: impl Fn(NodeId) -> bool) {
+    fn join(&mut self, reader: NodeId, (site, machine): Place, is_fit: impl Fn(NodeId) -> bool) {
+        let is_first_of_site = !self.remote.contains_key(&site);
         let near = self.local.get_mut(&machine).and_then(|openings| openings.first(&is_fit));
-        let way = near.or_else(|| self.remote.first(&is_fit)).map(|opening| {
+        let near = near.or_else(|| self.remote.get_mut(&site)?.first(&is_fit));
+        let way = near.or_else(|| self.abroad.first(&is_fit).filter(|_| is_first_of_site)).map(|opening| {
             let way = opening.way(self.members[&opening.source].as_ref());
             opening.readers.push(reader);
             way
         });
-        self.add(reader, machine, Some(way.unwrap_or_default()));
+        self.add(reader, (site, machine), Some(way.unwrap_or_default()));
     }
 
-    fn add(&mut self, node: NodeId, machine: IpAddr, way: Option<Way>) {
+    fn add(&mut self, node: NodeId, (site, machine): Place, way: Option<Way>) {
         let is_finished = way.is_none();
         self.members.insert(node, way);
+        if !self.remote.contains_key(&site) {
+            self.abroad.add(node, is_finished, FAN_OUT);
+        }
         if !self.local.contains_key(&machine) {
-            self.remote.add(node, is_finished, FAN_OUT);
+            self.remote.entry(site).or_default().add(node, is_finished, FAN_OUT);
         }
         self.local.entry(machine).or_default().add(node, is_finished, LOCAL_FAN_OUT);
     }

@@ -19,6 +19,8 @@ pub const CPU_LIMIT: u64 = 1 << 16;
 pub const AMOUNT_LIMIT: u64 = 1 << 44;
 /// The most inputs of one task. With every one inline, its message still fits in a batch.
 pub const INPUTS_LIMIT: usize = 1 << 20;
+/// The most bytes in the name of a site.
+pub const SITE_NAME_LIMIT: usize = 63;
 const RETURNS_LIMIT: u32 = 1 << 20;
 /// The most CPU, in [`UNIT`]s, that a job may ask for or be given. It is over three million CPUs.
 pub(crate) const SHARE_LIMIT: u64 = 1 << 35;
@@ -172,7 +174,9 @@ fn check_shares<'a>(mut shares: impl Iterator<Item = &'a u64>) -> Result<(), Vio
 impl Member {
     pub(crate) fn check_limits(&self) -> Result<(), Violation> {
         Horizon::check_number(Horizon::LIMIT, self.peer.incarnation.number)?;
-        self.profile.iter().try_for_each(|profile| profile.resources.check_limits())
+        let Some(profile) = &self.profile else { return Ok(()) };
+        require(profile.site.len() <= SITE_NAME_LIMIT, "too long a name for a site")?;
+        profile.resources.check_limits()
     }
 }
 

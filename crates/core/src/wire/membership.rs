@@ -31,6 +31,8 @@ pub struct Profile {
     pub resources: Resources,
     pub store_bytes: u64,
     pub platform: Platform,
+    /// The data centre or zone that it is in. It is empty if that has not been named.
+    pub site: Arc<str>,
 }
 
 impl Profile {

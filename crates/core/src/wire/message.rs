@@ -188,6 +188,9 @@ pub enum Message {
     Rejoined(Vec<Peer>),
     Ping,
     Pong,
+    /// Measures the round trip to a node in some site. It is answered at once by `Echoed`.
+    Echo(Echo),
+    Echoed(Echo),
     /// A ping on the head's behalf. Answered by `ProbeAck`, which is passed on to the head.
     Probe(ProbeStamp),
     ProbeAck(ProbeStamp),
@@ -249,6 +252,14 @@ pub enum Message {
     Hint(HintMessage),
     Stream(crate::StreamMessage),
     Actor(crate::ActorMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Echo {
+    /// On the sender's clock.
+    pub sent_us: u64,
+    /// How many more are to follow it. The first does not count, since it may have waited for a connection.
+    pub repeats: u8,
 }
 
 /// What is to become of all the tasks that descend from an attempt.

@@ -76,6 +76,7 @@ impl Machine {
             resources: plan.resources.clone(),
             store_bytes: plan.store_bytes,
             platform: plan.platform.describe(),
+            site: Default::default(),
         };
         let recipe_budget_bytes = plan.recipe_budget_bytes;
         let clock_offset = Duration::from_secs(env.rng.u64(..3) * 50_000);

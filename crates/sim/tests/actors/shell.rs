@@ -64,6 +64,7 @@ impl World {
             started,
             has_driver,
             platform,
+            site: Default::default(),
             resources,
             store_bytes: 1 << 24,
         };

@@ -38,6 +38,7 @@ impl Machine {
             started,
             has_driver: false,
             platform: Default::default(),
+            site: Default::default(),
             resources,
             store_bytes: 1 << 20,
         };

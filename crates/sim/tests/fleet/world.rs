@@ -126,6 +126,7 @@ impl<P: Program> World<P> {
             started: Moment::default(),
             has_driver,
             platform: Default::default(),
+            site: Default::default(),
             resources,
             store_bytes: STORE_BYTES,
         };

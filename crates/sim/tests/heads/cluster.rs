@@ -84,6 +84,7 @@ impl Cluster {
             started: Moment::default(),
             has_driver,
             platform: Default::default(),
+            site: Default::default(),
             resources,
             store_bytes: 1 << 20,
         };

@@ -18,6 +18,7 @@ fn hello(number: u64) -> ToHead {
         started: Moment::default(),
         has_driver: number != RUNNER,
         platform: Default::default(),
+        site: Default::default(),
         resources: Resources { cpu: if number == RUNNER { 4 * UNIT } else { 0 }, named: Default::default() },
         store_bytes: 1,
     };

@@ -92,6 +92,7 @@ impl World {
             started: Moment::default(),
             has_driver: cpus == 0,
             platform: Default::default(),
+            site: Default::default(),
             resources: Resources::cpus(cpus),
             store_bytes,
         };

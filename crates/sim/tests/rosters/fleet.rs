@@ -195,6 +195,7 @@ impl Machine {
             started: Moment::default(),
             has_driver: false,
             platform: Default::default(),
+            site: Default::default(),
             resources: Resources::cpus(8),
             store_bytes: 1 << 30,
         };

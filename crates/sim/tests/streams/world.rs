@@ -160,6 +160,7 @@ impl World {
             started: Moment::default(),
             has_driver: id == DRIVER.node,
             platform: Default::default(),
+            site: Default::default(),
             resources: Resources::cpus(if id == DRIVER.node { 0 } else { rng.u64(1..3) }),
             store_bytes: 1 << 24,
         };

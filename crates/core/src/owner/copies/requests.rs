@@ -72,7 +72,7 @@ pub(super) struct Candidate {
     pub is_apart: bool,
 }
 
-/// A node that could take a copy of the value. It is on another machine than `apart_from`, if there is such a node.
+/// A node that could take a copy of the value. It is in another site than `apart_from`, or else on another machine, if there is such a node.
 pub(super) fn choose(
     state: &OwnerState,
     seq: Seq,
@@ -92,10 +92,21 @@ pub(super) fn choose(
     let scope = template.into_iter().flat_map(|it| policy.scope_after(start, it).take(CANDIDATES));
     let ring = scope.chain(policy.fleet_after(start).take(CANDIDATES));
     let others = ring.filter(|&node| search == Search::InTurn || policy.is_well(node));
-    let fit = holders.chain(next_in_turn).chain(others).filter(|&node| {
+    let is_fit = |&node: &NodeId| {
         let is_in_reach = node == cx.me.node || is_in_reach(node, cx);
         is_in_reach && !placement.is_draining(node) && !is_excluded(node)
-    });
+    };
+    // Later tries go round the whole fleet, since the other sites may be the ones that have no room.
+    if let Some(other) = apart_from.filter(|_| cx.roster.has_sites() && search == Search::Neighbours) {
+        let site = cx.site_of(other);
+        let abroad = policy.outside_site(&site, start).filter(|&node| policy.is_well(node));
+        // A node in no named site may be anywhere.
+        let is_abroad = |node: &NodeId| ![&site, ""].contains(&&*cx.site_of(*node));
+        if let Some(node) = holders.clone().chain(abroad).filter(is_abroad).find(is_fit) {
+            return Some(Candidate { node, is_apart: true });
+        }
+    }
+    let fit = holders.chain(next_in_turn).chain(others).filter(is_fit);
     first_apart(fit, |node| apart_from.is_none_or(|other| !share_a_machine(node, other, cx)))
 }
 

@@ -88,6 +88,22 @@ impl Results {
         })
     }
 
+    /// A location names only a few of a popular value's copies. This adds one in the reader's site, if there is any.
+    pub fn add_source_near(&self, reader: NodeId, location: &mut Location, cx: &mut Context) {
+        if location.sources.iter().any(|&source| cx.share_a_site(source, reader)) {
+            return;
+        }
+        let Some(stored) = self.get(location.copy.result.seq).and_then(|entry| entry.stored()) else {
+            return;
+        };
+        let is_near = |node: &NodeId| cx.share_a_site(*node, reader) && stored.is_readable_on(*node, cx);
+        if let Some(near) = stored.copies.iter().copied().rfind(is_near) {
+            location.sources.truncate(SOURCES - 1);
+            location.sources.insert(0, near);
+            cx.expect(near);
+        }
+    }
+
     /// Replaces the value, freeing any copies of the old one.
     pub fn set(&mut self, seq: Seq, value: Value, cx: &mut Context) {
         self.free_copies(seq, |_| true, cx);

@@ -627,7 +627,8 @@ pub(in crate::owner) fn inputs_for(
             Some(&Entry { retains, .. }) => {
                 let mut answer = state.results.answer(input.seq, Need::Value, &mut services.cx);
                 if let Some(Answer::Stored(location)) = &mut answer {
-                    services.hubs.route(location, retains as usize, node, |hub| {
+                    state.results.add_source_near(node, location, &mut services.cx);
+                    services.hubs.route(location, retains as usize, node, &services.cx.roster, |hub| {
                         services.placement.policy.is_well(hub)
                     });
                 }

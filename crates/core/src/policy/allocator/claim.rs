@@ -1,6 +1,7 @@
 //! One job's standing in one pool: what it should have, what it has, and so whether it takes or gives.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::max_min::Ask;
 use crate::{JobTerms, NodeId};
@@ -20,6 +21,8 @@ pub(super) struct Claim {
     pub limit: u64,
     /// What it should have.
     pub target: u64,
+    /// The part of that which is only for its demand to grow into.
+    pub headroom: u64,
     /// What it would have if no job had long tasks.
     pub deserved: u64,
     /// Whether its long tasks leave some of its fair share unused, or that share is all that it asks for.
@@ -32,6 +35,7 @@ pub(super) struct Claim {
     pub awaited: BTreeSet<NodeId>,
     /// Nodes that it has lost, and that may still have its workers and inputs.
     pub past: BTreeSet<NodeId>,
+    pub drivers_site: Arc<str>,
 }
 
 /// The two steps of a rebalancing.
@@ -53,6 +57,7 @@ impl Claim {
             tolerance,
             limit: u64::MAX,
             target,
+            headroom: 0,
             deserved,
             deserves_room,
             held,
@@ -60,6 +65,7 @@ impl Claim {
             nodes,
             awaited,
             past,
+            drivers_site: Arc::default(),
         }
     }
 

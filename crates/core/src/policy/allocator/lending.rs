@@ -20,6 +20,7 @@ struct Borrower<'a> {
     node: NodeId,
     claim: &'a ClaimId,
     submitter: &'a mut Submitter,
+    home: Option<std::sync::Arc<str>>,
     offered: Vec<NodeId>,
 }
 
@@ -30,21 +31,40 @@ pub(super) fn lend_idle_nodes(
     now: Time,
 ) -> impl Iterator<Item = (NodeId, Advice)> {
     let below_caps = claims.iter_mut().filter(|(_, it)| !it.is_at_cap);
-    let submitters = below_caps.flat_map(|(claim, it)| it.iter_mut().map(move |each| (claim, each)));
-    let waiting = submitters.filter(|(_, (_, it))| it.waiting.is_some() && it.told.is_some());
-    let mut waiting: Vec<_> = waiting
-        .map(|(claim, (node, submitter))| Borrower { node, claim, submitter, offered: Vec::new() })
-        .collect();
+    let borrowers = below_caps.flat_map(|(claim, it)| {
+        let home = it.home.clone();
+        it.iter_mut().map(move |(node, submitter)| Borrower {
+            node,
+            claim,
+            submitter,
+            home: home.clone(),
+            offered: Vec::new(),
+        })
+    });
+    let mut waiting: Vec<_> =
+        borrowers.filter(|it| it.submitter.waiting.is_some() && it.submitter.told.is_some()).collect();
     waiting.sort_by_key(|it| (it.submitter.last_offer, it.allocated()));
     let (mut waiting, mut served) = (VecDeque::from(waiting), Vec::new());
-    for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.is_idle()) {
-        let Some(mut borrower) = next_borrower(&mut waiting, node, runner, excluded) else { continue };
-        borrower.offered.push(node);
-        (borrower.submitter.last_offer, runner.idle_beats) = (now, 0);
-        if borrower.offered.len() < borrower.allocated().max(FEWEST_OFFERS) {
-            waiting.push_back(borrower);
-        } else {
-            served.push(borrower);
+    // Only a borrower that has found nothing in its own site is offered nodes in others.
+    for is_at_home in [true, false] {
+        for (&node, runner) in runners.iter_mut().filter(|(_, it)| it.is_idle()) {
+            let Some(mut borrower) = next_borrower(&mut waiting, node, runner, excluded, is_at_home) else {
+                continue;
+            };
+            borrower.offered.push(node);
+            (borrower.submitter.last_offer, runner.idle_beats) = (now, 0);
+            if borrower.offered.len() < borrower.allocated().max(FEWEST_OFFERS) {
+                waiting.push_back(borrower);
+            } else {
+                served.push(borrower);
+            }
+        }
+        let (unserved, others) =
+            waiting.into_iter().partition(|it| it.offered.is_empty() && it.home.is_some());
+        waiting = unserved;
+        served.extend::<VecDeque<_>>(others);
+        if waiting.is_empty() {
+            break;
         }
     }
     let offers = served.into_iter().chain(waiting).filter(|it| !it.offered.is_empty());
@@ -57,10 +77,12 @@ fn next_borrower<'a>(
     node: NodeId,
     runner: &mut RunnerUsage,
     excluded: &BTreeSet<(JobId, NodeId)>,
+    is_at_home: bool,
 ) -> Option<Borrower<'a>> {
     let first = |runner: &RunnerUsage| {
         waiting.iter().position(|it| {
-            it.could_use(node, runner)
+            (!is_at_home || it.home.as_ref().is_none_or(|home| *home == runner.profile.site))
+                && it.could_use(node, runner)
                 && !excluded.contains(&(it.claim.job, node))
                 && !runner.offered_to.contains(&(it.node, it.claim.clone()))
         })
@@ -101,10 +123,10 @@ mod tests {
     use crate::{DemandReport, NodePool, Profile, Resources, UNIT};
 
     fn idle_runner() -> RunnerUsage {
-        let (hostname, pid, program, started, has_driver, platform, store_bytes) = Default::default();
+        let (hostname, pid, program, started, has_driver, platform, store_bytes, site) = Default::default();
         let resources = Resources::cpus(1);
         let profile =
-            Profile { resources, hostname, pid, program, started, has_driver, platform, store_bytes };
+            Profile { resources, hostname, pid, program, started, has_driver, platform, store_bytes, site };
         RunnerUsage::new(Arc::new(profile))
     }
 
@@ -121,7 +143,7 @@ mod tests {
         };
         let mut submitters = Submitters::default();
         submitters.on_demand(driver, report);
-        submitters.updates(&claim, &BTreeMap::new());
+        submitters.updates(&claim, &BTreeMap::new(), |_, _| true);
         (claim, submitters)
     }
 

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `max_min` | how much each job should have |
 //! | `partition`, `claim` | on which nodes |
+//! | `whereabouts` | which site its driver is in |
 //! | `submitters` | who asks for it, and is told of it |
 //! | `lending` | nodes that are idle all the same |
 //! | `tiers` | what each priority leaves for the next |
@@ -22,6 +23,7 @@ mod quotas;
 mod standing;
 mod submitters;
 mod tiers;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +34,7 @@ use partition::Partition;
 use quotas::{Allocated, Quotas};
 use submitters::Submitters;
 use tiers::RecentUse;
+use whereabouts::Whereabouts;
 
 use crate::{
     Accounts, Advice, CapUse, ClaimId, DemandReport, JobId, JobTerms, Map, Member, NodeId, NodePool,
@@ -53,6 +56,7 @@ pub(crate) struct Allocator {
     lowest_tier: Option<Priority>,
     accounts: Arc<Accounts>,
     quotas: Quotas,
+    whereabouts: Whereabouts,
     /// The nodes that each submitter has excluded for a job, if any. One submitter's word holds for the whole job.
     excluded_by: BTreeMap<NodeId, Vec<(JobId, NodeId)>>,
     /// Whether any input has changed since the last rebalancing.
@@ -115,11 +119,12 @@ impl Allocator {
     pub fn on_roster_line(&mut self, line: &Member) {
         let Member { peer, profile: Some(profile), verdict: None } = line else { return };
         let (node, offer) = (peer.incarnation.node, &profile.resources);
+        self.whereabouts.add(node, peer.address.ip(), &profile.site);
         if !offer.runs_tasks() || self.runners.contains_key(&node) {
             return;
         }
         for (_, partition) in self.pools.iter_mut().filter(|((_, pool), _)| pool.includes(offer)) {
-            partition.add_node(node, capacity(offer));
+            partition.add_node(node, capacity(offer), &profile.site);
         }
         self.runners.insert(node, RunnerUsage::new(profile.clone()));
         self.is_stale = true;
@@ -129,6 +134,7 @@ impl Allocator {
     pub fn on_gone(&mut self, node: NodeId) {
         self.remove_runner(node);
         self.quotas.on_gone(node);
+        self.whereabouts.remove(node);
         self.set_excluded(node, Vec::new());
         let mut changed = Vec::new();
         for (claim, submitters) in &mut self.claims {
@@ -243,6 +249,7 @@ impl Allocator {
         let partition = entry.or_insert_with_key(|key| new_partition(key, &self.runners));
         partition.set_ask(claim.job, submitters.ask());
         partition.set_terms(claim.job, &submitters.terms);
+        partition.set_drivers_site(claim.job, self.whereabouts.site_of(claim.job.driver()));
         partition.prefer(claim.job, &former_nodes);
         self.claims_to_update.insert(claim);
     }
@@ -364,7 +371,10 @@ impl Allocator {
             // A submitter needs to know only how many tasks to keep there, and the fractions change far more often.
             let grants = self.pools[&key_of(&claim, submitters)].grants_of(claim.job);
             let allocation = grants.map(|(node, share)| (node, share.next_multiple_of(UNIT))).collect();
-            let updates = submitters.updates(&claim, &allocation).into_iter();
+            submitters.home = self.pools[&key_of(&claim, submitters)].home_of(claim.job);
+            let site_of = |node| self.runners.get(&node).map(|it| &it.profile.site);
+            let are_near = |one, other| site_of(one) == site_of(other);
+            let updates = submitters.updates(&claim, &allocation, are_near).into_iter();
             advice.extend(updates.map(|(node, update)| (node, Advice::Allocation(update))));
         }
     }
@@ -377,7 +387,7 @@ fn key_of(claim: &ClaimId, submitters: &Submitters) -> (Priority, NodePool) {
 fn new_partition(key: &(Priority, NodePool), runners: &Map<NodeId, RunnerUsage>) -> Partition {
     let mut partition = Partition::default();
     for (&node, runner) in runners.iter().filter(|(_, runner)| key.1.includes(&runner.profile.resources)) {
-        partition.add_node(node, runner.capacity_for(key));
+        partition.add_node(node, runner.capacity_for(key), &runner.profile.site);
     }
     partition
 }

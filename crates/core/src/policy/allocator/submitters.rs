@@ -24,6 +24,8 @@ pub(super) struct Submitters {
     pub tier: Option<Priority>,
     /// Whether its account can use its whole cap without more nodes.
     pub is_at_cap: bool,
+    /// The site in which its job grows first, if there are several.
+    pub home: Option<std::sync::Arc<str>>,
     by_node: BTreeMap<NodeId, Submitter>,
     /// The sums of their reports.
     share: u64,
@@ -94,7 +96,12 @@ impl Submitters {
     }
 
     /// What each submitter must be told, now that the claim has this allocation.
-    pub fn updates(&mut self, claim: &ClaimId, allocation: &Grants) -> Vec<(NodeId, AllocationUpdate)> {
+    pub fn updates(
+        &mut self,
+        claim: &ClaimId,
+        allocation: &Grants,
+        are_near: impl Fn(NodeId, NodeId) -> bool,
+    ) -> Vec<(NodeId, AllocationUpdate)> {
         let mut updates = Vec::new();
         for (&node, submitter) in &mut self.by_node {
             let size = SAMPLE_OVERLAP * allocation.len() as u128 * u128::from(submitter.share)
@@ -108,6 +115,7 @@ impl Submitters {
                     allocation,
                     size,
                     [node].into_iter().chain(before.keys().copied()),
+                    |other| self.home.is_none() || are_near(node, other),
                     &mut self.last_sampled,
                 )
             };
@@ -121,17 +129,19 @@ impl Submitters {
     }
 }
 
-/// Between `size` and twice as many nodes, with as many as possible of the `preferred`.
+/// Between `size` and twice as many nodes, with as many as possible of the `preferred`. The rest are near ones, if there are enough.
 fn sample(
     allocation: &Grants,
     size: usize,
     preferred: impl Iterator<Item = NodeId>,
+    is_near: impl Fn(NodeId) -> bool,
     last_sampled: &mut NodeId,
 ) -> Grants {
     let kept = preferred.filter_map(|node| Some((node, *allocation.get(&node)?)));
     let mut sample: Grants = kept.take(2 * size).collect();
     let later = allocation.range((Bound::Excluded(*last_sampled), Bound::Unbounded));
-    for (&node, &share) in later.chain(allocation) {
+    let ring = later.chain(allocation);
+    for (&node, &share) in ring.clone().filter(|(node, _)| is_near(**node)).chain(ring) {
         if sample.len() >= size {
             break;
         }

@@ -239,6 +239,15 @@ impl Scheduler {
         self.fleet.next_heir()
     }
 
+    pub fn on_round_trip(&mut self, node: NodeId, took: std::time::Duration) {
+        self.fleet.update(node, |runner| runner.on_round_trip(took));
+    }
+
+    /// A few nodes of each site other than this one, from `start` onward.
+    pub fn outside_site(&self, site: &str, start: NodeId) -> impl Iterator<Item = NodeId> {
+        self.fleet.outside_site(site, start)
+    }
+
     /// It could not take a copy, and loses its turns for a while. Returns whether any other node still has them.
     pub fn pass_over_as_heir(&mut self, node: NodeId, now: Time) -> bool {
         self.fleet.pass_over_as_heir(node, now)

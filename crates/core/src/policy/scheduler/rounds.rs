@@ -349,10 +349,12 @@ pub(super) fn constrained<'a>(
     times: &TaskTimes,
 ) -> Request<'a> {
     let constraints = constraints.unwrap_or(Constraints::NONE);
-    let backlog = times.lane_us(template.function).map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
+    let lane_us = times.lane_us(template.function);
+    let backlog = lane_us.map_or(0, |lane_us| 16 * WINDOW_US / lane_us.max(1));
     Request {
         constraints,
         store_bytes: constraints.store_bytes,
+        lane_us,
         backlog_16ths: backlog.clamp(*BACKLOG_16THS.start(), *BACKLOG_16THS.end()),
         ..unqueued(template, claim, failures)
     }

@@ -7,8 +7,11 @@
 //!
 //! Invariant: what jobs hold of a node, and what is free, add up to its capacity.
 
+mod sites;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 
@@ -25,9 +28,13 @@ const BESIDE_LONG_TASKS: u64 = UNIT / 16;
 const SLIVER: u64 = UNIT / 16;
 const SLIVERS_PER_GRANT: u64 = 8;
 
+type Takers = BinaryHeap<Reverse<(u128, JobId)>>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Partition {
     hosts: Map<NodeId, Host>,
+    /// How many nodes each site has.
+    by_site: BTreeMap<Arc<str>, usize>,
     claims: Map<JobId, Claim>,
     /// A job is given nothing on a node that it has excluded.
     excluded: BTreeSet<(JobId, NodeId)>,
@@ -39,6 +46,7 @@ pub(super) struct Partition {
 
 #[derive(Clone, Debug)]
 struct Host {
+    site: Arc<str>,
     capacity: u64,
     free: u64,
     grants: SmallVec<[Grant; 2]>,
@@ -60,10 +68,12 @@ struct Grant {
 }
 
 impl Partition {
-    pub fn add_node(&mut self, node: NodeId, capacity: u64) {
+    pub fn add_node(&mut self, node: NodeId, capacity: u64, site: &Arc<str>) {
         self.hosts.entry(node).or_insert_with(|| {
+            *self.by_site.entry(site.clone()).or_default() += 1;
             self.capacity += capacity;
             Host {
+                site: site.clone(),
                 capacity,
                 free: capacity,
                 grants: SmallVec::new(),
@@ -77,7 +87,9 @@ impl Partition {
         let Some(host) = self.hosts.get(&node) else { return };
         self.capacity -= host.capacity;
         host.grants.clone().into_iter().for_each(|grant| self.set(node, Grant::none(grant.job)));
-        self.hosts.remove(&node);
+        let site = self.hosts.remove(&node).expect("it was just found").site;
+        self.by_site.entry(site).and_modify(|count| *count -= 1);
+        self.by_site.retain(|_, count| *count > 0);
         for (&job, claim) in &mut self.claims {
             claim.past.remove(&node);
             self.changed.extend(claim.awaited.take(&node).map(|node| (job, node)));
@@ -211,9 +223,11 @@ impl Partition {
     /// `idle_cpu` says how much of a node was idle at its last heartbeat.
     pub fn rebalance(&mut self, idle_cpu: impl Fn(NodeId) -> u64) {
         self.set_targets();
+        if self.by_site.len() > 1 {
+            self.grow_by_site(&idle_cpu);
+        }
         for step in [Step::UseSurplus, Step::RelieveShortage] {
-            self.grow_on_familiar_nodes(step);
-            self.grow_on_new_nodes(step, &idle_cpu);
+            self.grow(step, None, |_| true, &idle_cpu);
         }
         for job in self.claims.keys().copied().collect::<Vec<_>>() {
             self.give_up_slivers(job);
@@ -296,7 +310,7 @@ impl Partition {
             let (deserved, occupied) = (deserved[index], self.claims[&job].occupied);
             let is_satisfied = deserved >= asks[index].demand;
             self.update_claim(job, |claim| {
-                claim.target = shares[index] + extras[index];
+                (claim.target, claim.headroom) = (shares[index] + extras[index], extras[index]);
                 (claim.deserved, claim.tolerance) = (deserved, tolerance);
                 claim.deserves_room = is_satisfied || occupied < deserved;
             });
@@ -315,20 +329,32 @@ impl Partition {
     }
 
     /// The jobs that want more, with the neediest on top.
-    fn takers(&self, step: Step) -> BinaryHeap<Reverse<(u128, JobId)>> {
-        let takers = self.claims.iter().filter(|(_, claim)| claim.wants_more(step));
+    fn takers(&self, step: Step, may_take: impl Fn(JobId) -> bool) -> Takers {
+        let takers = self.claims.iter().filter(|(job, claim)| claim.wants_more(step) && may_take(**job));
         takers.map(|(&job, claim)| Reverse((claim.fraction_of_target(), job))).collect()
     }
 
-    fn grow_on_familiar_nodes(&mut self, step: Step) {
-        let mut takers = self.takers(step);
+    /// Lets these jobs grow in one site, or anywhere.
+    fn grow(
+        &mut self,
+        step: Step,
+        site: Option<&str>,
+        may_take: impl Fn(JobId) -> bool,
+        idle_cpu: impl Fn(NodeId) -> u64,
+    ) {
+        self.grow_on_familiar_nodes(step, site, self.takers(step, &may_take));
+        self.grow_on_new_nodes(step, site, self.takers(step, &may_take), idle_cpu);
+    }
+
+    fn grow_on_familiar_nodes(&mut self, step: Step, site: Option<&str>, mut takers: Takers) {
         while let Some(Reverse((_, job))) = takers.pop() {
             let Claim { nodes, past, .. } = &self.claims[&job];
             let with_room = nodes
                 .iter()
                 .chain(past)
                 .copied()
-                .filter(|&node| self.room(node, step) > 0 && !self.excluded.contains(&(job, node)));
+                .filter(|&node| self.room(node, step) > 0 && !self.excluded.contains(&(job, node)))
+                .filter(|node| self.hosts[node].is_in(site));
             for node in with_room.collect::<Vec<_>>() {
                 if !self.claims[&job].wants_more(step) {
                     break;
@@ -339,8 +365,13 @@ impl Partition {
     }
 
     /// The neediest job takes the roomiest node, one node at a time.
-    fn grow_on_new_nodes(&mut self, step: Step, idle_cpu: impl Fn(NodeId) -> u64) {
-        let mut takers = self.takers(step);
+    fn grow_on_new_nodes(
+        &mut self,
+        step: Step,
+        site: Option<&str>,
+        mut takers: Takers,
+        idle_cpu: impl Fn(NodeId) -> u64,
+    ) {
         if takers.is_empty() {
             return;
         }
@@ -349,7 +380,8 @@ impl Partition {
             let (host, room) = (&this.hosts[&node], this.room(node, step));
             (room > 0).then(|| (room + host.free + idle_cpu(node), host.last_granted, node))
         };
-        let mut nodes: BinaryHeap<_> = self.hosts.keys().filter_map(|&node| appeal(self, node)).collect();
+        let hosts = self.hosts.iter().filter(|(_, host)| host.is_in(site));
+        let mut nodes: BinaryHeap<_> = hosts.filter_map(|(&node, _)| appeal(self, node)).collect();
         while let Some(listed @ (.., node)) = nodes.pop() {
             // Its holders may have given their surplus elsewhere since it was listed.
             if appeal(self, node) == Some(listed) {
@@ -369,7 +401,7 @@ impl Partition {
     }
 
     /// The neediest job that has not excluded the node.
-    fn pop_taker(&self, takers: &mut BinaryHeap<Reverse<(u128, JobId)>>, node: NodeId) -> Option<JobId> {
+    fn pop_taker(&self, takers: &mut Takers, node: NodeId) -> Option<JobId> {
         let mut passed_over = Vec::new();
         while takers.peek().is_some_and(|&Reverse((_, job))| self.excluded.contains(&(job, node))) {
             passed_over.extend(takers.pop());
@@ -457,6 +489,10 @@ impl Partition {
 }
 
 impl Host {
+    fn is_in(&self, site: Option<&str>) -> bool {
+        site.is_none_or(|site| *site == *self.site)
+    }
+
     fn awaited_by(&self, job: JobId) -> u64 {
         self.awaited.get(&job).copied().unwrap_or(0)
     }

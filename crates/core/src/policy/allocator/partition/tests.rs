@@ -8,7 +8,7 @@ fn job(number: u64) -> JobId {
 
 fn fleet(nodes: u64, cpus: u64) -> Partition {
     let mut partition = Partition::default();
-    (0..nodes).for_each(|node| partition.add_node(NodeId(node), cpus * UNIT));
+    (0..nodes).for_each(|node| partition.add_node(NodeId(node), cpus * UNIT, &Arc::default()));
     partition
 }
 
@@ -112,7 +112,11 @@ fn whatever_happens_the_sums_agree_and_every_job_ends_near_its_target() {
         for _ in 0..300 {
             let (node, job) = (NodeId(random(24)), job(random(12)));
             match random(10) {
-                0..3 => partition.add_node(node, (1 + random(8)) * UNIT),
+                0..3 => partition.add_node(
+                    node,
+                    (1 + random(8)) * UNIT,
+                    &(node.0 % (1 + seed % 4)).to_string().into(),
+                ),
                 3 => partition.remove_node(node),
                 4 => partition.remove_job(job),
                 5 => _ = partition.set_occupied(node, [(job, random(4) * UNIT)].into_iter()),
@@ -193,4 +197,23 @@ fn a_busy_job_gives_up_a_sliver_unless_it_has_nowhere_else_to_start_tasks() {
         assert_eq!(nodes_of(&partition, 0).contains(&NodeId(1)), occupied > 0);
         check(&partition, 0);
     }
+}
+
+#[test]
+fn a_job_leaves_its_site_only_while_that_has_no_room() {
+    let (mut partition, names) = (Partition::default(), ["a", "b", "c"].map(Arc::<str>::from));
+    (0..30).for_each(|node| partition.add_node(NodeId(node), UNIT, &names[node as usize / 10]));
+    let mut ask_from_b = |number, cpus| {
+        partition.set_ask(job(number), Ask { demand: cpus * UNIT, weight: UNIT });
+        partition.set_drivers_site(job(number), names[1].clone());
+        partition.rebalance(|_| 0);
+        let nodes = nodes_of(&partition, number);
+        let [a, b, c] = [0, 1, 2].map(|site| nodes.iter().filter(|node| node.0 / 10 == site).count());
+        (b, a.max(c), a.min(c))
+    };
+    assert_eq!(ask_from_b(0, 7), (10, 0, 0));
+    assert_eq!(ask_from_b(1, 3), (3, 0, 0), "the first job's spare nodes count as room");
+    assert_eq!(ask_from_b(0, 15), (7, 8, 0));
+    assert_eq!(ask_from_b(0, 100), (7, 10, 10));
+    assert_eq!(ask_from_b(0, 3), (6, 0, 0));
 }
