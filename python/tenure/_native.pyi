@@ -1,4 +1,4 @@
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
@@ -20,6 +20,7 @@ __all__ = [
     "NativeFiles",
     "Newborn",
     "ObjectRef",
+    "Outline",
     "Parts",
     "Sharing",
     "Signs",
@@ -42,6 +43,7 @@ __all__ = [
     "handle_at",
     "hash_pieces",
     "is_disrupted",
+    "is_smaller_than",
     "keep_by_default",
     "list_files",
     "load_name",
@@ -49,8 +51,12 @@ __all__ = [
     "note_disrupted_task",
     "note_doubt",
     "note_native_library",
+    "objects_in",
     "open_trusted_folder",
+    "outline_of",
+    "pickle_built_in",
     "refill_set",
+    "resume_collecting",
     "run_command",
     "take_no_more_tasks",
     "unpickle",
@@ -123,6 +129,25 @@ class Parts:
     def sizes(self) -> list[tuple[int, int]]: ...
     def changed_tags(self) -> list[int]: ...
     def without(self, tags: Sequence[int]) -> Parts: ...
+
+@final
+class Outline:
+    @property
+    def leaves(self) -> list[object]: ...
+    @property
+    def count(self) -> int: ...
+    def has_any(self, addresses: Sequence[int]) -> bool: ...
+    def after(self, start: bytes, memo: dict[int, Any]) -> bytes | None: ...
+
+def is_smaller_than(value: object, count: int) -> bool: ...
+def objects_in(
+    values: Iterable[object], leaves: Container[int] | None, is_open: dict[type, bool], only: type | None
+) -> dict[int, Any]: ...
+def outline_of(
+    value: object, layout_of: Callable[[Any], object] | None, memo: dict[int, Any] | None
+) -> Outline | None: ...
+def pickle_built_in(value: object) -> bytes | None: ...
+def resume_collecting() -> None: ...
 
 @final
 class Drain:

@@ -64,6 +64,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     actors::register(module)?;
     module.add_class::<value::Buffer>()?;
     module.add_class::<value::Drain>()?;
+    module.add_class::<value::Outline>()?;
     module.add_class::<value::Sharing>()?;
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
@@ -98,6 +99,11 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::digest_pickle, module)?)?;
     module.add_function(wrap_pyfunction!(value::handle_at, module)?)?;
     module.add_function(wrap_pyfunction!(value::hash_pieces, module)?)?;
+    module.add_function(wrap_pyfunction!(value::is_smaller_than, module)?)?;
+    module.add_function(wrap_pyfunction!(value::objects_in, module)?)?;
+    module.add_function(wrap_pyfunction!(value::outline_of, module)?)?;
+    module.add_function(wrap_pyfunction!(value::pickle_built_in, module)?)?;
+    module.add_function(wrap_pyfunction!(value::resume_collecting, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
     module.add_function(wrap_pyfunction!(worker::add_audit_hook, module)?)?;
     module.add_function(wrap_pyfunction!(worker::call_unconfined, module)?)?;

@@ -24,7 +24,7 @@ from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import anchors, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
 from tenure._state import references
-from tenure._values import classes, private_memory, quoted, reach, stand_ins
+from tenure._values import classes, outlines, packed_classes, private_memory, quoted, reach, stand_ins
 from tenure._values.pickling import Pickled, ValuePickler, dump_value
 
 purpose = ContextVar[anchors.Globals | Callable[[Any], None] | None]("purpose", default=None)
@@ -44,9 +44,15 @@ class _Pickler(ValuePickler):
     def reduce_class(self, cls: type) -> Any:
         if callable(note := purpose.get()):
             note(cls)
-        if cls.__module__ == "__main__":
-            self.kept[cls] = reach.kept_by(cls)
-        return super().reduce_class(cls)
+        if (reduced := packed_classes.reduce(self, cls)) is None or self.packs is None:
+            if cls.__module__ == "__main__":
+                self.kept[cls] = reach.kept_by(cls)
+            return super().reduce_class(cls)
+        self.kept[cls] = []
+        if callable(note):
+            for function in self.packs[cls].contents.functions:
+                note(function)
+        return reduced
 
     def reduce_marker(self, marker: object) -> Any:
         """After `from limits import UNSET`, the task's function has the worker's `limits.UNSET` too."""
@@ -105,11 +111,11 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     list, and the caller must also send the classes in a dated pickle, so that they count as the newest.
     """
     by_definition: dict[Any, list[object]] = {}
-    pickled = dump_value(value, functools.partial(_first_pickler, by_definition, undated is None))
-    if not by_definition:
-        return pickled
+    pickled = outlines.dump(value, functools.partial(_first_pickler, by_definition, undated is None))
     if undated is not None:
         undated += by_definition
+    if not any(by_definition.values()):
+        return pickled
     keeps_nans = stand_ins.may_have_nan(pickled[0]) and _has_a_modules_nan(list(by_definition.values()))
     if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
         return pickled

@@ -35,7 +35,6 @@ Given = frozenset[str | type]
 _Noted = list[tuple[CodeType | None, list[Version]]]
 
 _CONSTRUCTORS = {"__init__", "__init_subclass__", "__new__", "__post_init__"}
-_FLAT = frozenset({ObjectRef, type(None), bool, float, int, str})
 _NO_INSTANCE = None, ()
 _NOTHING = Given()
 
@@ -149,8 +148,7 @@ def _with_identity(objects: reach.Objects) -> reach.Objects:
 
 def records_in(values: Collection[object], hashes: Iterable[int] = ()) -> frozenset[Record]:
     """Of the handles in these values, and of those that have these hashes."""
-    objects = values if _FLAT.issuperset(map(type, values)) else objects_in(values).values()
-    found = itertools.chain(hashes, (hash(it) for it in objects if type(it) is ObjectRef))
+    found = itertools.chain(hashes, map(hash, reach.handles_in(values)))
     return frozenset[Record]().union(*filter(None, set(map(by_handle.get, found))))
 
 

@@ -153,16 +153,27 @@ def reduce(cls: type, is_dated: bool) -> Any:
         arguments[3]["__slots__"] = vars(cls)["__slots__"]
     if cls.__qualname__ != cls.__name__ and make is cloudpickle._make_skeleton_class:
         arguments[3]["__qualname__"] = cls.__qualname__  # Or `pickle` would name another class.
-    extras: dict[str, Any] = {"time": now()} if is_dated else {}
-    extras["bases"] = cls.__bases__
-    if is_dated:
-        add_origin(cls, extras)
+    extras = extras_of(cls, is_dated)
     if issubclass(cls, enum.Enum):
         members = cls.__members__
         body = {name: value for name, value in body.items() if name not in members}
         extras["members"] = {name: own_attributes(member) for name, member in members.items()}
     state = _first_methods(cls, body, extras.get("members", {})), body, extras
     return find_or_make, (make, *arguments), state, None, None, set_state
+
+
+def extras_of(cls: type, is_dated: bool) -> dict[str, Any]:
+    extras: dict[str, Any] = {"time": now()} if is_dated else {}
+    extras["bases"] = cls.__bases__
+    if is_dated:
+        add_origin(cls, extras)
+    return extras
+
+
+def is_the_scripts(cls: type) -> bool:
+    """Whether it is pickled by value, and no task has made it."""
+    identify(cls, running)
+    return not cloudpickle._should_pickle_by_reference(cls) and not is_made_by_a_task(_IDS.get(cls, ""))
 
 
 def _reduce_enum(cls: type[enum.Enum]) -> Any:
@@ -507,7 +518,10 @@ def set_first_methods(cls: type, attributes: Attributes, members: dict[str, Attr
     return added
 
 
-def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any]]) -> None:
+def set_state(cls: type, state: tuple[Any, ...], outcome: Attributes | None = None) -> bool:
+    """Returns whether the class was given the attributes. `outcome` is what they are known to make of it."""
+    if callable(state[0]):  # It is packed.
+        return bool(state[0](cls, *state[1:]))
     first_names, body, extras = state
     task, time = running, extras.get("time", 0)
     origin = "" if task is None else extras.get("origin") or settings_of(body)
@@ -515,20 +529,29 @@ def set_state(cls: type, state: tuple[list[list[str]], Attributes, dict[str, Any
         task.bodies.append((cls, body))
     if cls not in _empty:
         if task is None or not _may_replace(task, cls, time, origin):
-            return
-        _delete_all_but(cls, body)
+            return False
+        if outcome is None:
+            _delete_all_but(cls, body)
         set_bases(cls, extras["bases"])
+    if outcome is None:
+        _fill(cls, first_names, body, extras.get("members", {}))
+    else:
+        restore(cls, outcome)
+    if task is not None:
+        task.settled[cls], task.time, task.origins[cls] = time, max(task.time, time), origin
+    return True
+
+
+def _fill(cls: type, first_names: list[list[str]], body: Attributes, members: dict[str, Attributes]) -> None:
     early = vars(cls).get("__hash__")
     for name in itertools.chain(*first_names):  # Each is to have its own place in the order.
         with contextlib.suppress(AttributeError):  # Another thread is loading it too.
             type.__delattr__(cls, name)
-    _set_attributes(cls, body, extras.get("members", {}))
+    _set_attributes(cls, body, members)
     if type(early) is early_keys.EarlyHash:
         early.file_again(body)
     _empty.discard(cls)
     repeat_hooks()
-    if task is not None:
-        task.settled[cls], task.time, task.origins[cls] = time, max(task.time, time), origin
 
 
 def _set_attributes(cls: type, attributes: Attributes, members: dict[str, Attributes]) -> None:

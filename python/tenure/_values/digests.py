@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._values import canonical, derived, trust
+from tenure._values import canonical, derived, outlines, packed_classes, trust
 from tenure._values import classes as _classes
 from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 
@@ -37,7 +37,7 @@ class DumpedResult(NamedTuple):
 
 def dump_result(value: object, finds_opaque_type: bool) -> DumpedResult:
     notes = _Notes()
-    pickled = dump_value(value, functools.partial(_ResultPickler, notes))
+    pickled = outlines.dump(value, functools.partial(_ResultPickler, notes))
     digest = functools.partial(_canonical_digest, pickled, notes) if notes.layout_type else None
     opaque_type = trust.untrusted_type(value) if finds_opaque_type and notes.has_objects else None
     return DumpedResult(pickled, digest, opaque_type)
@@ -113,19 +113,20 @@ class _ResultPickler(ValuePickler):
 
     def reduce_class(self, cls: type) -> Any:
         _classes.identify(cls, _classes.running or _classes.Task(uuid.uuid4().int))
-        reduced = super().reduce_class(cls)
+        reduced = packed_classes.reduce(self, cls) or super().reduce_class(cls)
         if reduced is NotImplemented or len(reduced) == 2:
             return reduced
-        make, (*arguments, tracking_id, extra), (first, body, slots), *rest = reduced
+        make, (*arguments, tracking_id, extra), state, *rest = reduced
         self._notes.classes[tracking_id] = cls
         if _classes.is_made_by_a_task(tracking_id):
+            first, body, slots = state
             body.pop("__slotnames__", None)  # A cache, which pickling an instance fills.
             if dataclasses.is_dataclass(cls):  # Its signature, which shows the addresses of defaults.
                 body["__doc__"] = Uncompared(body.get("__doc__"))
-            state: object = (first, body, Uncompared(slots))
+            state = (first, body, Uncompared(slots))
         else:
             # The class is the job's code, and its attributes are whatever earlier tasks left on this worker.
-            state = Uncompared((first, body, slots))
+            state = Uncompared(state)
         return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
     def reduce_with_layout(self, obj: Any, as_usual: Reducer | None) -> Any:

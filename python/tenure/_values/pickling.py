@@ -10,6 +10,7 @@ import functools
 import importlib
 import io
 import marshal
+import os
 import pickle
 import random
 import sys
@@ -22,7 +23,7 @@ import cloudpickle
 
 from tenure._code import local, sender
 from tenure._interpreter import lazy_annotations, main_module
-from tenure._native import ObjectRef, handle_at
+from tenure._native import ObjectRef, handle_at, resume_collecting
 from tenure._state import references
 from tenure._state.surroundings import torch_generator
 from tenure._values import (
@@ -52,6 +53,7 @@ Reducer = Callable[[Any, Any], Any]
 Reducers = MutableMapping[type, Reducer | None]
 
 _GENERATOR_TYPES = {"Random", "RandomState", "MT19937"}
+_PLAIN_LIBRARIES = {"cloudpickle", "dask", "numpy", "pandas", "pyarrow", "tenure", *sys.stdlib_module_names}
 _MOST_TRIES = 4
 _LONG_SWITCH_S = 0.5
 _P = ParamSpec("_P")
@@ -63,6 +65,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     dispatch_table = builtin_values.DISPATCH_TABLE
     handles: dict[ObjectRef[Any], int]
+    packs: dict[type, Any] | None = None
+    """The classes that it has packed, if it may (`packed_classes`)."""
     wants_private_memory = False
     """Whether it has met a class whose instances may not work with read-only arrays."""
     is_loaded = True
@@ -110,7 +114,15 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def can_travel(self, attribute: object) -> bool:
         return self._trials.can_travel(attribute)
 
+    def is_usual(self, kind: type) -> bool:
+        """Whether it leaves the class's instances to `pickle`, as long as they are in no cycle."""
+        if kind not in self.reducers:
+            self.reducers[kind] = self._remembered_reducer_for(kind)
+        return self.reducers[kind] in (None, _reduce_plain_key) and kind not in self.dispatch_table
+
     def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in _by_name:
+            return NotImplemented
         try:
             reduce = self.reducers[type(obj)]
         except KeyError:
@@ -132,7 +144,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if mocks.is_mock(kind):
             return lambda _, mock: mocks.reduce(mock)
         if issubclass(kind, type):
-            return lambda pickler, cls: pickler.reduce_class(cls)
+            return lambda pickler, cls: _noting_names(cls, pickler.reduce_class(cls))
         if issubclass(kind, ModuleType):
             return _reduce_module
         if issubclass(kind, BaseException):
@@ -155,7 +167,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduce = _reduce_with_shared_dict
         is_made_empty = base is None or not derived.is_known(base)
         if self.is_loaded and is_made_empty and circles.is_key(kind) and kind not in copyreg.dispatch_table:
-            return functools.partial(_reduce_key, reduce)
+            return _reduce_plain_key if reduce is None else functools.partial(_reduce_key, reduce)
         return reduce
 
     def reducer_without_new(self, kind: type) -> Reducer:
@@ -201,6 +213,20 @@ def _reduce_key(otherwise: Reducer | None, pickler: ValuePickler, key: object) -
     if pickler._circles.is_in_a_circle(key):
         return circles.reduce(key)
     return None if otherwise is None else otherwise(pickler, key)
+
+
+_reduce_plain_key = functools.partial(_reduce_key, None)
+
+_by_name: dict[int, object] = {}
+"""By `id`, the functions and classes of `_PLAIN_LIBRARIES` that a pickler has left to `pickle`."""
+
+
+def _noting_names(definition: Any, reduced: Any) -> Any:
+    if reduced is NotImplemented and reach.package_of(definition) in _PLAIN_LIBRARIES:
+        is_plain = not isinstance(definition, type) or not private_memory.is_wanted_by(definition)
+        if is_plain and not reach.is_jobs(definition):
+            _by_name[id(definition)] = definition
+    return reduced
 
 
 def _reduce_manager(pickler: ValuePickler, manager: object) -> Any:
@@ -254,7 +280,7 @@ def _reduce_global_generator(_: object, generator: object) -> Any:
 _BY_CLASS: dict[type, Reducer] = {
     **dict.fromkeys(wrappers.CLASSES, lambda _, wrapper: wrappers.reduce(wrapper)),
     **dict.fromkeys(builtin_values.VIEWS, _reduce_view),
-    FunctionType: lambda pickler, function: pickler.reduce_function(function),
+    FunctionType: lambda pickler, it: _noting_names(it, pickler.reduce_function(it)),
     ObjectRef: _reduce_handle,
     object: lambda pickler, marker: pickler.reduce_marker(marker),
 }
@@ -289,16 +315,31 @@ class FunctionPickler(ValuePickler):
 MakePickler = Callable[..., ValuePickler]
 
 
+class Writing:
+    """A pickler, with the file and the buffers that it writes to."""
+
+    def __init__(self, make: MakePickler) -> None:
+        self.file, self._buffers = io.BytesIO(), list[pickle.PickleBuffer]()
+        self.pickler = make(self.file, protocol=5, buffer_callback=self._buffers.append)
+
+    def finish(self, data: bytes, handles: list[ObjectRef[Any]]) -> Pickled:
+        if self._buffers and self.pickler.wants_private_memory:
+            data += private_memory.MARK
+        note_value()
+        return data, [buffer.raw() for buffer in self._buffers], handles
+
+
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
-    file = io.BytesIO()
-    buffers: list[pickle.PickleBuffer] = []
-    writer = pickler(file, protocol=5, buffer_callback=buffers.append)
-    handles = dump(writer, value)
-    if buffers and writer.wants_private_memory:
-        file.write(private_memory.MARK)
+    handles = dump((writing := Writing(pickler)).pickler, value)
+    return writing.finish(writing.file.getvalue(), handles)
+
+
+def note_value() -> None:
     if (code := sender.current) is not None:
         code.note_value()
-    return file.getvalue(), [buffer.raw() for buffer in buffers], handles
+
+
+os.register_at_fork(after_in_child=resume_collecting)
 
 
 def dump(pickler: ValuePickler, value: object) -> list[ObjectRef[Any]]:

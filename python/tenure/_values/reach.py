@@ -13,6 +13,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure import _native
 from tenure._code import local
 from tenure._interpreter.bytecode import names_in
 from tenure._interpreter.main_module import is_marker
@@ -48,7 +49,7 @@ _CONSTANTS = {
 """By package. A class is not one of these for being hashable or read-only, or for deriving from one."""
 
 _TABLES: tuple[Any, ...] = dict, frozenset, set
-_CONTAINERS: dict[type, bool] = dict.fromkeys((dict, list, set, tuple), True)
+_CONTAINERS: dict[type, bool] = dict.fromkeys((dict, list, set, tuple), True) | {_native.ObjectRef: False}
 _CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
 """Loggers and remote functions lead to much of the process, and unrelated frames share inner parts."""
 _CLOSED = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
@@ -106,12 +107,12 @@ def objects_in(
     values: Iterable[object], leaves: Container[int] = (), is_open: OpenClasses | None = None
 ) -> Objects:
     """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
-    found: Objects = {}
     is_open = OpenClasses(_CONTAINERS) if is_open is None else is_open
-    while level := {id(it): it for it in values if type(it) not in ATOMS and id(it) not in found}:
-        found |= level
-        values = parts_of(*[it for key, it in level.items() if is_open[type(it)] and key not in leaves])
-    return found
+    return _native.objects_in(values, leaves or None, is_open, None)
+
+
+def handles_in(values: Iterable[object]) -> Iterable[_native.ObjectRef[Any]]:
+    return _native.objects_in(values, None, OpenClasses(_CONTAINERS), _native.ObjectRef).values()
 
 
 def parts_of(*objects: Any) -> list[Any]:

@@ -26,7 +26,7 @@ pub fn digest(pickle: &[u8], buffer_hashes: &[u64]) -> Option<Digest> {
 
 /// As Python's `pickletools` names them.
 #[rustfmt::skip]
-mod op {
+pub mod op {
     pub const MARK: u8 = b'(';          pub const STOP: u8 = b'.';            pub const POP: u8 = b'0';
     pub const POP_MARK: u8 = b'1';      pub const NONE: u8 = b'N';            pub const BININT: u8 = b'J';
     pub const BININT1: u8 = b'K';       pub const BININT2: u8 = b'M';         pub const BINFLOAT: u8 = b'G';

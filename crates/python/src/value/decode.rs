@@ -8,15 +8,18 @@ use pyo3::exceptions::{PyBufferError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyList, PyMemoryView, PySlice, PyTuple};
+use pyo3::types::{PyDict, PyList, PyMemoryView, PySlice, PyTuple};
 use tenure_codec::{Header, Parts};
 
-use super::{Source, plain};
+use super::{Source, heap, plain};
 use crate::errors;
 use crate::handle::{Mention, ObjectRef};
 
 /// What `tenure._values.pickling` writes after a pickle's last opcode, where neither `pickle` nor the digest reads.
 const WANTS_PRIVATE_MEMORY: &[u8] = b"private";
+
+/// A shorter pickle has too few objects to set off the collector more than once or twice.
+const MANY_OBJECTS_BYTES: usize = 32 << 10;
 
 thread_local! {
     /// The handles of the pickle that this thread is loading.
@@ -31,13 +34,16 @@ pub fn mentions_in(source: &Source) -> PyResult<Vec<Mention>> {
 pub fn decode(py: Python<'_>, source: Source, handles: Vec<Py<ObjectRef>>) -> PyResult<Bound<'_, PyAny>> {
     match Parts::read(source.bytes()).map_err(errors::malformed)? {
         Parts::Plain(value) => plain::to_python(py, value),
-        Parts::Bytes(bytes) => Ok(PyBytes::new(py, bytes).into_any()),
+        Parts::Bytes(bytes) => heap::joined(py, bytes.len(), |write| write(bytes)).map(Bound::into_any),
         Parts::Array { dtype, shape, is_fortran, buffer } => {
             static NDARRAY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
             let buffer = source.share().buffer(buffer);
             let order = if is_fortran { intern!(py, "F") } else { intern!(py, "C") };
             let arguments = (PyTuple::new(py, shape)?, dtype, buffer, 0, py.None(), order);
             NDARRAY.import(py, "numpy", "ndarray")?.call1(arguments)
+        }
+        Parts::Pickle { pickle, buffers } if pickle.len() > MANY_OBJECTS_BYTES => {
+            heap::without_collecting(py, || load_pickle(py, &source.share(), pickle, &buffers, handles))
         }
         Parts::Pickle { pickle, buffers } => load_pickle(py, &source.share(), pickle, &buffers, handles),
     }

@@ -6,12 +6,18 @@
 mod decode;
 mod encode;
 mod hashing;
+mod heap;
+mod outline;
 pub mod plain;
+mod reach;
 mod sharing;
 mod source;
 
 pub use self::decode::{decode, handle_at, mentions_in, unpickle};
 pub use self::encode::{Encoded, Pickled};
 pub use self::hashing::{digest, digest_array, digest_pickle, hash_pieces};
+pub use self::heap::resume_collecting;
+pub use self::outline::{Outline, outline_of, pickle_built_in};
+pub use self::reach::{is_smaller_than, objects_in};
 pub use self::sharing::{Drain, Sharing};
 pub use self::source::{Buffer, Source};

@@ -2,20 +2,19 @@
 //!
 //! A value is *private* if each of its mutable parts has one reference, which is its parent's. Only a value that is
 //! not known to be private needs a copy, so a doubt costs time and never decides a value.
-#![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyIterator, PyList, PyMemoryView, PyString, PyTuple};
-use pyo3::{ffi, intern};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Buffer;
+use super::heap::{each_part, reference_count};
 
 /// A deeper value counts as shared, to spare the stack.
 const DEEPEST: usize = 100;
@@ -34,8 +33,6 @@ enum Kind {
     Array,
     Opaque,
 }
-
-type Parts<'py> = SmallVec<[Bound<'py, PyAny>; 16]>;
 
 #[pyclass(module = "tenure._native")]
 pub struct Sharing {
@@ -108,7 +105,7 @@ impl Sharing {
         if kind == Kind::Constant {
             return Ok(true);
         }
-        // A part has its parent's reference, and the one that `parts_of` has taken.
+        // A part has its parent's reference, and the one that this walk has taken.
         let is_alone = has_private_parent && reference_count(value) == if depth == 0 { 1 } else { 2 };
         match kind {
             Kind::Frozen if self.large_constants.contains_key(&value.as_ptr().addr()) => return Ok(true),
@@ -118,7 +115,9 @@ impl Sharing {
             _ => return Ok(false),
         }
         let count_before = self.visit_count;
-        for part in parts_of(value) {
+        let mut parts = SmallVec::<[_; 16]>::new();
+        each_part(value, |part| parts.push(part.clone()));
+        for part in parts {
             if !self.is_private(&part, is_alone, depth + 1)? {
                 return Ok(false);
             }
@@ -170,11 +169,6 @@ impl Drain {
     }
 }
 
-fn reference_count(value: &Bound<'_, PyAny>) -> isize {
-    // SAFETY: it is alive.
-    unsafe { ffi::Py_REFCNT(value.as_ptr()) }
-}
-
 fn has_weak_references(value: &Bound<'_, PyAny>) -> PyResult<bool> {
     static COUNT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     if value.is_exact_instance_of::<PyList>() || value.is_exact_instance_of::<PyDict>() {
@@ -207,30 +201,4 @@ fn has_private_memory(array: &Bound<'_, PyAny>) -> PyResult<bool> {
         is_alone &= reference_count(&base) == 2;
         view = base;
     }
-}
-
-/// What the collector sees of it, and all of a dict's keys and values, some of which the collector skips.
-fn parts_of<'py>(value: &Bound<'py, PyAny>) -> Parts<'py> {
-    unsafe extern "C" fn collect(part: *mut ffi::PyObject, parts: *mut c_void) -> c_int {
-        // SAFETY: `parts` is the vector that was given to `traverse` below, by a thread that is attached.
-        unsafe {
-            (*parts.cast::<Parts<'_>>()).push(Bound::from_borrowed_ptr(Python::assume_attached(), part))
-        };
-        0
-    }
-
-    if let Ok(dict) = value.cast_exact::<PyDict>() {
-        return dict.iter().flat_map(<[_; 2]>::from).collect();
-    }
-    let (mut parts, class) = (Parts::new(), value.get_type_ptr());
-    // SAFETY: the value is alive, and the collector could call this function of its class too.
-    unsafe {
-        let slot = ffi::PyType_GetSlot(class, ffi::Py_tp_traverse);
-        if let Some(traverse) = std::mem::transmute::<*mut c_void, Option<ffi::traverseproc>>(slot)
-            && ffi::PyType_GetFlags(class) & ffi::Py_TPFLAGS_HAVE_GC != 0
-        {
-            traverse(value.as_ptr(), collect, (&raw mut parts).cast());
-        }
-    }
-    parts
 }

@@ -1,0 +1,109 @@
+"""Pickles arguments and results, with native code for as much of a value as it can take (`value/outline.rs`).
+
+That is built-in data, and the instances that Python would pickle by its default rules. Anything else is a
+*leaf*, which the Python pickler writes first.
+"""
+
+import collections
+import copyreg
+import functools
+import pickle
+from types import MemberDescriptorType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure._native import is_smaller_than, outline_of, pickle_built_in
+from tenure._values import packed_classes, pickling, reach
+from tenure._values.pickling import MakePickler, Pickled, ValuePickler
+
+_FEWEST_OBJECTS = 32
+"""A smaller value with leaves is quicker to pickle in one pass."""
+
+_HOOKS = reach.PICKLING_METHODS - {"__setstate__"} | {
+    "__class__",
+    "__getattr__",
+    "__getattribute__",
+    "__iter__",
+}
+_OF_NAMED_TUPLES = vars(collections.namedtuple("Row", ()))["__getnewargs__"].__code__
+
+
+def dump_built_in(value: object) -> Pickled | None:
+    """`None` unless it has only built-in scalars, tuples, lists and dicts."""
+    if (data := pickle_built_in(value)) is None:
+        return None
+    pickling.note_value()
+    return data, [], []
+
+
+def dump(value: object, make: MakePickler) -> Pickled:
+    """The pickler must choose how to treat an instance by its class alone."""
+    return dump_built_in(value) or _dump_quickly(value, make) or pickling.dump_value(value, make)
+
+
+def _dump_quickly(value: object, make: MakePickler) -> Pickled | None:
+    """`None` if that would part an object from itself."""
+    writing = pickling.Writing(make)
+    pickler, layouts = writing.pickler, functools.partial(_layout_of, writing.pickler, {})
+    pickler.packs = {}
+    outline = None if is_smaller_than(value, _FEWEST_OBJECTS) else outline_of(value, layouts, None)
+    if outline is not None and outline.count < _FEWEST_OBJECTS:
+        outline = None
+    handles = pickling.dump(pickler, value if outline is None else outline.leaves)
+    memo, packed = pickler.memo.copy() if outline or pickler.packs else {}, set[int]()
+    for cls, pack in pickler.packs.items():
+        keys = pack.objects.keys()
+        if not keys.isdisjoint(memo.keys()) or keys & packed or (outline and outline.has_any(list(keys))):
+            packed_classes.unpackable.add(cls)
+            return _dump_quickly(value, make)
+        packed |= keys
+    if outline is None:
+        return writing.finish(writing.file.getvalue(), handles)
+    start = writing.file.getvalue().removesuffix(pickle.STOP) + pickle.POP
+    data = outline.after(start, memo) if _are_only_code(outline.leaves, pickler.packs) else None
+    # Only now do reference counts show which objects the leaves' reducers have taken.
+    if data is None and (outline := outline_of(value, layouts, memo)) is not None:
+        data = outline.after(start, memo)
+    return None if data is None else writing.finish(data, handles)
+
+
+def _are_only_code(leaves: list[Any], packs: dict[type, packed_classes.Pack]) -> bool:
+    others = (it for pack in packs.values() for it in pack.others)
+    bases = (it for cls in packs for it in cls.__bases__)
+    return all(
+        isinstance(it, type) and (it in packs or cloudpickle._should_pickle_by_reference(it))
+        for it in (*leaves, *others, *bases)
+    )
+
+
+def _layout_of(pickler: ValuePickler, known: dict[type, object], instance: object) -> object:
+    """`dict` if its `__dict__` is all that it has, `tuple` for a named tuple, its slots' names, or `None`."""
+    if (kind := type(instance)) not in known:
+        known[kind] = _layout_by_trial(instance) if _has_no_hooks(kind) and pickler.is_usual(kind) else None
+    return known[kind]
+
+
+def _has_no_hooks(kind: type) -> bool:
+    for cls in kind.__mro__[:-1]:
+        if cls is not tuple and not cls.__flags__ & vars(copyreg)["_HEAPTYPE"]:
+            return False
+        for name in () if cls is tuple else _HOOKS.intersection(vars(cls)):
+            if getattr(vars(cls)[name], "__code__", None) is not _OF_NAMED_TUPLES:
+                return False
+    return kind is not object
+
+
+def _layout_by_trial(instance: Any) -> object:
+    kind = type(instance)
+    try:
+        instance.__reduce_ex__(5)
+    except TypeError:  # It has native parts.
+        return None
+    slots = tuple(copyreg._slotnames(kind))  # type: ignore[attr-defined]
+    if any(type(getattr(kind, it, None)) is not MemberDescriptorType for it in slots):
+        return None
+    if issubclass(kind, tuple) or slots:
+        return None if kind.__dictoffset__ else slots or tuple
+    has_own_dict = any(type(vars(it).get("__dict__")) is property for it in kind.__mro__)
+    return dict if kind.__dictoffset__ and not has_own_dict else None
