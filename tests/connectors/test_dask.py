@@ -202,3 +202,33 @@ def test_an_input_is_loaded_only_after_the_initializer_has_run(project, pair):
 
     trade = dask.delayed(lambda: __import__("late_rates").Trade())()
     assert dask.delayed(price)(trade).compute(scheduler=tenure.dask.get, initializer=initialize) == "5"
+
+
+def test_a_graph_takes_over_the_last_ones_workers_only_as_they_started(script):
+    source = """
+        import decimal, os, random, dask, numpy, tenure.dask
+
+        def run(function):
+            return dask.delayed(function)().compute(scheduler=tenure.dask.get)
+
+        def look():
+            return os.environ.get("DESK"), decimal.getcontext().prec, numpy.geterr(), os.getcwd()
+
+        tenure.init(num_cpus=1)
+        as_started = run(look)
+        assert run(os.getpid) == run(os.getpid)
+        draws = set()
+        for _ in range(2):
+            run(lambda: (random.seed(1), numpy.random.seed(1)))
+            draws.update(run(lambda: (random.random(), numpy.random.random())))
+        assert len(draws) == 4
+        for change in [
+            lambda: os.environ.update(DESK="rates"),
+            lambda: setattr(decimal.getcontext(), "prec", 3),
+            lambda: numpy.seterr(all="raise"),
+            lambda: os.chdir("/"),
+        ]:
+            run(change)
+            assert run(look) == as_started
+    """
+    script(source).succeed()

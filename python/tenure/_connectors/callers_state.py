@@ -48,9 +48,14 @@ def current(kind: surroundings.Kind, last: CallersState | None, is_callback: boo
         is_same = snapshot is last.snapshot and reducers is last.reducers
         return last if is_same else last._replace(snapshot=snapshot, reducers=reducers)
     around = surroundings.current(kind)
+    return CallersState(snapshot, around, reducers, signs, settings_of(around, options))
+
+
+def settings_of(around: surroundings.Surroundings, options: dict[str, object]) -> dict[str, object]:
+    of_a_task = surroundings.current()
     chosen = without_defaults(around.now.options) | options
     tables = {name: it for name, it in (around.tables or {}).items() if it}
-    settings: dict[str, object] = {
+    return {
         # A pool's own variables include those that libraries set as they are imported, which is no change.
         **{f"os.environ.{name.decode(errors='replace')}": it for name, it in of_a_task.now.variables.items()},
         **{OPTIONS + name: it for name, it in chosen.items() if not _state.declarations.is_local(name)},
@@ -58,4 +63,3 @@ def current(kind: surroundings.Kind, last: CallersState | None, is_callback: boo
         "sys.argv": around.now.command_line,
         "a library's values": (around.values, tables, around.registered),
     }
-    return CallersState(snapshot, around, reducers, signs, settings)

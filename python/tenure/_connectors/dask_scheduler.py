@@ -25,7 +25,7 @@ from tenure._connectors import dask_operations, executor, pool_worker
 from tenure._connectors.pool import Pool, as_raised
 from tenure._connectors.script.parcels import State
 from tenure._native import Completions, ObjectRef
-from tenure._values.writable import guarded, writable
+from tenure._values.writable import guarded, loader, writable
 from tenure.exceptions import TaskError, TenureError
 
 if dask.config.get("dataframe.shuffle.method", None) is None:
@@ -33,6 +33,9 @@ if dask.config.get("dataframe.shuffle.method", None) is None:
     dask_operations.let_bags_group_by_keys()
 
 _Graph = dict[Any, Any]
+
+_Receipt = tuple[int | None, bool]
+"""The task's node if its worker has threads to wait for, and whether it has any of the job's modules."""
 
 
 def get(graph: Any, keys: Any, /, **options: Any) -> Any:
@@ -48,18 +51,20 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     _refuse_disk_shuffles(nodes)
     for node in nodes.values():
         dask_operations.refuse_appends(node)
-    task = _run.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
+    task = _task.options(**{name: options[name] for name in options.keys() & TaskOptions.__optional_keys__})
     initializer = options.get("initializer") or dask.config.get("multiprocessing.initializer", None)
     pool = Pool("fork", initializer)
     unfinished = session.client().completions(False)
-    with_threads: set[int] = set()
-    check_finished = functools.partial(_check_finished, unfinished, with_threads)
+    receipts: set[_Receipt] = set()
+    check_finished = functools.partial(_check_finished, unfinished, receipts)
     try:
         outputs = _submit(nodes, wanted, task, pool, unfinished, check_finished)
         check_finished(None)
         values = writable(results.get(list(outputs.values())))
+        if receipts == {(None, False)}:
+            pool.leave_workers()
         pool.end()
-        pool.await_workers(session.client(), with_threads)
+        pool.await_workers(session.client(), {node for node, _ in receipts if node is not None})
         return nested_get(keys, dict(zip(outputs, values, strict=True)))
     except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
@@ -76,32 +81,34 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
         del failure  # Its traceback would keep it in a cycle with this frame's handles.
 
 
-@remote(num_returns=2)
 def _run(
-    start: pool_worker.Start,
-    state: State | None,
-    load: Callable[[], Any],
+    start: pool_worker.Start | bytes,
+    state: State | bytes | None,
+    load: Callable[[], Any] | bytes,
     seed: bytes | None,
     keys: list[Hashable],
     /,
     *inputs: Callable[[], object],
-) -> tuple[object, int | None]:
+) -> tuple[object, _Receipt]:
     """The second result is a receipt. It shows how the task ended, and neither holds nor moves the first.
 
-    It names this node if the worker has threads to wait for. It is read at once, and so is never rebuilt.
+    It is read at once, and so is never rebuilt.
     """
 
     def load_all() -> tuple[Any, tuple[object, ...]]:
-        return load(), writable(tuple(map(operator.call, inputs)))
+        return loader(load)(), writable(tuple(map(operator.call, inputs)))
 
     try:
         with pool_worker.running(start, state, load_all) as (node, values), dask_operations.seeded(seed):
             value = node(dict(zip(keys, values, strict=True)))
-        return guarded(value), executor.node_if_unfinished()
+        return guarded(value), (executor.node_if_unfinished(), pool_worker.has_job_modules())
     finally:
         inputs = (
             values
         ) = ()  # A module that is imported meanwhile may keep a traceback, and with that this frame.
+
+
+_task = remote(num_returns=2)(_run)
 
 
 def _submit(
@@ -139,10 +146,9 @@ def _submit(
     return handles
 
 
-def _check_finished(unfinished: Completions, with_threads: set[int], timeout: float | None) -> None:
+def _check_finished(unfinished: Completions, receipts: set[_Receipt], timeout: float | None) -> None:
     while (receipt := unfinished.take(timeout)) is not None:
-        if (node := results.get(receipt)) is not None:
-            with_threads.add(node)
+        receipts.add(results.get(receipt))
 
 
 def _in_order(nodes: _Graph) -> Iterator[Hashable]:

@@ -19,7 +19,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from concurrent.futures.process import BrokenProcessPool
-from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
+from typing import Any, ParamSpec, TypeVar, Unpack
 
 from tenure._api import futures as _futures
 from tenure._api import session
@@ -29,9 +29,8 @@ from tenure._connectors import executor_map, lost_calls, only_worker, pool_worke
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Pool, as_raised, count_cpus
 from tenure._connectors.script.parcels import State
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, pickle_built_in
 from tenure._values import task_errors
-from tenure._values.writable import Writable
 from tenure.exceptions import (
     ObjectStoreFullError,
     OutOfMemoryError,
@@ -45,14 +44,12 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class _Report(NamedTuple):
-    """Where a call has run. It comes with the result, or inside the exception."""
+_Report = tuple[bytes | None, int | None]
+"""Where a call has run. It comes with the result, or inside the exception.
 
-    worker: bytes | None
-    """The id of an executor's only worker. `None` if it has several, or if the call's own report was lost."""
-    node: int | None
-    """`shutdown` waits until the workers there have flushed their files and let go of their locks."""
-
+The first is the id of an executor's only worker: `None` if it has several, or if the call's report was lost.
+The second is a node. `shutdown` waits until the workers there have flushed their files and freed their locks.
+"""
 
 _SESSION_POLL_S = 1.0
 _ENDS_OF_A_WORKER = (OutOfMemoryError, TaskTimeoutError, WorkerCrashedError)
@@ -313,15 +310,15 @@ class Executor(concurrent.futures.Executor):
             self._unfinished_on.clear()
             return BrokenProcessPool(self._broken) if is_refused else error
         if not has_crashed:
-            unknown = _Report(None, task_errors.node_of(error))
+            unknown = None, task_errors.node_of(error)
             self._note(vars(task_errors.as_raised(error)).pop(task_errors.ATTACHED, unknown))
         if self._only_worker is not None and isinstance(error, StateError):
             self._only_worker.note_refusal(as_raised(error))
         return self._as_raised(error)
 
     def _note(self, report: _Report) -> None:
-        if report.node is not None:
-            self._unfinished_on.add(report.node)
+        if (node := report[1]) is not None:
+            self._unfinished_on.add(node)
         if self._only_worker is not None:
             self._only_worker.note(*report)
 
@@ -339,18 +336,20 @@ _is_exit_interrupted = False
 
 
 def _run(
-    start: pool_worker.Start,
-    state: State | None,
-    load: Callable[[], Callable[[], object]],
+    start: pool_worker.Start | bytes,
+    state: State | bytes | None,
+    load: Callable[[], Callable[[], object]] | bytes,
     turn: only_worker.Turn | None,
     *args: object,
-) -> tuple[Writable, _Report]:
+) -> tuple[object, _Report]:
     with only_worker.taking(turn) as worker:
         try:
             with pool_worker.running(start, state, load) as call:
-                return pool_worker.pack_result(call(*args)), _Report(worker, _own_node())
+                if pickle_built_in(value := call(*args)) is None:
+                    value = pool_worker.pack_result(value)
+                return value, (worker, _own_node())
         except Exception as error:
-            _attach(_Report(worker, _own_node()), error)
+            _attach((worker, _own_node()), error)
             raise
 
 

@@ -11,10 +11,11 @@ from concurrent.futures import Future
 from typing import Any
 
 import joblib
-from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
+from joblib.parallel import ParallelBackendBase
 
 from tenure._api.options import Options
 from tenure._api.results import cancel, get, put
+from tenure._batches import sizes
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
@@ -24,6 +25,10 @@ from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
 _ABORT_GRACE_S = 5.0
+_BATCH_S = 0.2
+"""joblib's times include a batch's wait for a worker."""
+_GROWTH = 4
+"""A batch cannot be split, so a few quick calls must not make the next one huge."""
 _INITIALIZER_OPTIONS = {"initializer", "initargs"}
 _TASK_OPTIONS = set(Options._fields)
 
@@ -115,7 +120,7 @@ def _cancel(handles: list[ObjectRef[Any]], force: bool) -> None:
             cancel(handle, force=force)
 
 
-class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
+class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
     """Takes the options of `tenure.remote`, as in `joblib.parallel_config("tenure", num_cpus=2)`."""
 
     default_n_jobs = -1
@@ -128,6 +133,15 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         self._pool: Pool | None = None
         self._max_workers: int | None = None
         self._batches: _Batches | None = None
+        self._pace, self._batch_size = sizes.Pace(), 1
+
+    def compute_batch_size(self) -> int:
+        return self._batch_size
+
+    def batch_completed(self, batch_size: int, duration: float) -> None:
+        self._pace.note(batch_size, duration)
+        limit = max(self._batch_size, _GROWTH * batch_size)
+        self._batch_size = min(self._pace.items_in(_BATCH_S) or 1, limit)
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
         n_jobs = self.default_n_jobs if n_jobs is None else n_jobs
@@ -142,7 +156,7 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
         effective = self.effective_n_jobs(n_jobs)
         # joblib gives one backend to every `Parallel` under a configuration, and they may run at once.
         own = parallel._backend = copy.copy(self)
-        own.parallel, own._batches = parallel, None
+        own.parallel, own._batches, own._pace, own._batch_size = parallel, None, sizes.Pace(), 1
         own._pool = Pool("spawn", **self._initializer | given)
         own._options = self._options | {name: options[name] for name in options.keys() & _TASK_OPTIONS}
         own._max_workers = None if n_jobs in (None, -1) else effective
@@ -175,7 +189,6 @@ class TenureBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mis
             self._batches.abort()
 
     def terminate(self) -> None:
-        self.reset_batch_stats()
         if self._pool is not None:
             self._pool.end()
 

@@ -7,13 +7,14 @@ a pool of one worker raises.
 An Executor's workers keep a copy of the script's globals from call to call, as a `ProcessPoolExecutor`'s do,
 and so do those of any pool that has an initializer. Otherwise each call brings its own globals, as with loky
 and Dask's processes. joblib's then go to workers that are shared by all pools that would start them alike.
-Every other pool has workers of its own, which end with it.
+Every other pool has workers of its own. They end with it, unless a Dask graph leaves them to the next.
 """
 
 import contextlib
 import functools
 import itertools
 import os
+import pickle
 import threading
 import time
 import weakref
@@ -31,6 +32,7 @@ from tenure._connectors.pool_worker import ExitError, Inheritance, Start
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
+from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
 from tenure._state import surroundings
 from tenure._values import script_reducers, task_errors
@@ -39,6 +41,7 @@ from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError, Stat
 
 _HEAD_PATIENCE_S = 10.0
 _HEAD_POLL_S = 0.25
+_SPARE_S = 20.0
 _INLINE_START_BYTES = 8 << 10
 
 _start_numbers = itertools.count()
@@ -53,10 +56,35 @@ class Apart(NamedTuple):
 class Workers:
     """One group of a pool's workers. It ends with the pool, or once no pool or call refers to it."""
 
-    def __init__(self, shared_id: int | None) -> None:
-        self.pool = int.from_bytes(os.urandom(8))
-        self.group = (self.pool, True) if shared_id is None else (shared_id, False)
-        """Its id, and whether the workers are the pool's own."""
+    def __init__(self, key: int, is_own: bool) -> None:
+        self.key = key
+        """Stands for all that its workers have started with, and cannot take back."""
+        self.group = (int.from_bytes(os.urandom(8)) if is_own else key), is_own
+        self.end: Callable[[], object] = weakref.finalize(self, _end_group, self.group[0]) if is_own else int
+
+
+class _Spare:
+    """The workers that the last Dask graph has left. Starting them again may take a hundred times as long."""
+
+    def __init__(self) -> None:
+        self._workers: dict[tuple[object, int], Workers] = {}
+        self._until = 0.0
+
+    def keep(self, workers: Workers) -> None:
+        self._until = time.monotonic() + _SPARE_S
+        self._workers = {(session.client().session_key, workers.key): workers}
+        expiry.expire_soon(self)
+
+    def take(self, key: int) -> Workers | None:
+        return self._workers.pop((session.client().session_key, key), None)
+
+    def expire(self) -> bool:
+        if time.monotonic() > self._until:
+            self._workers = {}
+        return bool(self._workers)
+
+
+_spare = _Spare()
 
 
 class Pool:
@@ -78,7 +106,9 @@ class Pool:
         self._lock = threading.RLock()
         self._state: callers_state.CallersState | None = None
         self._inheritance: Inheritance | None = None
-        self.start: Start | ObjectRef[Start] | None = None
+        self._id = int.from_bytes(os.urandom(8))
+        self.start: Start | bytes | ObjectRef[Start] | None = None
+        self._last_state: tuple[State | None, bytes | None] = None, None
         self.workers: Workers | None = None
         self._own_groups: dict[int, Callable[[], object]] = {}
         """All that it has had, each with what ends it."""
@@ -114,6 +144,22 @@ class Pool:
         for end in list(self._own_groups.values()):
             end()
         self._initializer = self._script = self._state = self._inheritance = self.start = None
+
+    def leave_workers(self) -> None:
+        """To the next pool like this one, if that comes soon. Call it before `end`."""
+        if self._script is None and self.workers is not None and not session.client().is_worker:
+            del self._own_groups[self.workers.group[0]]
+            _spare.keep(self.workers)
+
+    def plainest(self, state: State | None) -> State | bytes | None:
+        """A call whose arguments are all built-in values needs no Python pickler."""
+        if state is not None and any(
+            it.handles or type(it.pickled) is ObjectRef for it in state.pieces.values()
+        ):
+            return state
+        if state != self._last_state[0]:
+            self._last_state = state, pickle.dumps(state, 5)
+        return self._last_state[1]
 
     def await_workers(self, client: Client, nodes: set[int]) -> None:
         """Until the pool, which has ended, has no worker on those nodes."""
@@ -171,16 +217,21 @@ class Pool:
         self, state: callers_state.CallersState, inheritance: Inheritance, workers: Workers | None
     ) -> None:
         """With no `workers`, the calls go to new ones."""
-        if workers is None and self._kind == "spawn" and self._script is None:
-            shared = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
-            workers = Workers(int(_native.checksum(repr(shared).encode())[:16], 16))
-        elif workers is None:
-            workers = Workers(None)
-            self._own_groups[workers.pool] = weakref.finalize(workers, _end_group, workers.pool)
+        if workers is None:
+            fixed = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
+            key, is_plain = int(_native.checksum(repr(fixed).encode())[:16], 16), self._script is None
+            workers = _spare.take(key) if is_plain else None
+            workers = workers or Workers(key, is_own=self._kind != "spawn" or not is_plain)
+            self._own_groups |= {workers.group[0]: workers.end} if workers.group[1] else {}
         packed = Deferred(inheritance)
-        start = Start(workers.pool, next(_start_numbers), self._kind, self._is_fork, workers.group[1], packed)
+        start = Start(self._id, next(_start_numbers), self._kind, self._is_fork, workers.group[1], packed)
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
-        self.start = start if packed.detach_if_small(_INLINE_START_BYTES) else put(start)
+        if not packed.detach_if_small(_INLINE_START_BYTES):
+            self.start = put(start)
+        elif isinstance(data := packed.plainest(), bytes):
+            self.start = pickle.dumps(start._replace(load=data), 5)
+        else:
+            self.start = start
         self._state, self._inheritance, self.workers = state, inheritance, workers
 
 
@@ -228,7 +279,7 @@ class Call:
 
     def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
         assert pool.workers is not None
-        self._start, self.workers, self._state = pool.start, pool.workers, state
+        self._start, self.workers, self._state = pool.start, pool.workers, pool.plainest(state)
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
     def is_small(self) -> bool:
@@ -256,7 +307,8 @@ class Call:
             self._packed = self._packed.load()  # That frees its chunks.
         options = _GroupedOptions(*task._options)
         options.group, options.home = self.workers.group, home
-        return RemoteFunction(task._function, options).remote(self._start, self._state, self._packed, *args)
+        packed = self._packed.plainest() if isinstance(self._packed, Deferred) else self._packed
+        return RemoteFunction(task._function, options).remote(self._start, self._state, packed, *args)
 
 
 _cpus: dict[str, int] = {}

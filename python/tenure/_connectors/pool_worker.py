@@ -6,6 +6,9 @@
 import contextlib
 import functools
 import os
+import pickle
+import random
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType
 from typing import Any, NamedTuple, TypeVar
@@ -13,12 +16,13 @@ from typing import Any, NamedTuple, TypeVar
 from tenure import _state
 from tenure._api import session
 from tenure._code import pins
+from tenure._connectors import callers_state
 from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
 from tenure._script_globals import namespaces
-from tenure._state.surroundings import Kind, Surroundings, imports
+from tenure._state.surroundings import Kind, Surroundings, generators, imports
 from tenure._values import classes, wrappers
-from tenure._values.writable import GuardingPickler, Writable, WritablePickler
+from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
 _T = TypeVar("_T")
 
@@ -62,18 +66,26 @@ _inheritance: Inheritance | None = None
 """`None` until this worker has passed the check and the initializer of that start."""
 _kept: list[object] = []
 """The script's subclasses and the initializer's piece, which last only while they are referred to."""
+_as_started: object = None
+"""`_settings` before the first task of a graph, in a worker that a later graph may be given."""
+
+_unpickled = functools.lru_cache(maxsize=4)(pickle.loads)
 
 
 @contextlib.contextmanager
-def running(start: Start, state: State | None, load: Callable[[], _T]) -> Iterator[_T]:
+def running(
+    sent_start: Start | bytes, sent: State | bytes | None, load: Callable[[], _T] | bytes
+) -> Iterator[_T]:
     """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
+    start: Start = _unpickled(sent_start) if isinstance(sent_start, bytes) else sent_start
+    state: State | None = _unpickled(sent) if isinstance(sent, bytes) else sent
     with carrying_exit():
         _prepare(start, () if state is None else state.modules)
         if state is not None:
             worker.current.update(state)
             worker.current.share_with_modules(state)
             namespaces.of_the_running_task = worker.current.main_globals
-        loaded = [load()]
+        loaded = [loader(load)()]
         _state.check()
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
         _state.confirm()
@@ -92,10 +104,12 @@ class carrying_exit:
 
 
 def _prepare(start: Start, modules: Iterable[str]) -> None:
-    """joblib's shared workers serve one pool after another."""
-    global _start, _inheritance
+    """The workers of joblib and Dask serve one pool after another."""
+    global _start, _inheritance, _as_started
     if _start is None or _start.pool != start.pool or _inheritance is None:
-        _start, _inheritance, inheritance = start._replace(load=None), None, start.load()
+        if _as_started is not None:
+            _forget_last_graph()
+        _start, _inheritance, inheritance = start._replace(load=None), None, loader(start.load)()
         _become_a_child_process()
         pins.follow_driver(session.client())
         if is_only_worker():
@@ -104,14 +118,39 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
         # loky runs the initializer before it imports anything. Dask first runs the top of the script.
         _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
         _inheritance = inheritance
+        _as_started = _settings() if start.kind == "fork" and not start.is_fork else None
     elif _start.number != start.number:
-        inheritance = start.load()
+        inheritance = loader(start.load)()
         inheritance.surroundings.before_imports()
         _enter(inheritance.snapshot, modules)
         _kept[1] = _load_unmentioned(inheritance)
         inheritance.surroundings.after_imports()
         _start, _inheritance = start._replace(load=None), inheritance
     _enter(_inheritance.snapshot, modules)
+
+
+def _forget_last_graph() -> None:
+    """After a refusal, a fresh worker runs the task."""
+    if has_job_modules() or _settings() != _as_started:
+        _state.refusal.refuse("An earlier graph has changed this worker.")
+    random.seed()
+    if (numpy := sys.modules.get("numpy.random")) is not None:
+        numpy.set_bit_generator(numpy.MT19937())
+    generators.note_start()
+
+
+def _settings() -> object:
+    around = _state.surroundings.current("fork")
+    return callers_state.settings_of(around, around.inherited)
+
+
+def has_job_modules() -> bool:
+    return _has_job_modules(len(sys.modules))
+
+
+@functools.lru_cache(maxsize=1)
+def _has_job_modules(_module_count: int) -> bool:
+    return bool(_state.modules.job_modules())
 
 
 def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> None:

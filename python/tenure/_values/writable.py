@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar, cast
 
 from tenure import _native
 from tenure._native import ObjectRef
-from tenure._values import derived, pickling, shared_memory
+from tenure._values import derived, outlines, pickling, shared_memory
 
 T = TypeVar("T")
 
@@ -81,7 +81,7 @@ class Writable:
     """
 
     def __init__(self, value: object, pickler: pickling.MakePickler = WritablePickler) -> None:
-        self.parts = pickling.dump_value(value, pickler)
+        self.parts = outlines.dump_built_in(value) or pickling.dump_value(value, pickler)
 
     @classmethod
     def of_parts(cls, parts: pickling.Pickled) -> Self:
@@ -112,9 +112,20 @@ class Deferred(Writable):
         load, args = super().__reduce__()
         return functools.partial, (load, *args)
 
+    def plainest(self) -> Self | bytes:
+        """Its bare pickle, if it has nothing else. See `loader`."""
+        data, buffers, handles = self.parts
+        return self if buffers or handles else data
+
+
+def loader(deferred: Callable[[], T] | bytes) -> Callable[[], T]:
+    return functools.partial(_load, deferred, [], []) if isinstance(deferred, bytes) else deferred
+
 
 def writable(value: T) -> T:
     """The value itself, or a copy if any array inside it is read-only for no reason but being stored."""
+    if _native.pickle_built_in(value) is not None:
+        return value
     file = io.BytesIO()
     buffers: list[pickle.PickleBuffer] = []
     pickler = GuardingPickler(file, protocol=5, buffer_callback=buffers.append)
@@ -132,6 +143,8 @@ def guarded(value: object) -> object:
 
 def has_shared_memory(value: object) -> bool:
     """Whether any array inside it is over shared memory, or stands in for that."""
+    if _native.pickle_built_in(value) is not None:
+        return False
     pickler = GuardingPickler(_Nowhere(), protocol=5, buffer_callback=lambda _: None)
     with contextlib.suppress(Exception):  # Whoever stores it will say why it cannot be pickled.
         pickling.dump(pickler, value)

@@ -124,10 +124,12 @@ class ArgumentPickler(_HolderPickler):
         self._script, self.mentions, self._globals = script, mentions.holders, mentions.globals_
         self._functions, self.modules = mentions.functions, mentions.modules
         self._by_identity = mentions.by_identity
-        self._is_by_identity = functools.cache(keys.is_found_only_by_identity)
+        self._is_by_identity = dict[type, bool]()
 
     def reducer_override(self, obj: Any) -> Any:
-        if self._is_by_identity(type(obj)):  # type: ignore[arg-type]
+        if (kind := type(obj)) not in self._is_by_identity:
+            self._is_by_identity[kind] = keys.is_found_only_by_identity(kind)
+        if self._is_by_identity[kind]:
             self._by_identity.append(obj)
         if not isinstance(obj, FunctionType) or not is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
