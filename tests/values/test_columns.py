@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import pickle
 from pathlib import Path
 
 import numpy as np
@@ -14,6 +15,7 @@ from polars.testing import assert_frame_equal, assert_series_equal
 import tenure
 from support.clusters import ON_MODEL
 from support.tasks import echo, finish, get
+from tenure._values import pickling
 
 ROWS = 100_000
 
@@ -109,3 +111,21 @@ def test_every_layout_of_dates_arrives_as_it_was(local):
     ):
         arrived = get(echo.remote(value))
         assert arrived.dtype.name == value.dtype.name and np.array_equal(arrived, value)
+
+
+def test_a_slice_of_arrow_data_is_sent_without_its_parent():
+    numbers = list(range(100_000))
+    table = pa.table(
+        {
+            "numbers": [None, *numbers[1:]],
+            "text": [*map(str, numbers)],
+            "lists": [[it] for it in numbers],
+            "structs": [{"a": it} for it in numbers],
+            "categories": pa.array(["a", "b"] * 50_000).dictionary_encode(),
+        }
+    )
+    frame = table.select(["numbers", "text"]).to_pandas(types_mapper=pd.ArrowDtype)
+    for part in table[:10], table[50_001:50_011], table.to_batches()[0][3:9], table["text"][7:9], frame[5:9]:
+        data, buffers, _ = pickling.dump_value(part)
+        assert len(data) + sum(map(len, buffers)) < 5_000
+        assert pickle.loads(data, buffers=buffers).equals(part)

@@ -19,6 +19,7 @@ import weakref
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 from scipy import sparse, stats
 
@@ -144,6 +145,29 @@ def test_polars_frames(monkeypatch, has_pyarrow):
             reader.setitem(sys.modules, "pyarrow", None)
             arrived = _native.unpickle(data, buffers, handles)
         assert outcomes(arrived, POLARS_LOOKS) == outcomes(delivered(frame), POLARS_LOOKS), seed
+
+
+def test_arrow_tables_and_the_pandas_columns_over_them():
+    cells = {
+        **{it: [1, 0] for it in (pa.int8(), pa.timestamp("s", "UTC"), pa.decimal128(9, 2))},
+        **{it: ["", "long enough to be outside a view"] for it in (pa.string(), pa.string_view())},
+        **{it: [[1, None], [2, 3]] for it in (pa.list_(pa.int64()), pa.list_(pa.int64(), 2))},
+        pa.bool_(): [True, False],
+        pa.null(): [],
+        pa.dictionary(pa.int8(), pa.string()): ["a", "b"],
+        pa.run_end_encoded(pa.int32(), pa.int64()): [1, 1, 1],
+        pa.map_(pa.string(), pa.int64()): [[], [("a", 1)]],
+        pa.struct({"a": pa.list_(pa.string())}): [{"a": None}, {"a": ["x"]}],
+    }
+    for seed in range(150):
+        rng = random.Random(seed)
+        kind = rng.choice(list(cells))
+        whole = pa.table({"a": pa.array(rng.choices([None, *cells[kind]], k=900), kind)})
+        table = whole.slice(rng.randrange(20), rng.choice([0, 1, 9, 1_000]))
+        check(table, [lambda it: (it.schema, it.to_pydict())])
+        frame = table.to_pandas(types_mapper=pd.ArrowDtype)
+        frame["text"] = pd.array([None, *map(str, range(999))], "string[pyarrow]")[seed % 2 :][: len(frame)]
+        check(frame, [lambda it: (it.dtypes, [column.tolist() for _, column in it.items()])])
 
 
 def test_a_few_polars_rows_leave_their_parent_behind():
@@ -316,6 +340,8 @@ def test_every_reducer_of_data_is_fuzzed_here():
         "DataFrame",
         "Series",
         "Normal",
+        "ArrowExtensionArray",
+        "ArrowStringArray",
     }
 
 

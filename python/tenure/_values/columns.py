@@ -4,12 +4,17 @@ NumPy's numbers, Arrow, and pandas columns made of either already hand their buf
 Masked text and one of SciPy's distributions are here too, since their own pickles are wrong.
 """
 
+import contextlib
+import copyreg
+import sys
 from collections.abc import Callable
 from typing import Any
 
 from tenure._values import polars_columns
 
 Reduced = tuple[Callable[..., object], tuple[object, ...]]
+
+_ARROW_PADDING_BYTES = 256
 
 
 def _reduce_array(array: Any) -> Reduced | None:
@@ -43,6 +48,24 @@ def _reduce_normal(distribution: Any) -> Any:
     return (object.__new__, arguments, *state) if is_affected else None
 
 
+def reduce_arrow_array(array: Any) -> Any:
+    """Arrow pickles a slice with the whole of its parent's buffers."""
+    with contextlib.suppress(
+        sys.modules["pyarrow"].ArrowException
+    ):  # Some types cannot be measured.
+        if array.get_total_buffer_size() > array.nbytes * 9 // 8 + _ARROW_PADDING_BYTES:
+            return sys.modules["pyarrow"].concat_arrays([array]).__reduce__()
+    return None
+
+
+def _reduce_arrow_column(column: Any) -> Any:
+    """pandas would copy even a column that is in one piece, in case it is a slice."""
+    chunks: Any = getattr(vars(column).get("_pa_array"), "chunks", ())
+    if len(chunks) != 1:
+        return None
+    return vars(copyreg)["__newobj__"], (type(column),), vars(column) | {"_pa_array": chunks[0]}
+
+
 def reduce_manager(manager: Any, seen: set[int]) -> Any:
     """Two frames may share a column until either is written to, and loaded ones would not know that.
 
@@ -65,6 +88,8 @@ MANAGERS = {"BlockManager", "SingleBlockManager"}
 REDUCERS: dict[tuple[str, str], Callable[[Any], Reduced | None]] = {
     ("numpy", "ndarray"): _reduce_array,
     ("numpy.ma", "MaskedArray"): _reduce_masked,
+    ("pandas.arrays", "ArrowExtensionArray"): _reduce_arrow_column,
+    ("pandas.arrays", "ArrowStringArray"): _reduce_arrow_column,
     ("polars.dataframe.frame", "DataFrame"): polars_columns.reduce_frame,
     ("polars.series.series", "Series"): polars_columns.reduce_series,
     ("scipy.stats._new_distributions", "Normal"): _reduce_normal,

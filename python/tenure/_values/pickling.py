@@ -42,7 +42,7 @@ from tenure._values import (
     ufuncs,
     wrappers,
 )
-from tenure._values.columns import MANAGERS, REDUCERS, reduce_manager
+from tenure._values.columns import MANAGERS, REDUCERS, reduce_arrow_array, reduce_manager
 from tenure._values.mapped_files import check_readable
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
@@ -153,6 +153,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _refuse_pipe
         if (of_columns := REDUCERS.get((module, name))) is not None:
             return lambda _, obj: of_columns(obj)
+        if module == "pyarrow.lib" and issubclass(kind, sys.modules[module].Array):
+            return lambda _, array: reduce_arrow_array(array)
         if classes.has_own_lookup(kind):
             return lambda _, member: (classes.member_with, (type(member), member._value_))
         if wrappers.is_derived_descriptor(kind):
