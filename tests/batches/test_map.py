@@ -6,6 +6,7 @@ import random
 import threading
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import tenure
@@ -326,6 +327,25 @@ def test_a_change_to_a_fixed_argument_is_seen_even_if_a_later_item_would_undo_it
     for shifts in [None, 1, None, 0], [None, "flip", None, "flip"]:
         expected = tenure.get([shifted.remote(it, **fixed) for it in shifts])
         assert tenure.get(shifted.map(shifts, chunksize=4, **fixed)) == expected
+
+
+@pytest.mark.parametrize("cells", [["a", "b"], [[0], [1]]])
+def test_no_item_sees_what_another_has_done_to_a_fixed_frame(local, cells):
+    @tenure.remote
+    def look(statement, frame):
+        seen = repr((frame.to_dict(), frame.index.name, frame.attrs, frame.dtypes))
+        exec(statement)
+        return seen
+
+    frame = pd.DataFrame({"rate": [0.5, 0.25], "name": ["x", "y"], "cell": pd.Series(cells, dtype=object)})
+    for statement in [
+        *("frame['new'] = 0", "frame['rate'] = 2.0", "del frame['name']", "frame.loc[0, 'name'] = 'z'"),
+        *("frame.at[0, 'cell'] *= 2", "frame.index.name = 'day'", "frame.attrs['desk'] = 1"),
+        *("frame.sort_values('rate', inplace=True)", "frame.columns = ['a', 'b', 'c']"),
+    ]:
+        assert len(set(tenure.get(look.map(["", "", statement, ""], frame=frame, chunksize=4)))) == 1, (
+            statement
+        )
 
 
 def test_items_that_share_an_object_with_another_argument_raise(script):

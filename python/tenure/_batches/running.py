@@ -8,7 +8,6 @@ each item. Once one has changed, as a random generator does, each later item is 
 import functools
 import itertools
 import marshal
-import operator
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -16,13 +15,10 @@ from typing import Any
 from tenure import _per_worker
 from tenure._api import session
 from tenure._batches import copies, sizes, splitting
+from tenure._batches.fixed import FixedArguments
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
-from tenure._script_globals.watch import Watch
-from tenure._values import private_memory, reach
-
-_layout_of = operator.attrgetter("shape", "strides", "dtype")
 
 
 def run_part(
@@ -79,11 +75,9 @@ class _Run:
     def all_items(self, handles: Handles) -> Part:
         began, self._handles = time.perf_counter(), handles
         shared = [*filter(self._sharing.may_change, map(self._given.get, self._shared_keys()))]
-        # Only native code that ignores their flag can write to read-only arrays, so one look at them will do.
-        views = [*filter(private_memory.is_view_of_the_store, reach.objects_in(shared).values())]
-        (contents := Watch()).begin(*views)
-        self._run(self._with_keywords(), _watch(shared, views) if shared else None)
-        if contents.has_surely_changed():
+        fixed = FixedArguments(shared) if shared else None
+        self._run(self._with_keywords(), None if fixed is None else fixed.have_changed)
+        if fixed and fixed.were_written_unseen():
             self._start_again(handles[1])
         self._run(self._call_with_copies, None)
         seconds = time.perf_counter() - began
@@ -179,13 +173,6 @@ def _column(source: Source, argument: Any, span: range) -> tuple[Iterator[object
     if type(values) is list:
         return Drain(values, start, stop), True
     return iter(values[start:stop]), type(values) is not range and values.dtype.hasobject
-
-
-def _watch(shared: list[object], views: list[object]) -> Callable[[], bool]:
-    """Returns what tells whether those values have changed, apart from the contents of the views in them."""
-    (watch := Watch()).begin(*shared, apart_from=views)
-    layouts = [*map(_layout_of, views)]
-    return lambda: watch.has_surely_changed() or layouts != [*map(_layout_of, views)]
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:

@@ -50,9 +50,7 @@ def _reduce_normal(distribution: Any) -> Any:
 
 def reduce_arrow_array(array: Any) -> Any:
     """Arrow pickles a slice with the whole of its parent's buffers."""
-    with contextlib.suppress(
-        sys.modules["pyarrow"].ArrowException
-    ):  # Some types cannot be measured.
+    with contextlib.suppress(sys.modules["pyarrow"].ArrowException):  # Some types cannot be measured.
         if array.get_total_buffer_size() > array.nbytes * 9 // 8 + _ARROW_PADDING_BYTES:
             return sys.modules["pyarrow"].concat_arrays([array]).__reduce__()
     return None
