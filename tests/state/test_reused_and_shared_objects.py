@@ -116,5 +116,4 @@ def test_one_process_agrees_when(script, tmp_path, name):
 
 OPEN_CASES = {
     "test_one_process_agrees_when[a task bumps a part, and imports a module that its argument names]": "Q2",
-    "test_one_process_agrees_when[a batch is given one row again, after another]": "Only the first is watched",
 }
