@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
 | [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |
 | [items-apart](items-apart.md) | Reference counts prove that an item of a batch is private, or it is copied. |
+| [quick-pickles](quick-pickles.md) | Native pickles of plain data, classes that are pickled once, and workers that outlast a Dask graph. |
 | [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |

@@ -33,6 +33,8 @@ Millions of items a second on four shared cores, without LTO. Each is the last o
 | A fixed data frame | 0.42 | 0.014 |
 
 The last three rows are the price of looking after each item. A per-worker object avoids it, since its user promises not to change it.
+A frame is now first compared part by part, and its checksum is taken only if a part differs (`_batches/fixed.py`). That brought its row back to 0.46.
+With [the quicker pickles](quick-pickles.md), dataclasses reach 0.82, and those that share a list 0.19.
 
 ## Tests that changed
 
