@@ -11,7 +11,7 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
-use tenure_core::{Event, Exit, JobId, Printed, ProcessId, Reply, Request};
+use tenure_core::{ActorReply, ActorRequest, Event, Exit, JobId, Printed, ProcessId, Reply, Request};
 use tenure_store::{Ring, Turnstile};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -37,6 +37,8 @@ pub struct Worker {
     /// When it last ended a task, and the latest turn that it has been sent.
     last_done: Option<Instant>,
     last_turn: u64,
+    /// Those that it has been sent as an actor.
+    unanswered_calls: usize,
     /// What it could not forward itself: why it failed to start, or the stack at which it crashed.
     crash_log: File,
     bell: Waker,
@@ -75,6 +77,7 @@ impl Worker {
             channel: Channel::new(socket, Ring::map(&turnstile)?)?,
             last_done: None,
             last_turn: 0,
+            unanswered_calls: 0,
             crash_log: crash_log.into(),
             bell,
             life: Life::Running,
@@ -118,8 +121,8 @@ impl Worker {
                     self.channel.read(&mut cx, |request| events.push(Event::Request(process, request)));
                 self.kill_if_broken(outcome);
                 self.flush();
-                let should_open =
-                    self.has_lately_ended_a_task(now) && self.turnstile.position() <= self.last_turn;
+                let has_more = self.turnstile.position() <= self.last_turn || self.unanswered_calls > 1;
+                let should_open = self.has_lately_ended_a_task(now) && has_more;
                 if self.note_done(&events[earlier..], now) && should_open {
                     self.channel.ring().set_open(true);
                 }
@@ -149,9 +152,13 @@ impl Worker {
         self.last_done.is_some_and(|it| now - it < SHORT_TASK)
     }
 
-    /// Returns whether the end of a task is among these events.
+    /// Returns whether the end of a task or a call is among these events.
     fn note_done(&mut self, events: &[Event], now: Instant) -> bool {
-        let has_done = events.iter().any(|it| matches!(it, Event::Request(_, Request::Done(_))));
+        let is_answer = |it: &&Event| matches!(it, Event::Request(_, Request::Actor(ActorRequest::Done(..))));
+        let answers = events.iter().filter(is_answer).take(self.unanswered_calls).count();
+        self.unanswered_calls -= answers;
+        let has_done =
+            answers > 0 || events.iter().any(|it| matches!(it, Event::Request(_, Request::Done(_))));
         self.last_done = if has_done { Some(now) } else { self.last_done };
         has_done
     }
@@ -162,6 +169,7 @@ impl Worker {
                 self.job = Some(job.id);
                 super::job_tags::tag(self.pid(), job.id);
             }
+            Reply::Actor(ActorReply::Call(_)) => self.unanswered_calls += 1,
             Reply::Retire | Reply::Finish => self.is_leaving = true,
             Reply::Run(run) => (self.is_leaving, self.awaits_timer, self.last_turn) = (false, true, run.turn),
             _ => {}

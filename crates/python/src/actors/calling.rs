@@ -65,6 +65,7 @@ impl MethodTemplate {
         let (py, template) = (args.py(), &self.defined.template);
         let Client { session, activity, .. } = self.client.get();
         super::note_use_of_actor();
+        session.channel.await_leave_to_submit(py)?;
         let Mention::Live(actor) = life.mention()? else {
             return Err(errors::failed(py, &Failure::of(life.id, Cause::ActorDied(ActorEnd::Unreferenced))));
         };

@@ -218,7 +218,8 @@ impl IncomingCall {
             let channel = &self.client.get().session.channel;
             channel.cork();
             self.inputs = None;
-            py.detach(|| channel.send(Request::Actor(ActorRequest::Done(self.turn, ending))));
+            channel.post(Request::Actor(ActorRequest::Done(self.turn, ending)));
+            py.detach(|| channel.flush_outcome());
         }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
-use tenure_core::{Ending, Reply, Request};
+use tenure_core::{ActorRequest, Ending, Reply, Request};
 use tenure_node::wire::{Inbox, Outbox};
 use tenure_node::{Backlog, SpinPolicy};
 use tenure_store::Ring;
@@ -166,7 +166,13 @@ impl Socket {
 
 /// Any other request may make the node take the worker's next tasks back, or has a thread waiting for it.
 fn is_routine(request: &Request) -> bool {
-    matches!(request, Request::Done(Ending::Returned { .. }) | Request::Release(_) | Request::Unpin(_))
+    matches!(
+        request,
+        Request::Done(Ending::Returned { .. })
+            | Request::Actor(ActorRequest::Done(_, Ending::Returned { .. }))
+            | Request::Release(_)
+            | Request::Unpin(_)
+    )
 }
 
 /// A task must never see this error, since it might catch it and return something else.

@@ -135,6 +135,10 @@ impl Owner {
 }
 
 impl Owners {
+    pub fn pending_besides_lives(&self) -> usize {
+        self.living.values().map(|it| it.pending_tasks().saturating_sub(it.state.actors.lives.len())).sum()
+    }
+
     pub fn find_actor(&mut self, actor: ActorId, caller: OwnerId, ended: AttemptId, services: &mut Services) {
         let cx = &mut services.cx;
         match self.get_mut(actor.owner) {

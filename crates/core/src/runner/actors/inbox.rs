@@ -165,6 +165,10 @@ impl Inbox {
         }
     }
 
+    pub fn count_assigned(&self) -> usize {
+        self.assigned.len()
+    }
+
     pub fn cover(&mut self, handles: &[ResultId]) {
         self.covered.extend(handles.iter().map(|&handle| (self.turns, handle)));
     }

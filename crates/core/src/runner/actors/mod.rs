@@ -96,6 +96,13 @@ fn end(call: SlotId, how: CallEnd, cx: &mut Context) {
 }
 
 impl Runner {
+    /// The calls that its actors' workers have are among them.
+    pub fn attempts_besides_lives(&self) -> usize {
+        let inboxes = &self.actors.inboxes;
+        self.attempts().saturating_sub(inboxes.len())
+            + inboxes.values().map(Inbox::count_assigned).sum::<usize>()
+    }
+
     /// Whether the process was started for an actor.
     pub fn is_actor(&self, process: ProcessId) -> bool {
         self.pool.get(process).is_some_and(|worker| worker.is_actor)
