@@ -8,7 +8,7 @@ None was a wrong value. Four were faults of the system. In the other five the or
 
 | Seed | Cause | Mend |
 |---|---|---|
-| 265, `--accounts` | A sound task got `NodeCrashedError` after its only machine had crashed four times. One machine's crashes are meant to need twelve. But it had restarted before its verdict, so the roster had two nodes that fitted. | Only nodes that answer are counted. |
+| 265, `--accounts` | A sound task got `NodeCrashedError` after its only machine had crashed four times. One machine's crashes are meant to need twelve. But it had restarted before its verdict, so the roster had two nodes that fitted. | A suspect that has been silent since the latest node joined is not counted beside that one. Counting only the nodes that answer was tried first, but a task that freezes one of two nodes would then cost twelve. |
 | 1096, `--accounts` | A node's quota for an account was lowered under two running tasks. It then told other jobs that only the quota was taken, so a task waited there for 20 s beside an idle node. | It reports the quota or what is in use, whichever is more. |
 | 7701534 and 7704693, `--writers` | A cut held up the last heartbeats of a node that died meanwhile. They counted as a late answer from a fourth machine, so the head took the fleet for overloaded and withheld verdicts for 6 s. | A verdict takes back its machine's late answer. If the verdict comes only after the head's next tick, the 6 s remain, since the head cannot tell. |
 

@@ -302,6 +302,9 @@ impl Placement {
 
     pub fn on_joined(&mut self, node: NodeId, profile: &Arc<Profile>, cx: &Context) {
         if !self.is_draining(node) {
+            if profile.resources.runs_tasks() && !self.policy.is_runner(node) {
+                self.outages.on_runner_joined(cx.now);
+            }
             self.policy.on_joined(node, profile, cx.suspicion.is_suspect(node));
         }
     }

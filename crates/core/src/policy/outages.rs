@@ -29,6 +29,7 @@ pub(crate) struct Outages {
     counted_to: Time,
     /// How many nodes have been adding to that since.
     nodes: usize,
+    last_join: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +55,15 @@ impl Outages {
         let id = self.add(node, now);
         self.open.insert(node, id);
         id
+    }
+
+    pub fn on_runner_joined(&mut self, now: Time) {
+        self.last_join = now;
+    }
+
+    /// Whether some suspect has not been heard since the latest runner joined, which may be the same machine after a restart.
+    pub fn may_count_a_machine_twice(&self, suspicion: &Suspicion, now: Time) -> bool {
+        self.open.keys().any(|&node| suspicion.silence(node, now) >= now - self.last_join)
     }
 
     /// Another node says that this one has failed. That is no part of the background rate, since this node sees the

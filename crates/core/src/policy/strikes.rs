@@ -69,7 +69,7 @@ struct Fit {
     needs: Resources,
     unfit_share: f64,
     answering: usize,
-    /// The most that have been answering at once. A machine that restarts before its verdict is in the roster twice.
+    /// The most that have been live at once, and on different machines.
     most_nodes: usize,
     /// When none of them was last seen to be answering.
     all_down_at: Time,
@@ -194,12 +194,14 @@ impl Strikes {
         self.all.len() >= FEWEST - 1 && self.all.last().is_some_and(|last| last.was_isolated)
     }
 
-    /// Of `live` nodes, `fitting` could run a task with these needs, and `answering` of those are no suspects.
+    /// Of `live` nodes, `fitting` could run a task with these needs, and `answering` of those are no suspects. With `has_double`,
+    /// two of them may be one machine.
     pub fn set_fit(
         &mut self,
         needs: &Resources,
         (fitting, answering): (usize, usize),
         live: usize,
+        has_double: bool,
         now: Time,
     ) {
         let unfit_share = (live - fitting) as f64 / live.max(1) as f64;
@@ -207,7 +209,7 @@ impl Strikes {
             needs: needs.clone(),
             unfit_share,
             answering,
-            most_nodes: self.fit.most_nodes.max(answering),
+            most_nodes: self.fit.most_nodes.max(answering).max(fitting.saturating_sub(has_double.into())),
             all_down_at: if answering == 0 { now } else { self.fit.all_down_at },
         };
     }

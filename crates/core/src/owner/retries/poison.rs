@@ -86,7 +86,8 @@ pub(in crate::owner) fn may_run(state: &mut OwnerState, seq: TaskSeq, services: 
     let Some(strikes) = &mut run.strikes else { return true };
     if strikes.is_supervised() {
         let policy = &services.placement.policy;
-        strikes.set_fit(needs, policy.runners_that_fit(needs), policy.runners(), now);
+        let has_double = services.placement.outages.may_count_a_machine_twice(&services.cx.suspicion, now);
+        strikes.set_fit(needs, policy.runners_that_fit(needs), policy.runners(), has_double, now);
     }
     match strikes.rule(&mut services.placement.outages, now) {
         None => {
