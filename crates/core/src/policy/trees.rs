@@ -17,13 +17,15 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::membership::{Roster, Suspicion};
-use crate::{CopyId, Location, Map, NodeId, Sizes, Time};
+use crate::{CopyId, Location, Map, NodeId, Profile, Sizes, Time};
 
 /// A smaller value is not worth waiting for a node that may be slow to start.
 pub(crate) const WORTH_A_TREE_BYTES: u64 = 512 << 10;
 
 /// How many other machines one machine sends to. They share its link.
 const FAN_OUT: usize = 2;
+/// The same for a driver with no CPUs, whose link is often far slower than those between nodes.
+const DRIVERS_FAN_OUT: usize = 1;
 /// How many nodes on its own machine one node sends to.
 const LOCAL_FAN_OUT: usize = 8;
 
@@ -34,6 +36,7 @@ const LINGER_BYTES_PER_US: u64 = 50;
 #[derive(Clone, Debug)]
 pub(crate) struct Trees {
     my_machine: IpAddr,
+    is_only_driver: bool,
     by_copy: Map<CopyId, Tree>,
 }
 
@@ -82,8 +85,8 @@ struct Opening {
 }
 
 impl Trees {
-    pub fn new(my_machine: IpAddr) -> Self {
-        Self { my_machine, by_copy: Map::default() }
+    pub fn new(my_machine: IpAddr, profile: &Profile) -> Self {
+        Self { my_machine, is_only_driver: profile.is_only_driver(), by_copy: Map::default() }
     }
 
     /// Puts first among the sources those that `reader` should download from.
@@ -120,7 +123,10 @@ impl Trees {
         if !tree.members.contains_key(&reader) {
             for &root in &location.sources {
                 if let Some(place) = place_of(root).filter(|_| !tree.members.contains_key(&root)) {
-                    tree.add(root, place, None);
+                    let profile = cluster.roster.get(root).and_then(|line| line.profile.as_ref());
+                    let is_driver =
+                        profile.map_or(root == cluster.me && self.is_only_driver, |it| it.is_only_driver());
+                    tree.add(root, place, None, if is_driver { DRIVERS_FAN_OUT } else { FAN_OUT });
                 }
             }
             let is_fit =
@@ -158,17 +164,17 @@ impl Tree {
             opening.readers.push(reader);
             way
         });
-        self.add(reader, (site, machine), Some(way.unwrap_or_default()));
+        self.add(reader, (site, machine), Some(way.unwrap_or_default()), FAN_OUT);
     }
 
-    fn add(&mut self, node: NodeId, (site, machine): Place, way: Option<Way>) {
+    fn add(&mut self, node: NodeId, (site, machine): Place, way: Option<Way>, fan_out: usize) {
         let is_finished = way.is_none();
         self.members.insert(node, way);
         if !self.remote.contains_key(&site) {
-            self.abroad.add(node, is_finished, FAN_OUT);
+            self.abroad.add(node, is_finished, fan_out);
         }
         if !self.local.contains_key(&machine) {
-            self.remote.entry(site).or_default().add(node, is_finished, FAN_OUT);
+            self.remote.entry(site).or_default().add(node, is_finished, fan_out);
         }
         self.local.entry(machine).or_default().add(node, is_finished, LOCAL_FAN_OUT);
     }

@@ -4,6 +4,9 @@
 //! named, passing over suspects, and each goes on from where the last stopped. So bytes that have arrived
 //! are never written again, and can be forwarded. If no source serves, the takers must ask the owner again.
 //! The owner is told of a source that crawls, and may name a better.
+//!
+//! A silent relay may be slow itself, or be waiting for a slow root. In that case each reader that turned to the root would
+//! slow it further. So only the eldest reader of the first relay tries the root, and comes back if that is no faster.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -22,12 +25,15 @@ use crate::signal::{Signal, Taker, Unavailable};
 use crate::timing::{DISK_REST, HICCUP, PING_AFTER, TICK};
 use crate::{
     CopyId, Crawl, DiskError, Download, DownloadError, Effect, Extent, JobId, Location, Map, Message, NodeId,
-    Set, Sizes, Time, TransferId, Upstream,
+    Set, Sizes, Time, TransferId, UNREPORTED_BYTES, Upstream,
 };
 
 /// An unfinished source that sends nothing for this long, and this much more for each hop, is given up. So
 /// of all those below a slow node, the nearest leaves it first, and the rest stay where they are.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A reader that is not to try the root waits for its last relay for as long as a link of 2 Mbit/s could keep it waiting.
+const SLOWEST_ROOT_BYTES_PER_MS: u64 = 250;
 
 /// Owners are told of this many crawling downloads a tick, from each source. More take turns.
 const REPORTS_AT_ONCE: usize = 64;
@@ -73,8 +79,17 @@ struct Arrival {
     /// The download that may be given up for a better source. That is done only once, so that it ends.
     divertible: Option<TransferId>,
     is_diverted: bool,
+    root_trial: RootTrial,
     /// When the disk first failed under its download. It has been waiting for room since then.
     refused: Option<Time>,
+}
+
+/// Whether a reader has left its silent relay to see if a finished copy comes any faster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RootTrial {
+    NotMade,
+    Running { relay: NodeId },
+    Over,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +99,8 @@ struct Running {
     began: Time,
     progressed: Time,
     next_report: Time,
+    /// It has been aborted because nothing came.
+    is_stalled: bool,
 }
 
 impl Arrival {
@@ -101,7 +118,41 @@ impl Arrival {
             transfer: None,
             divertible: None,
             is_diverted: false,
+            root_trial: RootTrial::NotMade,
             refused: None,
+        }
+    }
+
+    fn is_at_last_relay_of_tree(&self) -> bool {
+        self.hops > 0 && self.relays.is_empty() && self.size >= WORTH_A_TREE_BYTES
+    }
+
+    fn may_try_root(&self) -> bool {
+        self.is_at_last_relay_of_tree() && self.hops == 1 && self.root_trial == RootTrial::NotMade
+    }
+
+    /// How long its present source may send nothing.
+    fn patience(&self) -> Duration {
+        let usual = PATIENCE * (1 + u32::from(self.hops));
+        if self.hops == 0 && !matches!(self.root_trial, RootTrial::Running { .. }) {
+            Duration::MAX
+        } else if self.is_at_last_relay_of_tree() && !self.may_try_root() {
+            usual + Duration::from_millis(self.size.min(UNREPORTED_BYTES) / SLOWEST_ROOT_BYTES_PER_MS)
+        } else {
+            usual
+        }
+    }
+
+    fn on_source_left(&mut self, source: NodeId, is_stalled: bool) {
+        if let RootTrial::Running { relay } = self.root_trial {
+            self.root_trial = RootTrial::Over;
+            if is_stalled {
+                self.sources.insert(0, source);
+                self.relays.push(relay);
+                self.hops = 1;
+            }
+        } else if is_stalled && self.may_try_root() {
+            self.root_trial = RootTrial::Running { relay: source };
         }
     }
 }
@@ -278,8 +329,10 @@ impl Arrivals {
         let (filled, hops, transfer) = (*filled, *hops, TransferId(self.next_transfer));
         self.next_transfer += 1;
         let (source, now) = (from.incarnation.node, cx.now);
-        self.downloads
-            .insert(transfer, Running { copy, from: source, began: now, progressed: now, next_report: now });
+        self.downloads.insert(
+            transfer,
+            Running { copy, from: source, began: now, progressed: now, next_report: now, is_stalled: false },
+        );
         *divertible = (hops == 0 && !*is_diverted).then_some(transfer);
         if hops == 0 {
             self.meters.on_asked(source, *size - filled, now);
@@ -302,6 +355,7 @@ impl Arrivals {
         arrival.progressed = now;
         let more = filled - std::mem::replace(&mut arrival.filled, filled);
         if arrival.hops == 0 {
+            arrival.root_trial = RootTrial::Over;
             self.meters.on_delivered(running.from, more, now);
         }
     }
@@ -327,12 +381,13 @@ impl Arrivals {
         if let Some(into) = self.abandoned.remove(&transfer) {
             return objects.extents.unpin(into);
         }
-        let Running { copy, from, began, .. } =
+        let Running { copy, from, began, is_stalled, .. } =
             self.downloads.remove(&transfer).expect("a download ends once");
         let arrival = self.arrival(copy);
         let into = arrival.into.expect("a download has room");
         (arrival.transfer, arrival.divertible) = (None, None);
         let (hops, size, rest) = (arrival.hops, arrival.size, arrival.size - arrival.filled);
+        arrival.on_source_left(from, is_stalled);
         match result {
             _ if hops > 0 => {}
             Ok(()) => self.meters.on_delivered(from, rest, cx.now),
@@ -486,16 +541,16 @@ impl Arrivals {
         for taker in self.disappointed.drain(..) {
             cx.signal(Signal::Acquired { taker, extent: Err(Unavailable::NoSource) });
         }
-        for (&transfer, running) in &self.downloads {
+        for (&transfer, running) in &mut self.downloads {
             cx.expect(running.from);
-            let Arrival { relays, hops, .. } = &self.pending[&running.copy];
+            let arrival @ Arrival { relays, .. } = &self.pending[&running.copy];
             if cx.suspicion.silence(running.from, cx.now) >= 2 * PING_AFTER {
                 // Nodes often fail together, and waiting for each in its turn would add up.
                 relays.iter().for_each(|&relay| cx.expect(relay));
             }
-            let is_stalled = *hops > 0 && cx.now - running.progressed >= PATIENCE * (1 + u32::from(*hops));
+            running.is_stalled |= cx.now - running.progressed >= arrival.patience();
             // If it has been rebuilt here meanwhile, its source may be among those who wait for it.
-            if is_stalled || objects.has_readable(running.copy) {
+            if running.is_stalled || objects.has_readable(running.copy) {
                 cx.effects.push(Effect::Abort(transfer));
             }
         }
@@ -554,6 +609,10 @@ impl Arrivals {
     /// `None` unless the copy is on its way.
     pub fn hops(&self, copy: CopyId) -> Option<u8> {
         self.pending.get(&copy).map(|arrival| arrival.hops)
+    }
+
+    pub fn has_download(&self, copy: CopyId) -> bool {
+        self.pending.get(&copy).is_some_and(|arrival| arrival.transfer.is_some())
     }
 
     pub fn progressed(&self, copy: CopyId) -> Option<Time> {

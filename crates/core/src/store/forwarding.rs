@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::arrivals::Arrivals;
+use super::arrivals::{Arrivals, PATIENCE};
 use crate::{CopyId, Extent, Location, Time, TransferId, Wanted};
 
 /// A request may overtake the task that makes this node start its own download, by this much.
@@ -56,7 +56,10 @@ impl Forward {
             return Prospect::Here(extent);
         }
         let is_coming = match arrivals.hops(copy) {
-            Some(own_hops) => own_hops < hops,
+            // The reader cannot tell a wait for room here from a slow root, for which it would wait much longer.
+            Some(own_hops) => {
+                own_hops < hops && (arrivals.has_download(copy) || now - self.since < 2 * PATIENCE)
+            }
             None => hops > 0 && upstream.is_none() && now - self.since < START_WITHIN,
         };
         if is_coming { Prospect::Coming } else { Prospect::Hopeless }

@@ -19,10 +19,10 @@ use super::{Request, Road, WIDE_LANES, may_hang};
 use crate::inbox::Post;
 
 /// A copy up to this size goes by the small lane.
-const SMALL_BYTES: u64 = 512 * 1024;
+pub(super) const SMALL_BYTES: u64 = 512 * 1024;
 const PIECE_BYTES: u64 = 4 << 20;
 /// Each lane has its next piece asked for while it fetches one.
-const PIECES_AT_ONCE: usize = 2 * WIDE_LANES;
+pub(super) const PIECES_AT_ONCE: usize = 2 * WIDE_LANES;
 const _: () = assert!(PIECES_AT_ONCE as u64 * PIECE_BYTES <= UNREPORTED_BYTES);
 
 type Outcome = Result<(), DownloadError>;

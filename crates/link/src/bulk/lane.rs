@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 
-use super::download::Piece;
+use super::download::{PIECES_AT_ONCE, Piece, SMALL_BYTES};
 use super::{GAUGE, Request, Response, WINDOW_REQUESTS};
 use crate::alarm::Alarm;
 use crate::frame::{self, Violation};
@@ -117,6 +117,10 @@ impl Lane {
                     Turn::Frame(body) => {
                         self.on_response(&body)?;
                         *answered = true;
+                        // A request cannot be withdrawn, and its bytes would take a slow link from those that are wanted.
+                        if self.is_worth_hanging_up() {
+                            return Ok(());
+                        }
                     }
                     Turn::Drained => {}
                     Turn::Closed => return Err(io::ErrorKind::ConnectionAborted.into()),
@@ -157,6 +161,12 @@ impl Lane {
         requests.sort_by_key(|request| request.number);
         requests.iter().for_each(|request| wire.queue(&Some(request)));
         Ok(Some(wire))
+    }
+
+    fn is_worth_hanging_up(&self) -> bool {
+        self.asked.len() <= PIECES_AT_ONCE
+            && !self.asked.values().any(Piece::is_wanted)
+            && self.asked.values().map(Piece::remaining_bytes).sum::<u64>() > SMALL_BYTES
     }
 
     fn on_response(&mut self, body: &[u8]) -> Result<(), Violation> {

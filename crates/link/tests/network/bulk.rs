@@ -8,7 +8,7 @@ use tenure_core::{
 use tenure_link::Notice;
 use tenure_store::checksum;
 
-use crate::harness::{ARENA, NOWHERE, Node};
+use crate::harness::{ARENA, NOWHERE, Node, until};
 use crate::proxy::{Fault, Proxy, can_drop_dials};
 
 const LARGE: u64 = (40 << 20) + 17;
@@ -240,6 +240,25 @@ async fn nothing_is_written_after_an_abort_has_been_answered() {
     download(&sink, 1, source.peer, later);
     assert_eq!(serve(&mut source, &mut sink, 1, |_| Some(later.extent)).await, [Ok(())]);
     assert!(ARENA.view(into).iter().all(|&byte| byte == 0));
+}
+
+/// Of its five pieces the first and the last share a lane, which would otherwise stay open for the last.
+#[tokio::test]
+async fn a_lane_hangs_up_on_a_large_download_that_has_been_aborted() {
+    let (mut source, mut sink) = (Node::start(), Node::start());
+    let (stored, proxy) = (store(&source, 0, 17 << 20), Proxy::to(source.peer.address).await);
+    download(&sink, 0, proxy.fronting(source.peer), stored);
+    let mut pieces = BTreeSet::new();
+    while pieces.len() < 5 {
+        let Event::UploadWanted(transfer, wanted) = source.event().await else { panic!() };
+        pieces.insert((wanted.end, transfer.0));
+    }
+    sink.effect(|network| network.abort(TransferId(0)));
+    assert_eq!(sink.event().await, Event::Downloaded(TransferId(0), Err(DownloadError::Broken)));
+
+    let first = TransferId(pieces.first().unwrap().1);
+    source.effect(move |network| network.upload(first, Some(stored.extent)));
+    until(|| proxy.open() == 3).await;
 }
 
 #[tokio::test]

@@ -127,7 +127,8 @@ impl Watch {
     /// `pages` are sorted addresses. It also returns the ranges that it watches, since another process or a device may
     /// write to any memory that is not private and anonymous.
     pub fn begin(pages: impl Iterator<Item = usize>) -> Option<(Self, Ranges)> {
-        let (mappings, mut runs, mut used) = (with_tracker(|_| private_mappings())?, Ranges::new(), Ranges::new());
+        let (mappings, mut runs, mut used) =
+            (with_tracker(|_| private_mappings())?, Ranges::new(), Ranges::new());
         for page in pages {
             let mapping = mappings.get(mappings.partition_point(|it| it.end <= page));
             let Some(mapping) = mapping.filter(|it| it.contains(&page)) else { continue };

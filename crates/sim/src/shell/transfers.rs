@@ -71,6 +71,9 @@ impl Transfers {
             env.coverage.count("download: resumed");
         }
         env.coverage.add("download: from an unfinished copy", u64::from(hops > 0));
+        let owner = copy.result.owner.node;
+        env.coverage.add("owner's link: copy sent", u64::from(download.from.incarnation.node == owner));
+        env.coverage.add("owner's link: copy fetched", u64::from(machine.id == owner));
         env.coverage.add("download: through a hub", u64::from(upstream.is_some()));
         self.start(machine.id, download, env.now(), env);
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_sim::plan::{Fault, Manner, Pick, Place, Step};
+use tenure_sim::plan::{Fault, Manner, Part, Pick, Place, Step};
 
 use crate::script::*;
 
@@ -114,4 +114,34 @@ fn damage_that_is_forwarded_is_never_read() {
     let mut script = broadcast(read_everywhere(0)).at(20.0, Fault::Reconnect(1));
     (script.0.pace.corrupt_transfers, script.0.pace.broken_transfers) = (0.1, 0.1);
     script.check_until_seen("download: corrupt", 1, |_| {});
+}
+
+fn slow_link(slot: usize, factor: u32) -> Fault {
+    Fault::Slow { slot, part: Part::Link, factor, span: Duration::from_secs(300) }
+}
+
+/// The driver has its machine to itself.
+fn from_a_lone_driver() -> Script {
+    let readers = (2..=12).map(|slot| submit(task_on(slot, [], value(SMALL, &[])), &[0], &[]));
+    broadcast(readers.chain([Step::Get((1..=11).map(Pick::At).collect())]).collect())
+}
+
+/// One copy takes 16 s. A simulated link goes on with the half that the trial has asked for, which takes 8 s more.
+#[test]
+fn readers_stay_with_their_relays_if_the_drivers_link_is_what_is_slow() {
+    from_a_lone_driver().at(1.0, slow_link(0, 50)).check(|report| {
+        saw(report, "owner's link: copy sent", 2..=2);
+        assert!(report.took < Duration::from_secs(30), "{:?}", report.took);
+    });
+}
+
+/// It would take the first relay 64 s to get the value.
+#[test]
+fn readers_leave_the_first_relay_if_its_own_link_is_slow() {
+    let reader = |slot| submit(task_on(slot, [], value(SMALL, &[])), &[0], &[]);
+    let others = (4..=12).map(reader).chain([Step::Get((2..=10).map(Pick::At).collect())]);
+    let script = broadcast([reader(2), sleep(0.1)].into_iter().chain(others).collect());
+    script.at(1.0, slow_link(2, 200)).check(|report| {
+        assert!(report.took < Duration::from_secs(15), "{:?}", report.took);
+    });
 }
