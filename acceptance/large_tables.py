@@ -9,17 +9,14 @@ files under TMPDIR. Set ACCEPTANCE_KEEP to keep the logs.
 `--scale` multiplies a case's size. A case that is made small enough passes, so judge a fix at scale 1.
 """
 
-import argparse
 import os
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
-from pathlib import Path
 
-from scale.sandbox import GIB, Probe, Site, report, run_sandboxed
+from scale.cases import Cases, Options, Outcome
+from scale.sandbox import GIB, Probe, Site
 
 import tenure
 
@@ -27,31 +24,7 @@ SLOWEST_CALL_S = 1.0
 RESULTS_A_TASK = 50
 BATCH = 10_000
 MB = 1_000_000
-
-
-@dataclass(frozen=True)
-class Options:
-    scale: float
-    control: bool
-
-    def scaled(self, size: int, unit: int = 1) -> int:
-        return max(1, round(size * self.scale / unit)) * unit
-
-
-Outcome = tuple[bool, str]
-"""Whether the goal is met, and the figure."""
-
-Case = Callable[[Options], Outcome]
-
-CASES: dict[str, tuple[Case, str]] = {}
-
-
-def case(goal: str) -> Callable[[Case], Case]:
-    def register(function: Case) -> Case:
-        CASES[function.__name__] = function, goal
-        return function
-
-    return register
+CASES = Cases()
 
 
 def encode(number: int, size: int = 8) -> bytes:
@@ -110,7 +83,9 @@ def put_in_worker(count: int) -> list[tenure.ObjectRef]:
     return [tenure.put(encode(number, MB)) for number in range(count)]
 
 
-@case(f"another job's slowest call under {SLOWEST_CALL_S} s, no node declared dead, its handles readable")
+@CASES.add(
+    f"another job's slowest call under {SLOWEST_CALL_S} s, none declared dead, its handles readable"
+)
 def job_end_stall(options: Options) -> Outcome:
     """A job that holds 8 million results on one node ends normally. Control: it first drops them by parts."""
     count = options.scaled(8_000_000, BATCH)
@@ -143,7 +118,7 @@ def job_end_stall(options: Options) -> Outcome:
     )
 
 
-@case(f"memory back within 30 s, another job's slowest call under {SLOWEST_CALL_S} s")
+@CASES.add(f"memory back within 30 s, another job's slowest call under {SLOWEST_CALL_S} s")
 def paused_driver_reclaim(options: Options) -> Outcome:
     """A driver that holds 8 million results on one node is frozen. Control: it holds a hundredth of them."""
     count = options.scaled(80_000 if options.control else 8_000_000, BATCH)
@@ -162,7 +137,7 @@ def paused_driver_reclaim(options: Options) -> Outcome:
     )
 
 
-@case(f"no other call waits over {SLOWEST_CALL_S} s")
+@CASES.add(f"no other call waits over {SLOWEST_CALL_S} s")
 def many_results(options: Options) -> Outcome:
     """A driver gets 20 million tiny results at once, and drops them at once. Control: it does both by parts.
 
@@ -199,7 +174,7 @@ def read_all(refs: list[tenure.ObjectRef]) -> int:
     return len(tenure.get(refs))
 
 
-@case("no node declared dead")
+@CASES.add("no node declared dead")
 def many_handles(options: Options) -> Outcome:
     """One task has a million inputs, and then one reads a list of as many handles. Control: a hundredth."""
     count = options.scaled(10_000 if options.control else 1_000_000, BATCH)
@@ -219,34 +194,7 @@ def many_handles(options: Options) -> Outcome:
     )
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("names", nargs="*", metavar="NAME", help="default: all of\n" + "\n".join(CASES))
-    parser.add_argument("--scale", type=float, default=1.0, help="multiplies each case's size")
-    parser.add_argument("--control", action="store_true", help="runs the variants that should pass")
-    parser.add_argument("--inside", help=argparse.SUPPRESS)
-    parser.add_argument("--hoard", nargs=2, help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
-    if unknown := [name for name in arguments.names if name not in CASES]:
-        parser.error(f"no such case: {', '.join(unknown)}")
-    if arguments.scale <= 0:
-        parser.error("the scale must be above 0")
-    options = Options(arguments.scale, arguments.control)
-    if arguments.hoard:
-        hoard(arguments.hoard[0], int(arguments.hoard[1]))
-    if arguments.inside:
-        report(*CASES[arguments.inside][0](options))
-
-    command = [str(Path(__file__).resolve()), f"--scale={options.scale}"]
-    command += ["--control"] if options.control else []
-    are_all_met = True
-    for name in arguments.names or CASES:
-        is_met, figure = run_sandboxed([*command, f"--inside={name}"], 600 * max(1, options.scale))
-        label = f"{name} (control)" if options.control else name
-        print(f"{'ok  ' if is_met else 'MISS'} {label}: {figure}. Goal: {CASES[name][1]}.", flush=True)
-        are_all_met &= is_met
-    return 0 if are_all_met else 1
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    if sys.argv[1:2] == ["--hoard"]:
+        hoard(sys.argv[2], int(sys.argv[3]))
+    sys.exit(CASES.run(__doc__))

@@ -14,8 +14,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import psutil
-from cluster import MIB, Cluster, program
-from network import Network
+from cluster import MIB, Cluster, Machine, kill_all, program
+from network import Host, Network
 
 import tenure
 
@@ -67,19 +67,44 @@ def report(is_met: bool, figure: str) -> None:
 class Site:
     """A head and nodes on hosts of their own, with this process as a driver. It ends with the sandbox.
 
-    With `link_mbit` the driver has a host of its own too, behind a link of that speed.
+    With `link_mbit` the driver has a host of its own too, behind a link of that speed. Such a site cannot
+    lose power, since `Network` must be used from the head's host.
     """
 
-    def __init__(self, nodes: int, cpus: int, store_bytes: int, link_mbit: int = 0) -> None:
+    def __init__(
+        self, nodes: int, cpus: int, store_bytes: int, link_mbit: int = 0, queue_ms: int = 50
+    ) -> None:
         self._network = Network()
+        self._cpus, self._store_bytes = cpus, store_bytes
+        self.nodes: dict[Host, Machine] = {}
         self.cluster = Cluster("tenure", host=self._network.hub.address).__enter__()
         self.hosts = [self._network.add_host() for _ in range(nodes)]
         for host in self.hosts:
-            self.cluster.add_node(cpus, store_bytes, host=host.address, prefix=host.prefix)
+            self.start_node(host)
         if link_mbit:
-            self._move_behind_link(link_mbit)
+            self._move_behind_link(link_mbit, queue_ms)
         tenure.init(self.cluster.address, object_store_memory=GIB)
         self.cluster.wait_for_nodes()
+
+    def start_node(self, host: Host) -> None:
+        """Starts a fresh node. Any earlier one on that host must have ended."""
+        if host in self.nodes:
+            shutil.rmtree(self.nodes[host].folder, ignore_errors=True)
+        self.nodes[host] = self.cluster.add_node(
+            self._cpus, self._store_bytes, host=host.address, prefix=host.prefix
+        )
+
+    def power_off(self, *hosts: Host) -> Callable[[], None]:
+        """Their nodes vanish without closing a connection. Returns the function that starts fresh ones."""
+        heal = self._network.unplug(*hosts)
+        kill_all([self.nodes[host] for host in hosts])
+
+        def replace() -> None:
+            heal()
+            for host in hosts:
+                self.start_node(host)
+
+        return replace
 
     def stored_bytes(self) -> float:
         """What the nodes' stores hold. It is infinite while one counts as dead, which hides its share."""
@@ -98,10 +123,13 @@ class Site:
         """What has come over the driver's link so far, on a site with `link_mbit`."""
         return psutil.net_io_counters(pernic=True)["eth0"].bytes_recv
 
-    def _move_behind_link(self, mbit: int) -> None:
+    def sent_bytes(self) -> int:
+        return psutil.net_io_counters(pernic=True)["eth0"].bytes_sent
+
+    def _move_behind_link(self, mbit: int, queue_ms: int) -> None:
         host = self._network.add_host()
         namespace = Path(host.prefix[-1].removeprefix("--net="))  # /proc/PID/ns/net
-        rule = f"root tbf rate {mbit}mbit burst {max(64, mbit)}kb latency 50ms".split()
+        rule = f"root tbf rate {mbit}mbit burst {max(64, mbit)}kb latency {queue_ms}ms".split()
         subprocess.run(["tc", "qdisc", "add", "dev", f"port{namespace.parts[2]}", *rule], check=True)
         subprocess.run([*host.prefix, "tc", "qdisc", "add", "dev", "eth0", *rule], check=True)
         with namespace.open() as file:
