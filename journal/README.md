@@ -90,6 +90,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
 | [task-cost](task-cost.md) | Fewer cache misses for each task, and a queue in which a busy node starved its peers. |
 | [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
+| [lost-machines](lost-machines.md) | Replicas by the rate of loss, restart points for coupled jobs, one copy over a slow link, and what a lost parent costs. |
 | [replicas](replicas.md) | Copy a state in the middle of a chain when replaying it would cost far more, and free the copies behind it. |
 | [scheduling](scheduling.md) | Owners push. Nodes pulling was built too, and tied. |
 | [locality](locality.md) | A task waits for the node that has its data, and idle nodes steal tasks that share theirs. |

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use super::copies::churn::Churn;
 use super::copies::deferring::Deferred;
 use super::copies::fetching::Fetching;
 use super::copies::handing_on::HandingOn;
 use super::copies::mirrors::Mirrors;
 use super::copies::requests::Requests;
+use super::copies::restart_points::RestartPoints;
 use super::copies::seconds::Seconds;
 use super::lineage::Lineage;
 use super::lineage::input_snapshots::InputSnapshots;
@@ -37,6 +39,8 @@ pub(super) struct OwnerState {
     pub pacing: Pacing,
     pub spilled_lineage: SpilledLineage,
     pub replication: Replication,
+    pub churn: Churn,
+    pub restart_points: RestartPoints,
     pub input_snapshots: InputSnapshots,
     pub repeats: Repeats,
     pub followers: Followers,
@@ -105,6 +109,8 @@ impl OwnerState {
             pacing: Pacing::default(),
             spilled_lineage: SpilledLineage::default(),
             replication: Replication::default(),
+            churn: Churn::default(),
+            restart_points: RestartPoints::default(),
             input_snapshots: InputSnapshots::default(),
             repeats: Repeats::default(),
             followers: Followers::default(),

@@ -29,7 +29,7 @@
 //! | `absentees` | which nodes are waited for, when those that are left cannot start workers |
 //! | `strikes`, `outages` | whether a task is the reason that its nodes fail. This alone can end a task, with an error |
 //! | `platforms` | which nodes are of the kind that made a value |
-//! | `replication` | which values get a second copy, and on which node |
+//! | `replication`, `loss_rate`, `link_share` | which values get a replica, and when |
 //! | `trees`, `hubs` | who downloads a popular value from whom, if it is large and if it is small |
 
 mod absentees;
@@ -48,7 +48,9 @@ mod health;
 mod hubs;
 mod job_lanes;
 pub(crate) mod lanes;
+mod link_share;
 mod locality;
+mod loss_rate;
 mod mostly_sorted;
 mod node_queues;
 mod outages;
@@ -72,6 +74,8 @@ pub(crate) use claims::Borrowing;
 pub(crate) use constraints::Constraints;
 pub(crate) use footprint::{Footprint, Located, Part};
 pub(crate) use hubs::Hubs;
+pub(crate) use link_share::LinkShare;
+pub(crate) use loss_rate::LossRate;
 pub(crate) use outages::{OutageId, Outages};
 pub(crate) use platforms::PlatformId;
 pub(crate) use ready::Ticket;

@@ -27,6 +27,9 @@ const HELD_BYTES_LIMIT: u64 = 128 << 10;
 /// [`WORK_PER_COPY_COST`], since the neighbours in a stencil do not all fall due at the same step.
 const WORK_PER_BUDGET: u64 = 50;
 
+/// While nodes are being lost, further replicas cost no more than one part in so many of the tasks' time.
+const WORK_PER_INSURANCE: u64 = 8;
+
 /// An input that more tasks read is replayed once for all of them. If it counted in their replay times, one costly
 /// input would have every cheap result of it replicated.
 const FEW_READERS: u32 = 16;
@@ -35,6 +38,8 @@ const FEW_READERS: u32 = 16;
 pub(crate) struct Replication {
     /// The time that tasks have run, less what replicas have used of it.
     unspent_us: u64,
+    /// The same, for the replicas that losses call for.
+    uninsured_us: u64,
 }
 
 /// A task that has just returned.
@@ -68,6 +73,16 @@ pub(crate) struct Outputs {
 }
 
 impl Outputs {
+    pub fn new(count: u64, bytes: u64) -> Self {
+        Self { count, bytes, ..Self::default() }
+    }
+
+    /// Nobody knows how long a value will be held. So it is copied once the `chance` that it had of being lost until now would
+    /// have paid for the copy. As in the ski rental problem, that costs at most twice what foresight would.
+    pub fn are_worth_insuring(self, replay_us: u32, chance: f64) -> bool {
+        f64::from(replay_us) * chance.min(1.0 / WORK_PER_INSURANCE as f64) >= self.copy_us() as f64
+    }
+
     fn copy_us(self) -> u64 {
         self.count * COPY_US + self.bytes / COPY_BYTES_PER_US
     }
@@ -76,6 +91,15 @@ impl Outputs {
 impl Replication {
     pub fn on_ran(&mut self, ran_us: u32) {
         self.unspent_us += u64::from(ran_us);
+        self.uninsured_us += u64::from(ran_us);
+    }
+
+    pub fn can_insure(&self, outputs: Outputs) -> bool {
+        self.uninsured_us >= WORK_PER_INSURANCE * outputs.copy_us()
+    }
+
+    pub fn on_insuring(&mut self, outputs: Outputs) {
+        self.uninsured_us -= WORK_PER_INSURANCE * outputs.copy_us();
     }
 
     /// The last task of a chain does not count. Otherwise every result of a wide map would be replicated, though those

@@ -6,6 +6,7 @@ mod background;
 mod backups;
 mod broken;
 mod busy;
+mod churn;
 mod covers;
 mod disks;
 mod doubted;

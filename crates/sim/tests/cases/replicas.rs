@@ -88,8 +88,8 @@ fn replicas_give_up_the_disk_to_values_that_are_held() {
 #[test]
 fn a_short_history_and_a_large_value_are_rebuilt_instead() {
     for chain in [chain(0.002, LARGE), chain(0.1, 200 * LARGE)] {
+        read_at(20.0, chain.clone()).check(|report| saw(report, "message: replicate", ..1));
         read_at(20.0, chain).at(15.0, crash(1, Plain)).check(|report| {
-            saw(report, "message: replicate", ..1);
             saw(report, "task: run again", LINKS as u64..);
         });
     }

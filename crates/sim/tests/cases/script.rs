@@ -14,6 +14,10 @@ pub const LARGE: u64 = 200_000;
 /// Each case is run with this many different timings. `TENURE_TIMINGS` sweeps more.
 const TIMINGS: u64 = 12;
 
+pub fn timings() -> u64 {
+    std::env::var("TENURE_TIMINGS").map_or(TIMINGS, |count| count.parse().unwrap())
+}
+
 pub struct Script(pub Plan);
 
 impl Script {
@@ -58,7 +62,7 @@ impl Script {
     }
 
     pub fn in_each_timing(mut self, check: impl Fn(&Plan)) {
-        for seed in 0..std::env::var("TENURE_TIMINGS").map_or(TIMINGS, |count| count.parse().unwrap()) {
+        for seed in 0..timings() {
             self.0.seed = seed;
             check(&self.0);
         }

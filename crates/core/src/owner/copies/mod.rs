@@ -8,6 +8,7 @@
 //! | `fetching`, `handing_on` | moving second copies to the owner's node, and away from it |
 //! | `deferring` | the steps of a chain, which mostly need none |
 //! | `mirrors`, `replicas` | spare copies against a damaged disk, and against a long rebuild |
+//! | `churn`, `restart_points`, `walk` | more replicas, for a job that is losing nodes and for a coupled job |
 //! | `draining`, `hedging`, `parking` | copies on a node that is leaving or slow, and those that only silent nodes hold |
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
@@ -15,6 +16,7 @@
 //! keep, because it was made or adopted there, is declared spare, so that it cannot fill that node's disk. The exception
 //! is a doubted result's [second copy](seconds).
 
+pub(super) mod churn;
 pub(super) mod deferring;
 pub(super) mod doubted;
 pub(super) mod draining;
@@ -25,8 +27,10 @@ pub(super) mod mirrors;
 pub(super) mod parking;
 pub(super) mod replicas;
 pub(super) mod requests;
+pub(super) mod restart_points;
 pub(super) mod seconds;
 pub(super) mod securing;
+mod walk;
 
 use super::results::entry::Entry;
 use super::state::OwnerState;
@@ -52,6 +56,9 @@ pub(super) fn on_copied(state: &mut OwnerState, node: NodeId, copy: CopyId, cx: 
     cx.note(copy.result, Happening::CopiedTo(node));
     state.results.add_copy(copy, node, cx);
     replicas::on_copied(state, copy.result.seq);
+    if node == cx.me.node {
+        restart_points::on_arrived(state, copy.result.seq, cx.now);
+    }
     state.waiters.wake(copy.result.seq);
 }
 
@@ -132,6 +139,9 @@ pub(super) fn set_stuck(
 /// The node is dead. [`lose_next`] goes through its copies.
 pub(super) fn on_node_lost(state: &mut OwnerState, node: NodeId) {
     state.copy_requests.give_up_on(node);
+    if state.results.stored_on(node).next().is_some() {
+        restart_points::on_node_lost(state);
+    }
     state.losing.push_back((node, state.results.queue_stored_on(node).unwrap_or_default()));
 }
 
@@ -160,6 +170,7 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     if was_first {
         promote_next(state, seq, &mut services.cx);
     }
+    churn::on_copy_lost(state, seq, node, was_first, services);
     true
 }
 
@@ -214,4 +225,6 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     fetching::advance(state, services);
     handing_on::tick(state, services);
     mirrors::tick(state, services);
+    churn::tick(state, services);
+    restart_points::review(state, services.cx.now);
 }

@@ -8,6 +8,7 @@
 //! So each new replica frees those behind it, and a chain has one or two at a time.
 
 use super::requests::{self, Search};
+use super::restart_points;
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
@@ -28,11 +29,23 @@ pub(in crate::owner) fn on_made(
     (returned, ran_us): (&[Output], u32),
     services: &mut Services,
 ) {
-    let OwnerState { results, tasks, replication, .. } = state;
-    replication.on_ran(ran_us);
-    if returned.iter().all(|output| output.stored_bytes() == 0) {
-        return;
+    state.replication.on_ran(ran_us);
+    if returned.iter().any(|output| output.stored_bytes() > 0) {
+        state.churn.rate.on_stored(services.cx.now);
+        let order = restart_points::order_after(state.tasks.task(seq).needed(), &state.results);
+        replicate_if_due(state, seq, runner, (ran_us, order), services);
+        restart_points::on_made(state, seq, order, services);
     }
+}
+
+fn replicate_if_due(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    runner: NodeId,
+    (ran_us, order): (u32, u8),
+    services: &mut Services,
+) {
+    let OwnerState { results, tasks, replication, .. } = state;
     let task = tasks.get(seq).expect("an attempt of it is ending");
     let inputs = task.needed().iter().filter_map(|&input| results.own(input));
     let with_recipes = inputs.filter(|input| input.output.is_some() && !input.is_doubted);
@@ -40,7 +53,7 @@ pub(in crate::owner) fn on_made(
     let mut outputs = Outputs::default();
     for result in task.outputs(seq) {
         let Some(entry) = results.get_mut(result).filter(|entry| !entry.is_replicated()) else { continue };
-        entry.replay_us = replay.total_us();
+        (entry.replay_us, entry.order) = (replay.total_us(), order);
         if let Some(stored) = at_risk(entry) {
             outputs.count += 1;
             outputs.bytes += stored.size;
@@ -122,12 +135,16 @@ pub(in crate::owner) fn review_lost(state: &mut OwnerState, cx: &Context) -> boo
 }
 
 /// The value, if it is wanted and its loss would run its task again.
-fn at_risk(entry: &Entry) -> Option<&Stored> {
+pub(super) fn rebuildable(entry: &Entry) -> Option<&Stored> {
     let is_wanted = entry.holds > 0 && entry.output.is_some() && entry.is_finished() && !entry.is_doubted;
-    entry.stored().filter(|stored| is_wanted && !stored.is_replicated)
+    entry.stored().filter(|_| is_wanted)
 }
 
-fn replicate(state: &mut OwnerState, seq: Seq, node: NodeId, cx: &mut Context) {
+fn at_risk(entry: &Entry) -> Option<&Stored> {
+    rebuildable(entry).filter(|stored| !stored.is_replicated)
+}
+
+pub(super) fn replicate(state: &mut OwnerState, seq: Seq, node: NodeId, cx: &mut Context) {
     requests::ask(state, seq, CopyPurpose::Replica, node, cx);
     let entry = state.results.entry(seq);
     // Its descendants are timed as if this had already worked. If it fails, a later one is replicated instead.

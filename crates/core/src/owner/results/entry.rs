@@ -38,6 +38,8 @@ pub(in crate::owner) struct Entry {
     pub kept_bytes: u32,
     /// About how long it would take to make again from the nearest replicas.
     pub replay_us: u32,
+    /// The Strahler number of its history. It stays small in a chain or a tree, and rises with each step of a coupled job.
+    pub order: u8,
     pub site: SiteId,
 }
 
@@ -66,6 +68,8 @@ pub(in crate::owner) struct Stored {
     /// Another node has been asked for a second copy, or it has been rebuilt and other rebuilds may want it. Its copies
     /// outlast its holds, until it is superseded.
     pub is_replicated: bool,
+    /// How many restart points it is in. While there is any, it is not superseded.
+    pub restart_points: u8,
     /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
     pub is_spared: bool,
     /// It is doubted and has been dropped, and the owner's node has undertaken to keep it while recipes need it.
@@ -116,6 +120,7 @@ impl Stored {
             is_irreplaceable: false,
             is_hedged: false,
             is_replicated: false,
+            restart_points: 0,
             is_spared: false,
             is_kept_for_recipes: false,
         }
@@ -161,6 +166,7 @@ impl Entry {
             lineage_bytes: 0,
             kept_bytes: 0,
             replay_us: 0,
+            order: 0,
             site,
         }
     }
@@ -195,7 +201,7 @@ impl Entry {
     pub fn is_superseded(&self) -> bool {
         self.holds == 0
             && self.unshielded_readers == 0
-            && !self.stored().is_some_and(|stored| stored.is_spared)
+            && !self.stored().is_some_and(|stored| stored.is_spared || stored.restart_points > 0)
             && (self.is_replicated() || !self.needs_precaution())
     }
 

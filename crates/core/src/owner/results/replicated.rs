@@ -44,15 +44,32 @@ impl Results {
         if self.entry(seq).is_superseded() {
             return self.superseded.push(seq);
         }
-        let Some(Stored { checksum, size, copies, .. }) =
+        let Some(Stored { checksum, size, copies, restart_points, .. }) =
             self.entry(seq).stored().filter(|it| it.is_replicated || it.is_spared).cloned()
         else {
             return self.free_copies(seq, |_| true, cx);
         };
-        let archived = &copies[..copies.len().min(COPIES_ARCHIVED)];
+        let here = [self.owner.node];
+        let is_safe_here = restart_points > 0 && copies.contains(&self.owner.node);
+        let archived = if is_safe_here { &here } else { &copies[..copies.len().min(COPIES_ARCHIVED)] };
         self.free_copies(seq, |node| !archived.contains(&node), cx);
         for &node in archived {
             cx.send_unhurried(node, Message::Archive(self.copy(seq, checksum)), size);
+        }
+    }
+
+    pub fn enter_restart_point(&mut self, seq: Seq) {
+        let stored = self.entry(seq).stored_mut().expect("it is replicated");
+        stored.restart_points = stored.restart_points.saturating_add(1);
+    }
+
+    /// The value may have gone since it entered, or have been lost and made again.
+    pub fn leave_restart_point(&mut self, seq: Seq) {
+        if let Some(stored) = self.get_mut(seq).and_then(|entry| entry.stored_mut()) {
+            stored.restart_points = stored.restart_points.saturating_sub(1);
+            if !self.is_held(seq) {
+                self.loose.push(seq);
+            }
         }
     }
 

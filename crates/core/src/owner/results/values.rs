@@ -76,7 +76,10 @@ impl Results {
         let (last, first) =
             stored.copies.split_at(if is_popular { self.rotation % stored.copies.len() } else { 0 });
         let alive = first.iter().chain(last).copied().filter(|&node| stored.is_readable_on(node, cx));
-        let sources: SmallVec<_> = alive.take(SOURCES).collect();
+        // The owner's link may be slow, so a replica on its node is the last resort.
+        let is_last_resort = |node: &NodeId| stored.is_replicated && *node == cx.me.node;
+        let preferred = alive.clone().filter(|node| !is_last_resort(node));
+        let sources: SmallVec<_> = preferred.chain(alive.filter(is_last_resort)).take(SOURCES).collect();
         // If the reader finds a source silent, this node must come to suspect it too.
         sources.iter().for_each(|&source| cx.expect(source));
         Some(Location {

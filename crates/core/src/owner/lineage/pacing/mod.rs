@@ -62,7 +62,7 @@ impl FirstRun {
         self.ended_us.saturating_sub(self.ran_us.into())
     }
 
-    fn output_bytes(self) -> u64 {
+    pub fn output_bytes(self) -> u64 {
         u64::from(self.output_kib.max(1)) << 10
     }
 }
