@@ -169,13 +169,16 @@ impl Parts {
         let mut scan = Scan::new();
         for (at, holder) in self.holders.iter().enumerate() {
             // SAFETY: `self` keeps the holder and its parts, and outlives the scan. `layout` gives the order.
-            let mut add = |span, hash| unsafe { scan.add(at, span, hash) };
+            let mut add = |span, hash, is_inside| unsafe { scan.add(at, span, hash, is_inside) };
             if let Some(memory) = &holder.memory {
-                memory.iter().for_each(|&(span, hash)| add(span, Some(hash)));
+                memory.iter().for_each(|&(span, hash)| add(span, Some(hash), false));
                 continue;
             }
-            let list = |extent| Span::over(extent).for_each(|span| add(span, None));
-            if !Layouts::get(py).is_some_and(|it| it.extents_of(holder.object.bind(py), list)) {
+            let object = holder.object.bind(py);
+            let list = |extent| {
+                Span::over(extent).for_each(|span| add(span, None, layout::is_inside(extent, object)))
+            };
+            if !Layouts::get(py).is_some_and(|it| it.extents_of(object, list)) {
                 scan.leave_out(at);
             }
         }

@@ -20,6 +20,7 @@ const LARGEST_POOLED_BYTES: usize = 448;
 /// Offsets in words.
 const CLASS: usize = 1;
 const BASIC_SIZE: usize = 4;
+const WEAK_LIST_OFFSET: usize = 26;
 const DICT_OFFSET: usize = 36;
 const BASES_AND_ORDER: usize = 42;
 const LIST_LENGTH: usize = 2;
@@ -27,6 +28,7 @@ const LIST_ITEMS: usize = 3;
 const LIST_CAPACITY: usize = 4;
 const SET_MASK: usize = 4;
 const SET_TABLE: usize = 5;
+const DICT_VERSION: usize = 3;
 const DICT_KEYS: usize = 4;
 const DICT_VALUES: usize = 5;
 const KEYS_ENTRY_COUNT: usize = 3;
@@ -125,6 +127,10 @@ impl Layouts {
                 }
                 return true;
             }
+            if ffi::PyDict_CheckExact(object.as_ptr()) != 0 && self.minor_version < 13 {
+                add(words.add(DICT_VERSION), 1, size);
+                return true;
+            }
             let mut base = class;
             while slot(base, ffi::Py_tp_traverse).addr() == self.traverse_of_subclasses {
                 base = slot(base, ffi::Py_tp_base).cast();
@@ -148,7 +154,12 @@ impl Layouts {
             }
             // The basic size of an `int` or a `str` may be more than an exact one has, and none of that changes.
             let is_atom = class == base && flags & ffi::Py_TPFLAGS_HAVE_GC == 0;
-            add(words.add(CLASS), if is_atom { 1 } else { size / WORD - CLASS }, size);
+            let ends_with_weak_list = *class.cast::<usize>().add(WEAK_LIST_OFFSET) == size - WORD;
+            add(
+                words.add(CLASS),
+                if is_atom { 1 } else { size / WORD - CLASS - usize::from(ends_with_weak_list) },
+                size,
+            );
             if ffi::PyList_Check(object.as_ptr()) != 0 {
                 add(pointer(LIST_ITEMS), *words.add(LIST_LENGTH), *words.add(LIST_CAPACITY) * WORD);
             } else if ffi::PySet_Check(object.as_ptr()) != 0 {
@@ -188,6 +199,15 @@ unsafe fn tables_of_dict(
             add(values, count, (count + 8) * WORD);
         }
     }
+}
+
+/// Whether the memory is in the object itself or in its header, and so lasts as long as the object.
+pub fn is_inside(extent: Extent, object: &Bound<'_, PyAny>) -> bool {
+    let (start, fields) = (object.as_ptr().addr(), fields_of(object));
+    // SAFETY: its class is alive.
+    let has_header = unsafe { ffi::PyType_GetFlags(object.get_type_ptr()) } & MANAGED_DICT != 0;
+    (has_header && extent.address == start - BEFORE_MANAGED_DICT * WORD)
+        || (start..fields.address + fields.bytes).contains(&extent.address)
 }
 
 /// All but its reference count.

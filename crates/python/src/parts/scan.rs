@@ -26,9 +26,17 @@ pub struct Span {
     /// The position of its words, or of its hash, among those that the scan knows.
     known: u32,
     bytes: u16,
-    is_hashed: bool,
+    kind: Kind,
     /// Whether its page may have memory to which threads outside Python write.
     is_exposed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// One word of the holder itself, which may be read in any order.
+    OwnWord,
+    Words,
+    Hashed,
 }
 
 impl Span {
@@ -37,7 +45,7 @@ impl Span {
         iter::from_fn(move || {
             let bytes = (end - address).min(PAGE_BYTES - address % PAGE_BYTES);
             let is_exposed = !is_pooled && bytes < PAGE_BYTES;
-            let span = Self { address, known: 0, bytes: bytes as u16, is_hashed: false, is_exposed };
+            let span = Self { address, known: 0, bytes: bytes as u16, kind: Kind::Words, is_exposed };
             address += bytes;
             (bytes > 0).then_some(span)
         })
@@ -101,6 +109,15 @@ pub struct Scan {
     lost_ns: usize,
     is_watch_wanted: Option<bool>,
     pages: Option<Pages>,
+    sorted: Option<Sorted>,
+    /// How often it has read all the spans without `sorted`.
+    unsorted_count: usize,
+}
+
+/// The quickest form in which to read all the spans. Single words in the order of memory suit the prefetcher.
+struct Sorted {
+    words: Vec<(usize, u64)>,
+    other_spans: Vec<u32>,
 }
 
 struct Pages {
@@ -124,14 +141,19 @@ impl Scan {
 
     /// # Safety
     /// The memory is allocated whenever the holder's earlier spans are unchanged, for as long as the scan is used.
-    pub unsafe fn add(&mut self, holder: usize, span: Span, hash: Option<u64>) {
+    pub unsafe fn add(&mut self, holder: usize, span: Span, hash: Option<u64>, is_inside: bool) {
         let known = u32::try_from(self.known.len()).expect("no process has 32 GB of references");
         match hash {
             Some(hash) => self.known.push(hash),
             // SAFETY: the caller vouches for it.
             None => self.known.extend_from_slice(unsafe { span.words() }),
         }
-        self.spans.push(Span { known, is_hashed: hash.is_some(), ..span });
+        let kind = match hash {
+            Some(_) => Kind::Hashed,
+            None if is_inside && usize::from(span.bytes) == WORD => Kind::OwnWord,
+            None => Kind::Words,
+        };
+        self.spans.push(Span { known, kind, ..span });
         self.holders.push(holder as u32);
         self.cost_ns += span.cost_ns();
     }
@@ -171,7 +193,7 @@ impl Scan {
                 let written = pages.watch.written(look, may_count, pages.version, pages.reading_ns);
                 written.map(|it| self.read_written(&mut pages, it, &has_changed))
             } else {
-                Some(self.read(0..self.spans.len(), &has_changed))
+                Some(self.read_all(&has_changed))
             };
             if let Some(found) = found {
                 self.pages = Some(pages);
@@ -179,7 +201,26 @@ impl Scan {
             }
         }
         self.spent_ns += self.cost_ns;
-        self.read(0..self.spans.len(), &has_changed)
+        self.read_all(&has_changed)
+    }
+
+    fn read_all(&mut self, has_changed: &impl Fn(usize) -> bool) -> bool {
+        // SAFETY: the word lasts as long as its holder.
+        let is_same = |&(address, known): &(usize, u64)| unsafe { *ptr::with_exposed_provenance::<u64>(address) } == known;
+        if let Some(sorted) = self.sorted.take_if(|it| it.words.iter().all(is_same)) {
+            let has_found = self.read(sorted.other_spans.iter().map(|&it| it as usize), has_changed);
+            self.sorted = Some(sorted).filter(|_| self.unsorted_count > 0);
+            return has_found;
+        }
+        self.unsorted_count += 1;
+        if self.unsorted_count == CHECKS_PER_PREPARATION {
+            let own = self.spans.iter().filter(|it| it.kind == Kind::OwnWord);
+            let mut words: Vec<_> = own.map(|it| (it.address, self.known[it.known as usize])).collect();
+            words.sort_unstable();
+            let others = (0..).zip(&self.spans).filter(|it| it.1.kind != Kind::OwnWord);
+            self.sorted = Some(Sorted { words, other_spans: others.map(|it| it.0).collect() });
+        }
+        self.read(0..self.spans.len(), has_changed)
     }
 
     fn should_watch(&self) -> bool {
@@ -249,8 +290,9 @@ impl Scan {
             let span = &self.spans[number];
             let known = &self.known[span.known as usize..];
             // SAFETY: its holder's earlier spans are unchanged, or else it has been emptied.
-            let is_same =
-                unsafe { if span.is_hashed { span.hash() == known[0] } else { span.has_words(known) } };
+            let is_same = unsafe {
+                if span.kind == Kind::Hashed { span.hash() == known[0] } else { span.has_words(known) }
+            };
             if !is_same {
                 if has_changed(self.holders[number] as usize) {
                     return true;
@@ -266,8 +308,9 @@ impl Scan {
             self.holders.partition_point(|&it| it < holder)..self.holders.partition_point(|&it| it <= holder);
         for span in &mut self.spans[own] {
             self.loss_ns += ASKING_A_HOLDER_NS + usize::from(mem::take(&mut span.bytes)) / WORD;
-            span.is_hashed = false;
+            span.kind = Kind::Words;
         }
         self.others.push(holder);
+        (self.sorted, self.unsorted_count) = (None, 0);
     }
 }
