@@ -122,7 +122,7 @@ This section replaces the table's outcome for these rows.
 | R41's plugin | Raises, and the file is kept | See below. **Open** for a system call that no library links to, as through `ctypes`. |
 | W15 | Raises | The same mechanism reports a native `stat` of a placeholder. A library that only lists such a folder now raises too. |
 | R83 | Right | The same mechanism gives the files that a preloaded import has read natively. |
-| Q2 | Right, or raises | Pools find a module's parts as tasks do. A slice is taken again of the worker's array, if that has the same layout. A member of a set is found by its digest. A part that cannot be found raises, where it used to stay a copy. **Open** if the call reaches the module by a name that its code does not have. |
+| Q2 | Right, or raises | Pools find a module's parts as tasks do. A slice is taken again of the worker's array, if that has the same layout. A member of a set is found by its digest. A part that cannot be found raises, where it used to stay a copy. If the call's code does not name the module, the part is a copy, and the call raises if it changes that copy and has imported the module too. |
 | W331 | Raises | Opens by other processes count if the task has had a subprocess. A pool's call carries the list of changed files. |
 | W223's cache | Raises | All results are compared, but only for a cache that had entries when the script moved. |
 | One `__dict__` | Right | If `__init__` assigns `__dict__`, the copy is given the dict itself. |

@@ -91,10 +91,6 @@ PROGRAMS = {
         "tenure.get(tenure.remote(bump_and_import).remote())",
         4,
     ),
-    "a task bumps a part, and imports a module that its argument names": (
-        "tenure.get(tenure.remote(bump_and_import_by).remote('market'))",
-        4,
-    ),
     "a pool's map returns one row again": (
         "in_a_pool(lambda pool: add_up(pool.map(fill, range(3000))))",
         sum(range(3000)),
@@ -114,6 +110,17 @@ def test_one_process_agrees_when(script, tmp_path, name):
     assert int(script(f"{PRELUDE}print({expression})").succeed(within_s=90)) == expected
 
 
-OPEN_CASES = {
-    "test_one_process_agrees_when[a task bumps a part, and imports a module that its argument names]": "Q2",
-}
+@pytest.mark.parametrize(
+    "call",
+    ["tenure.get(tenure.remote({}).remote({!r}))", "in_a_pool(lambda pool: pool.submit({}, {!r}).result())"],
+    ids=["task", "pool"],
+)
+def test_a_bump_of_a_part_raises_only_if_the_call_imports_its_module_unforeseen(script, tmp_path, call):
+    (tmp_path / "market.py").write_text(MARKET)
+    program = f"""{PRELUDE}
+assert {call.format("lambda name: USD[0] + __import__(name).total()", "market")} == 4
+assert {call.format("lambda step: USD.fill(step) or USD.sum()", 2)} == 6
+try: {call.format("bump_and_import_by", "market")}
+except tenure.exceptions.StateError as error: print(error.variables)
+"""
+    assert script(program).succeed(within_s=90).strip() == "['market.CURVES']"

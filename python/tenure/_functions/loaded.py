@@ -19,7 +19,7 @@ from tenure._code.unsent.places import UnsentDataError
 from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
-from tenure._state import leftovers, surroundings
+from tenure._state import copied_parts, leftovers, surroundings
 from tenure._state.surroundings import Surroundings, torch_generator
 from tenure._values import classes
 from tenure.exceptions import RuntimeEnvSetupError
@@ -52,6 +52,7 @@ class Loaded:
         self._at_rest: Signs | None = None
         """While these hold, the worker's modules are as this function's last task found and left them."""
         self._check_count = 0
+        self._copied_parts = copied_parts.loading = []
         _namespaces.loading, torch_generator.loading, _loading[:] = [], [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
@@ -65,7 +66,7 @@ class Loaded:
         self._as_sent = classes.running.origins.copy()
         functions, _namespaces.loading = _namespaces.loading, None
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
-        self._functions = functions
+        self._functions, copied_parts.loading = functions, []
         inner = getattr(function, "func", function)
         self._key: object = getattr(inner, "__code__", type(inner))
         """The same for every pickle of one function."""

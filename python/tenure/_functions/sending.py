@@ -24,7 +24,7 @@ from tenure._native import ObjectRef, Parts, Signs
 from tenure._script_globals import anchors, cached_results, keys, namespaces, puts, slices
 from tenure._script_globals.arguments import callers_namespace, purpose
 from tenure._script_globals.watch import Watch
-from tenure._state import caller, parts, references, subclasses, surroundings
+from tenure._state import caller, copied_parts, parts, references, subclasses, surroundings
 from tenure._state.digests import caches
 from tenure._values import classes as _classes
 from tenure._values import reach, script_reducers, stand_ins, wrappers
@@ -326,12 +326,15 @@ def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
             yield from globals_changed_by(code) if is_plain else cloudpickle._extract_code_globals(code)
 
 
-def _objects_of_modules(pickler: _TaskPickler, snapshot: _state.Snapshot) -> list[tuple[object, Loads]]:
-    """Those that it has met inside other values, each with the step that loads the worker's own."""
+def _objects_of_modules(
+    pickler: _TaskPickler, snapshot: _state.Snapshot
+) -> tuple[list[tuple[object, Loads]], dict[_state.modules.Place, list[object]]]:
+    """Those that it has met: some with the step that loads the worker's own, and the rest as copies."""
     met: list[object] = [*pickler.script_functions]
     if snapshot.facts.began:
         met = [it for _, it in pickler.memo.copy().values()]
-    return [(it, Loads(*step)) for it, step in parts.steps(met, snapshot)]
+    shared = [(it, Loads(*step)) for it, step in parts.steps(met, snapshot)]
+    return shared, parts.left_as_copies(met, snapshot, {id(it) for it, _ in shared})
 
 
 _last_step: tuple[object, object, bytes | None] = None, None, None
@@ -367,8 +370,10 @@ def _dump_with_state(
         first.dump(last := Loads(anchors.receive, sending.globals.to_send(found)))
         function = Loads(operator.getitem, (function, last), 0)
     views, has_nan = slices.among(first.script_values, first.arrays), stand_ins.may_have_nan(plain)
-    shared = _objects_of_modules(first, sending.snapshot) if sending.snapshot else []
-    if not (found or views or shared or has_nan) and (step := _first_step(sending)) is not None:
+    shared, copies = _objects_of_modules(first, sending.snapshot) if sending.snapshot else ([], {})
+    if copies:
+        function = Loads(operator.getitem, (function, Loads(copied_parts.receive, copies)), 0)
+    if not (found or views or shared or copies or has_nan) and (step := _first_step(sending)) is not None:
         return step + plain, list(first.handles)
     pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
     pickler.handles, pickler.slices = {}, views

@@ -10,7 +10,16 @@ the values that are `sent`, as the `declarations` and the `history` of assignmen
 
 from tenure._native import Parts, Signs
 from tenure._script_globals import namespaces
-from tenure._state import declarations, leftovers, modules, references, refusal, subclasses, surroundings
+from tenure._state import (
+    copied_parts,
+    declarations,
+    leftovers,
+    modules,
+    references,
+    refusal,
+    subclasses,
+    surroundings,
+)
 from tenure._state.caller import current, end_task, forget, setup
 from tenure._state.declarations import constant, local, send
 from tenure._state.imports import watch
@@ -35,6 +44,7 @@ def confirm() -> None:
     """Its first step after that. It raises if the task's result must not count."""
     worker.check()
     namespaces.of_held_functions.confirm()
+    copied_parts.confirm()
     surroundings.confirm_task()
 
 
@@ -46,6 +56,7 @@ def are_signs_due(check_count: int) -> bool:
 def signs_of_rest() -> Signs:
     """It follows a `confirm`. While they hold, `enter`, `check` and `confirm` have nothing to do."""
     worker.note_signs(signs := Signs())
+    copied_parts.note_signs(signs)
     surroundings.note_signs_of_rest(signs)
     if worker.snapshot is not None:
         leftovers.note_signs(signs, worker.snapshot)

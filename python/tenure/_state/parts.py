@@ -7,7 +7,7 @@ comparison proves that the worker's variable equals the caller's, so the same po
 import collections
 import dis
 import importlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
 
@@ -76,6 +76,21 @@ def among(objects: list[object], loaded: list[str]) -> Iterator[tuple[object, Pa
                 if id(view) in own:
                     own.remove(id(view))  # It may overlap several arrays.
                     yield view, Part(place, paths[id(it)], array_views.describe(view, it))
+
+
+def left_as_copies(
+    objects: list[object], snapshot: Snapshot, shared: Container[int]
+) -> dict[Place, list[object]]:
+    """Those that any other module has. `shared` has the `id`s of those that are not copied."""
+    views = array_views.among(objects, caller.arrays_over)
+    own = {id(it) for it in objects if id(it) not in shared}
+    holders = caller.holders_of([*objects, *(it for it, _ in views.values())], [*snapshot.facts.began])
+    found: dict[Place, list[object]] = {}
+    for place, held in holders.items():
+        held += [view for it in held if id(it) in views for view in views[id(it)][1]]
+        if copied := [it for it in held if id(it) in own and references.has_identity(it)]:
+            found[place] = copied
+    return found
 
 
 def _refuse_copy(part: object, place: Place) -> NoReturn:

@@ -26,6 +26,7 @@ from tenure._values import classes, pickling, wrappers
 from tenure._values.reach import ATOMS
 from tenure._values.writable import SMALL_BYTES
 
+_MOST_SEARCHES = 3
 _OF_ENUMS = (enum.EnumType, enum.Enum)
 
 
@@ -133,7 +134,9 @@ class Script:
         """The state now of what a call mentions, and of all that it leads to."""
         self._checked, first = set(), next(self._numbers)
         walk = self._walk(mentions)
-        if self._find_parts_of_modules(mentions, walk, first):
+        for _ in range(_MOST_SEARCHES):  # A piece that is pickled again is searched again.
+            if not self._find_parts_of_modules(mentions, walk, first):
+                break
             self._checked = set()
             walk = self._walk(mentions)
         if any(it.parted_slices and it.number > first for it in walk.pieces):
@@ -175,6 +178,9 @@ class Script:
             if is_copied or any(self._part_for(it) != known for it, known in piece.parts.values()):
                 piece.outdate(first)
                 is_needed = True
+            elif (copies := _copies_in(piece, snapshot)) != piece.parcel.copies:
+                piece.parcel, is_needed = piece.parcel._replace(copies=copies), True
+                piece.is_stale |= bool(copies) and piece.number < first  # Workers have it without that note.
         return is_needed
 
     def _part_for(self, obj: object) -> ModulesPart | None:
@@ -333,6 +339,13 @@ class _Walk:
                 self.visit_piece(needed)
             for holder in piece.mentions.values():
                 self.visit_holder(holder)
+
+
+def _copies_in(
+    piece: Piece, snapshot: _state.Snapshot
+) -> tuple[tuple[_state.modules.Place, tuple[int, ...]], ...]:
+    found = parts.left_as_copies(piece.objects, snapshot, ())
+    return tuple((place, tuple(piece.positions[id(it)] for it in each)) for place, each in found.items())
 
 
 def _is_bound(value: object) -> bool:

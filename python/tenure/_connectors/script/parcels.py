@@ -20,6 +20,8 @@ class Parcel(NamedTuple):
     """The first pieces to have had its objects: itself, or those that the caller's changes made stale."""
     slices: tuple[int, ...] = ()
     """The positions of the objects that are copies of slices, since their arrays were not sent."""
+    copies: tuple[tuple[tuple[str, str], tuple[int, ...]], ...] = ()
+    """The variables of modules that have some of its objects too, with the positions of those."""
 
 
 class State(NamedTuple):

@@ -24,7 +24,7 @@ from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
 from tenure._script_globals.checksums import checksum_of
-from tenure._state import digests, parts, proof
+from tenure._state import copied_parts, digests, parts, proof
 from tenure._values import classes, stand_ins
 from tenure.exceptions import StateError
 
@@ -42,7 +42,14 @@ class Piece:
             unpickler.of_modules,
         )
         self.as_loaded: object = None
+        self._copies = parcel.copies
         self._slices = {position: checksum_of(self.objects[position]) for position in parcel.slices}
+
+    def finish_loading(self) -> None:
+        self.as_loaded = self.fingerprint()
+        self._copied = [
+            copied_parts.Copied(it, [self.objects[at] for at in each]) for it, each in self._copies
+        ]
 
     def fingerprint(self) -> object:
         """Of its own objects only."""
@@ -109,7 +116,7 @@ class Copy:
             new_pieces, self._new_pieces, self._state = self._new_pieces, [], State({}, {}, [], [], {})
             parts.finish_loading()
             for piece in new_pieces:  # Only now are their classes whole.
-                piece.as_loaded = piece.fingerprint()
+                piece.finish_loading()
 
     def load_initializer(self, state: State, number: int) -> Piece:
         piece: Piece = self.update(state, number)
