@@ -318,7 +318,7 @@ def test_a_change_to_a_fixed_argument_is_seen_even_if_a_later_item_would_undo_it
     @tenure.remote
     def shifted(shift, market, curve):
         if shift == "flip":
-            curve.resize(curve.shape[::-1])
+            curve.shape = curve.shape[::-1]
         elif shift is not None:
             market["shift"] = shift
         return market["shift"], len(curve)

@@ -117,6 +117,33 @@ def test_a_large_load_leaves_the_collector_as_it_was(local):
         assert len(tenure.get(handle)) == 100_000 and gc.isenabled() == (switch is gc.enable)
 
 
+def test_the_usual_kinds_of_record_are_packed(script):
+    source = """
+        import collections, dataclasses, datetime, typing, tenure
+        from tenure._values import packed_classes
+
+        @dataclasses.dataclass(frozen=True)
+        class Frozen:
+            size: typing.Optional[int]
+            day: datetime.date | None = None
+
+        @dataclasses.dataclass(slots=True, unsafe_hash=True)
+        class Slotted:
+            size: int
+
+        class Derived(collections.namedtuple("Base", "size")):
+            pass
+
+        Named = collections.namedtuple("Named", "size")
+        tenure.init(num_cpus=1)
+        double = tenure.remote(lambda table: {type(it)(2 * table[type(it)(1)]) for it in table})
+        for kind in [Frozen, Slotted, Named, Derived] * 3:
+            assert tenure.get(double.remote({kind(1): 4})) == {kind(8)}
+            assert kind not in packed_classes.unpackable, kind
+    """
+    script(source).succeed()
+
+
 def test_a_packed_class_is_as_it_was_at_each_call_whatever_earlier_tasks_did(script):
     source = """
         import dataclasses, math, tenure

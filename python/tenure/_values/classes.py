@@ -257,7 +257,7 @@ def reduce_to_id(cls: type) -> Any:
     return (find, (_IDS[cls],)) if cls in _IDS else NotImplemented
 
 
-class _FirstMethods:
+class FirstMethods:
     """Gives a new class the methods that loading its instances calls, before its other attributes are loaded.
 
     Those may lead to instances, as a method does that reads a global dict with such keys. Without `__hash__`
@@ -271,7 +271,7 @@ class _FirstMethods:
         return set_first_methods, self._arguments
 
 
-def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) -> list[_FirstMethods]:
+def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) -> list[FirstMethods]:
     """In two steps, since the methods that make an instance may themselves lead to such a dict."""
     making = ["__setstate__", "__dataclass_fields__"] if "__setstate__" in body else []
     if issubclass(cls, tuple) and "_fields" in body:
@@ -280,7 +280,7 @@ def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) 
     # A hash may call others without naming them, as through a function or `self[0]`.
     others = {name: it for name, it in body.items() if hashing and name[:5] != "__set" and _needs_no_data(it)}
     steps = others | _with_helpers(hashing, body), _with_helpers(making, body)
-    return [_FirstMethods(cls, it, members) for it in steps if it]
+    return [FirstMethods(cls, it, members) for it in steps if it]
 
 
 def _needs_no_data(method: object) -> bool:

@@ -29,9 +29,11 @@ from tenure._values.pickling import FunctionPickler, ValuePickler
 
 _MOST_CLASSES = 256
 _PARTS_OF_CODE = {"annotationlib", "builtins", "collections", "dataclasses", "functools", "types", "typing"}
+_PARTS_OF_CODE |= {"_collections"}
+_NOT_PICKLED = {"__annotate_func__", "__classdictcell__"}
 _DESCRIPTIONS = {"__annotations__", "__dataclass_fields__", "__slotnames__", "__slots__", "_field_defaults"}
 _DESCRIPTIONS |= {"__annotations_cache__", "__dataclass_params__", "__dict__", "__doc__", "__weakref__"}
-_DESCRIPTIONS |= {"__match_args__", "__module__", "__static_attributes__", "_fields"}
+_DESCRIPTIONS |= {"__match_args__", "__module__", "__static_attributes__", "_fields", *_NOT_PICKLED}
 _BUILT_INS = vars(builtins).keys() - {"eval", "exec", "globals"}
 
 
@@ -44,7 +46,8 @@ class _Contents:
 
     def __init__(self, attributes: classes.Attributes) -> None:
         self.functions: list[FunctionType] = []
-        objects, new = reach.Objects(), reach.objects_in([attributes])
+        objects: reach.Objects = {id(attributes): attributes}
+        new = reach.objects_in(it for name, it in attributes.items() if name not in _NOT_PICKLED)
         while new:
             objects |= new
             functions = [
@@ -85,6 +88,11 @@ class Pack:
         pickler = _Pickler(file := io.BytesIO())
         pickler.dump((first, body))
         self.data, self.others = file.getvalue(), tuple(pickler.others)
+        # Other classes are loaded before the pack, and one may keep instances that need its first methods.
+        if first and not all(
+            it in cls.__mro__ or cloudpickle._should_pickle_by_reference(it) for it in self.others
+        ):
+            raise _NotOnlyCodeError
         if stand_ins.may_have_nan(self.data):  # It may be a module's, which is found by its identity.
             raise _NotOnlyCodeError
 
@@ -105,6 +113,7 @@ def _objects_with_identity(attributes: classes.Attributes, contents: _Contents) 
         if not is_code and (value is not contents or name not in _BUILT_INS):
             raise _NotOnlyCodeError
     kept = [it for name, it in attributes.items() if name not in _DESCRIPTIONS]
+    kept = [it.__func__ if type(it) in (classmethod, staticmethod) else it for it in kept]
     for function in contents.functions:
         home = function.__globals__.get("__name__")
         if type(function.__globals__) is not dict or globals_assigned_by(function.__code__):
@@ -136,7 +145,9 @@ class _Pickler(FunctionPickler):
     def reducer_override(self, obj: object) -> Any:
         kind = type(obj)
         is_known = reach.package_of(kind) in _PARTS_OF_CODE or reach.is_constant(kind)
-        if kind in (object, ObjectRef) or not (is_known or issubclass(kind, enum.Enum | ModuleType)):
+        if kind in (object, ObjectRef) or not (
+            is_known or issubclass(kind, enum.Enum | ModuleType | classes.FirstMethods)
+        ):
             raise _NotOnlyCodeError
         reduced = super().reducer_override(obj)
         if type(reduced) is tuple and reduced[-1] is classes.set_state:
