@@ -21,6 +21,15 @@ None was a wrong value. Four were faults of the system. In the other five the or
 | 7800679, `--doubts` | A child waited for a lease from a dead driver, while the head was paused. The guarantees allow that, but the oracle allowed only 55 s. | It allows it until that driver's verdict. |
 | 7702887 | A worker that started between the kernel's kill and the node's hearing of it was killed too. | It already passed, after the last change to the oracle that [leases](leases.md#tests-that-were-replaced) lists. |
 
+## Two later seeds
+
+Of 1,200 more from 8800000, two failed. The same test has them.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 8800693 | **A job hung for good.** A task had crashed on all three nodes. Its last try was handed back while one of those counted as dead, so it was barred from them until another came. Only a review lifts that bar, and the task's reviews had ended. | In the system. A bar starts the reviews again. |
+| 8800043 | An input's rebuild had differed, so its reader waited for the only copy, on a failing disk. The oracle took the reader for ready. | In the oracle. `TaskAwaitsDisk` covers exactly that. |
+
 ## The exemptions
 
 | Exemption | It excused | It now needs |

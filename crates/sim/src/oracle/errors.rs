@@ -391,7 +391,7 @@ impl Oracle {
         self.results[&result].rotten_on.contains(&owner.node)
     }
 
-    fn has_differed(&self, call: &Call) -> bool {
+    pub(super) fn has_differed(&self, call: &Call) -> bool {
         let values = &self.results[&call.id.first_output()].values;
         values.iter().any(|value| value.digest != values[0].digest)
     }

@@ -19,7 +19,7 @@ use super::{Call, Exemption, Oracle, Value};
 use crate::env::Env;
 use crate::plan::{NodePlan, Plan};
 use crate::shell::{Machine, Machines, Transfers};
-use crate::troubles::Site;
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
 const WAIT_LIMIT: Duration = Duration::from_secs(5);
@@ -376,6 +376,14 @@ impl Oracle {
         // Its owner's node stores only its outputs, and copies of what it has borrowed.
         let may_need_room = call.runs.get() > 0 || call.handles().any(|it| it.owner != call.id.owner);
         let mut hosts = runners.iter().filter_map(|&node| machines.get(node));
+        let is_stuck = |&input: &ResultId| {
+            let has_it =
+                |it: &&Machine| self.values_that_stand(input).any(|value| it.store.has(value.checksum));
+            let is_failing =
+                |it: &Machine| env.troubles.end_of(|trouble| trouble == Trouble::DiskFailing(it.id)) > since;
+            self.call(input).is_some_and(|maker| self.has_differed(maker))
+                && machines.running().filter(has_it).all(is_failing)
+        };
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         Exemption::first_of([
             (
@@ -386,7 +394,8 @@ impl Oracle {
             (
                 Exemption::TaskAwaitsDisk,
                 hosts.any(|it| it.disk.busy_at(env.now()) > since)
-                    || (may_need_room && self.may_have_had_no_room(owner, since)),
+                    || (may_need_room && self.may_have_had_no_room(owner, since))
+                    || call.inputs.iter().any(is_stuck),
             ),
             (
                 Exemption::TaskAwaitsCopies,

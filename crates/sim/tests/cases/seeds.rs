@@ -59,7 +59,7 @@ fn seeds_that_once_failed_keep_every_promise() {
 /// `journal/seeds-and-exemptions.md` explains each.
 #[test]
 fn seeds_that_once_failed_at_their_own_pace_keep_every_promise() {
-    let plain = [7701029, 7702887, 7702913, 7703841].map(Plan::from_seed);
+    let plain = [7701029, 7702887, 7702913, 7703841, 8800043, 8800693].map(Plan::from_seed);
     let others = [[7701534, 7704693].map(Plan::with_writers), [265, 1096].map(Plan::with_accounts)];
     for plan in plain.into_iter().chain(others.into_iter().flatten()).chain([Plan::with_doubts(7800679)]) {
         passes(&plan);

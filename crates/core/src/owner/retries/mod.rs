@@ -143,6 +143,10 @@ pub(super) fn keep_last_try(state: &mut OwnerState, seq: TaskSeq, services: &mut
             Message::Warn(Warning::LastTryWaits { task: template.name.clone() }),
         );
     }
+    // Only a review lifts the bar, and the reviews may have ended while an attempt was out.
+    if is_kept && !std::mem::replace(&mut setbacks.is_under_review, true) {
+        state.retries.push(cx.now + REVIEW_EVERY, seq);
+    }
     let barred = setbacks.by_node.keys().copied().filter(|_| is_kept).collect();
     let is_change = barred != constraints.barred;
     if is_change {
