@@ -59,6 +59,7 @@ to the driver. And an aborted download went on to the end of the pieces that it 
 | **One reader tries the root, and goes back if that is no faster.** | Chosen, with one reader for a driver and a lane that hangs up. It needs no message. |
 
 The trial and the hang-up alone gave 2.1 copies in 35 s. That figure came from a mistake: a node is not in its own roster, so the driver did not know itself for one.
+A tree also stays for as long as its maker is sending the value, so that late readers join it.
 One reader for a driver adds a level to its tree, which was not timed on fast links.
 
 ## Tasks that submit tasks
@@ -91,6 +92,6 @@ case for a handover is made. It was not built:
 ## What is short
 
 - A worker's table starts with no rate, so the children of a young task get no extra replicas.
-- A reader that comes after its tree has been forgotten, 2 s or so after the last, fetches its own copy from a slow root.
+- Each node whose tasks pass on a borrowed value builds a tree of its own, and so may fetch its own copy from a slow root.
 - A warned node hands on its copies in the order of their names, and not by what they would cost to make again.
 - None of this ran on real machines.

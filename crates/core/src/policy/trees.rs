@@ -145,8 +145,9 @@ impl Trees {
         }
     }
 
-    pub fn tick(&mut self, now: Time) {
-        self.by_copy.retain(|_, tree| now < tree.ends);
+    /// A tree stays while this node is still sending its value, or each late reader would fetch a copy over that slow link.
+    pub fn tick(&mut self, is_being_sent: impl Fn(CopyId) -> bool, now: Time) {
+        self.by_copy.retain(|&copy, tree| now < tree.ends || is_being_sent(copy));
     }
 
     pub fn sizes(&self) -> Sizes {

@@ -135,6 +135,15 @@ fn readers_stay_with_their_relays_if_the_drivers_link_is_what_is_slow() {
     });
 }
 
+#[test]
+fn readers_that_come_late_join_the_tree_of_a_slow_driver() {
+    let readers =
+        [2, 4, 6, 8].map(|slot| [submit(task_on(slot, [], value(SMALL, &[])), &[0], &[]), sleep(4.0)]);
+    broadcast(readers.concat())
+        .at(1.0, slow_link(0, 50))
+        .check(|report| saw(report, "owner's link: copy sent", ..=2));
+}
+
 /// It would take the first relay 64 s to get the value.
 #[test]
 fn readers_leave_the_first_relay_if_its_own_link_is_slow() {
