@@ -49,7 +49,7 @@ fn run(seed: u64) {
 
 #[test]
 fn generators_keep_their_promises_under_faults() {
-    let seeds = std::env::var("STREAM_SEEDS").unwrap_or("0..300".into());
+    let seeds = std::env::var("STREAM_SEEDS").unwrap_or("0..500".into());
     let (from, to) = seeds.split_once("..").expect("it is a range");
     for seed in from.parse().unwrap()..to.parse().unwrap() {
         assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} has failed");
