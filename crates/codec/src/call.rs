@@ -55,6 +55,8 @@ pub struct Method<'a> {
     /// The pickled tuple of the exception classes to retry. It is empty if there are none.
     #[serde(with = "serde_bytes")]
     pub retry_on: &'a [u8],
+    /// Whether a call may run more than once. Unlike the retries that it has left, this is the same each time.
+    pub has_retries: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -121,7 +121,7 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
         Cause::StreamDiffers => NondeterministicTaskError::new_err(format!(
             "{subject} is a generator, and was run again on node {node} after a failure. It did not repeat the items \
              that it had yielded before, so the rest would not belong with those. Make it deterministic (seed its \
-             random numbers, and yield no handles that it has made), or give it verify=False to accept a mixture."
+             random numbers, and yield no handles that it has made), or give a task verify=False to accept a mixture."
         )),
         Cause::Corrupt => ObjectLostError::new_err(format!(
             "{subject} is lost: its only copy, on node {node}, is damaged, and no task can rebuild it. \

@@ -69,6 +69,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<client::Client>()?;
     module.add_class::<completions::Completions>()?;
     module.add_class::<handle::ObjectRef>()?;
+    module.add_class::<streams::ItemSender>()?;
     module.add_class::<streams::StreamReader>()?;
     module.add_class::<template::Code>()?;
     module.add_class::<worker::FolderWatch>()?;

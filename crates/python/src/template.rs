@@ -286,9 +286,7 @@ impl Template {
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
         if let Some(options) = self.defined.template.stream {
-            let completion = session.first_handle(seq.first_output()).into_python(py)?;
-            let reader = StreamReader::new(session, completion, options);
-            return py.import("tenure._streams")?.call_method1("ObjectRefGenerator", (reader,));
+            return StreamReader::generator(py, session, session.first_handle(seq.first_output()), options);
         }
         match self.num_returns as usize {
             0 => {

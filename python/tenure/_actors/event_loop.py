@@ -3,12 +3,15 @@
 import asyncio
 import collections
 import contextvars
+import functools
 import inspect
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
 from tenure._native import ActorServer, IncomingCall
+from tenure._streams.methods import send_items_async
 
 if TYPE_CHECKING:
     from tenure._actors.serving import Actor
@@ -31,6 +34,9 @@ class _Calls:
         self._running: dict[int, asyncio.Task[None]] = {}
         self._cancelled: set[int] = set()
         self._ended = asyncio.Event()
+        # Each generator may be waiting for its reader at once. The threads start only as they are needed.
+        threads = ThreadPoolExecutor(concurrency, "tenure-credit")
+        self._on_a_thread = functools.partial(loop.run_in_executor, threads)
 
     async def serve(self, build: Callable[[], ActorServer]) -> None:
         server = build()
@@ -78,7 +84,12 @@ class _Calls:
         """Returns whether the method is to be called again."""
         try:
             value = self._actor.start(call)
-            call.succeed(await value if inspect.iscoroutine(value) else value)
+            if inspect.iscoroutine(value):
+                value = await value
+            if call.is_generator:
+                await send_items_async(value, call.item_sender(), self._on_a_thread)
+                value = None
+            call.succeed(value)
         except BaseException as error:
             if turn not in self._cancelled or isinstance(error, SystemExit):
                 return self._actor.on_error(call, error)

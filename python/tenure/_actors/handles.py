@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 from tenure import _native
 from tenure._actors.interface import Method, MethodOptions, interface_of
 from tenure._api import session
+from tenure._api.options import STREAMING
 from tenure._code import sender
 from tenure._interpreter import unsupported
 from tenure._native import MethodTemplate, ObjectRef
@@ -71,11 +72,14 @@ class ActorMethod:
     def _define(self) -> MethodTemplate:
         self._handle._tenure_life._check_usable()  # One of an earlier session is no reason to start another.
         method, options = self._method, self._method.options
+        if options.backpressure is not None and options.num_returns != STREAMING:
+            raise ValueError(f"backpressure is for generators, and {method.label} is not streamed.")
         method.template = template = MethodTemplate(
             session.client(),
             options.name or method.label,
             method.name,
             options.num_returns,
+            options.backpressure,
             options.max_task_retries,
             bytes.fromhex(options.retry_exceptions),
         )

@@ -9,7 +9,7 @@ import json
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeVar
 
-from tenure._api.options import Options, whole_number
+from tenure._api.options import STREAMING, Options, whole_number, with_own_names
 from tenure._functions.sending import dump_function
 from tenure._interpreter import lazy_annotations, unsupported
 from tenure._native import MethodTemplate
@@ -30,8 +30,10 @@ class MethodOptions(NamedTuple):
     retry_exceptions: str = ""
     """The pickle of the classes, in hex."""
     name: str | None = None
+    backpressure: int | None = None
 
     def updated(self, changes: Mapping[str, object]) -> "MethodOptions":
+        changes = with_own_names(changes)
         if unknown := sorted(changes.keys() - {*self._fields, "enable_task_events"}):
             why = unsupported.OPTIONS.get(unknown[0]) or f"The options are: {', '.join(self._fields)}."
             raise ValueError(f"An actor's method has no option {unknown[0]!r}. {why}")
@@ -39,8 +41,6 @@ class MethodOptions(NamedTuple):
         checked: dict[str, Any] = {}
         if "max_task_retries" in given:
             checked["max_task_retries"] = check_count("max_task_retries", given.pop("max_task_retries"))
-        if given.get("num_returns") == "streaming":
-            raise ValueError("An actor's method cannot have num_returns='streaming'.")
         as_for_a_task = Options().updated(given)
         checked |= {name: getattr(as_for_a_task, name) for name in given}
         if "retry_exceptions" in checked:
@@ -59,7 +59,8 @@ def method(function: Any = None, /, **options: object) -> Callable[[F], F]:
     """Sets the options of an actor's method: `@method(num_returns=2)`.
 
     Options:
-        num_returns: How many results a call has (1).
+        num_returns: How many results a call has (1). A method that yields is `"streaming"`.
+        backpressure: A generator waits while it is this many items ahead of its reader.
         max_task_retries: How often a call may run again. The default is the actor's.
         retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
     """
@@ -117,7 +118,11 @@ def describe(cls: type, max_task_retries: int) -> bytes:
     default = MethodOptions(max_task_retries=max_task_retries)
     methods: dict[str, object] = dict.fromkeys(BUILT_IN, (None, default))
     for name, function in methods_of(cls).items():
-        methods[name] = _parameters_of(cls, name, function), default.updated(getattr(function, _MARK, {}))
+        options = default.updated(getattr(function, _MARK, {}))
+        yields = inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function)
+        if yields and options.num_returns == 1:
+            options = options._replace(num_returns=STREAMING)
+        methods[name] = _parameters_of(cls, name, function), options
     return json.dumps([cls.__name__, methods], separators=(",", ":")).encode()
 
 

@@ -19,6 +19,7 @@ from tenure._actors.handles import ActorHandle
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
+from tenure._streams.methods import send_items
 
 
 class ActorExit(SystemExit):
@@ -66,6 +67,9 @@ class Actor:
         """Runs a call on this thread, as often as it is to be retried."""
         while not self.is_ending:
             try:
+                if call.is_generator:
+                    send_items(self.start(call), call.item_sender())
+                    return call.succeed(None)
                 return call.succeed(self.start(call))
             except BaseException as error:
                 if not self.on_error(call, error):

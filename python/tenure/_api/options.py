@@ -112,9 +112,7 @@ class Options(NamedTuple):
 
     def updated(self, changes: Mapping[str, object]) -> "Options":
         checked = {}
-        for option, value in changes.items():
-            if option == "_generator_backpressure_num_objects":  # This is its name in Ray.
-                option, value = "backpressure", None if value == -1 else value
+        for option, value in with_own_names(changes).items():
             if option not in _CHECKS:
                 why = unsupported.OPTIONS.get(option) or f"The options are: {', '.join(_CHECKS)}."
                 raise ValueError(f"Unknown option {option!r}. {why}")
@@ -122,6 +120,14 @@ class Options(NamedTuple):
                 self._field_defaults[option] if value is None else _CHECKS[option](option, value)
             )
         return self._replace(**checked)
+
+
+def with_own_names(options: Mapping[str, object]) -> Mapping[str, object]:
+    """Ray has another name for `backpressure`, and there -1 means none."""
+    if (rays := "_generator_backpressure_num_objects") not in options:
+        return options
+    others = {name: value for name, value in options.items() if name != rays}
+    return {"backpressure": None if options[rays] == -1 else options[rays], **others}
 
 
 def check_amount(option: str, value: object) -> float:

@@ -36,9 +36,10 @@ pub enum ActorReply {
 pub struct Invocation {
     pub turn: u64,
     pub task: TaskId,
-    /// These four are as in [`MethodCall`](crate::MethodCall).
+    /// These five are as in [`MethodCall`](crate::MethodCall).
     pub method: Blob,
     pub returns: u32,
+    pub is_generator: bool,
     pub retries: u32,
     pub args: Blob,
     pub inputs: Vec<View>,

@@ -6,10 +6,18 @@ use crate::{Blob, Credit, RequestId, Sealed, TaskId, TaskSeq};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum StreamRequest {
-    /// From the worker that is running this task.
-    Producer(TaskId, ProducerRequest),
+    /// From the worker that is running it.
+    Producer(Generator, ProducerRequest),
     /// From the process that submitted this task.
     Reader(TaskSeq, ReaderRequest),
+}
+
+/// How a worker names a generator that it is running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Generator {
+    Task(TaskId),
+    /// The call of an actor's method that has this turn.
+    Call(u64),
 }
 
 /// A worker goes on past an item with handles inside, and ends its task, only once each item that is stored or has handles

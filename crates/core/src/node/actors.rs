@@ -85,7 +85,7 @@ impl Node {
                 if let Some(call) = services.placement.calls.task_of(from, attempt)
                     && let Some(owner) = self.owners.get_mut(call.owner)
                 {
-                    owner.on_call_retrying(call.seq, attempt);
+                    owner.on_call_retrying(call.seq, attempt, services);
                 }
             }
             ActorMessage::Ended(attempt, end) => {

@@ -1,21 +1,21 @@
 //! Routes what generators' workers, readers, runners and owners say.
 
 use super::Node;
+use crate::runner::Producer;
 use crate::signal::{ReadId, SlotId};
 use crate::wire::require;
 use crate::{
-    Message, NodeId, OwnerId, ProcessId, ProducerRequest, ReadMode, StreamMessage, StreamRequest, TaskId,
-    Violation,
+    Generator, Message, NodeId, OwnerId, ProcessId, ProducerRequest, ReadMode, Sealed, StreamMessage,
+    StreamRequest, Violation,
 };
 
 impl Node {
     pub(super) fn vet_stream(&mut self, worker: OwnerId, request: &StreamRequest) -> Result<(), Violation> {
-        let StreamRequest::Producer(task, request) = request else { return Ok(()) };
-        let producer = self.runner.producer_in(worker.process, *task);
-        let producer = producer.ok_or(Violation("news of a generator that it is not running"))?;
+        let &StreamRequest::Producer(generator, ref request) = request else { return Ok(()) };
         match request {
             ProducerRequest::Yield { item, .. } => {
-                require(producer.has_credit(), "an item beyond its credit")?;
+                let producer = self.runner.producer_in(worker.process, generator);
+                require(producer.is_some_and(|it| it.has_credit()), "an item for which it has no credit")?;
                 self.vet_values(worker, std::slice::from_ref(item))
             }
             ProducerRequest::AskCredit { .. } => Ok(()),
@@ -28,7 +28,7 @@ impl Node {
 
     pub(super) fn on_stream_request(&mut self, process: ProcessId, request: StreamRequest) {
         match request {
-            StreamRequest::Producer(task, request) => self.on_producer_request(process, task, request),
+            StreamRequest::Producer(of, request) => self.on_producer_request(process, of, request),
             StreamRequest::Reader(task, request) => {
                 let owner = self.owners.of(process).expect("it is alive");
                 owner.on_reader_request(task, request, &mut self.services);
@@ -36,29 +36,37 @@ impl Node {
         }
     }
 
-    fn on_producer_request(&mut self, process: ProcessId, task: TaskId, request: ProducerRequest) {
-        let producer = self.runner.producer_in(process, task).expect("it was vetted");
-        match request {
-            ProducerRequest::Yield { mut item, loaded_names } => {
-                let owner = self.owners.of(process).expect("it is alive");
-                owner.pass_doubt_on(std::slice::from_mut(&mut item));
-                if owner.take_used_other_platforms() {
-                    self.runner.on_other_platforms(process);
-                }
-                self.runner.on_yield(process, item, loaded_names, &mut self.services);
+    fn on_producer_request(&mut self, process: ProcessId, generator: Generator, request: ProducerRequest) {
+        let (id, accepted) = match request {
+            ProducerRequest::Yield { item, loaded_names } => {
+                return self.on_yield(process, generator, item, loaded_names);
             }
-            ProducerRequest::AskCredit { request, accepted } => {
-                producer.on_question(ReadId { process, request }, accepted)
-            }
+            ProducerRequest::AskCredit { request, accepted } => (ReadId { process, request }, Some(accepted)),
             ProducerRequest::AwaitCredit(request) => {
-                producer.on_wait(ReadId { process, request });
                 self.on_read(ReadId { process, request }, ReadMode::Wait { fetch: false }, 1, Vec::new());
+                (ReadId { process, request }, None)
             }
+        };
+        // An async actor asks from another thread, which may come after the end of a call that was cancelled.
+        let (mut ended, cx) = (Producer::default(), &mut self.services.cx);
+        ended.stop(cx);
+        let producer = self.runner.producer_in(process, generator).unwrap_or(&mut ended);
+        match accepted {
+            Some(accepted) => producer.on_question(id, accepted, cx),
+            None => producer.on_wait(id, cx),
         }
-        let producer = self.runner.producer_in(process, task).expect("it was vetted");
-        if let Some(wait) = producer.review(&mut self.services) {
-            self.reads.unblock(wait, &mut self.services);
+    }
+
+    fn on_yield(&mut self, process: ProcessId, generator: Generator, mut item: Sealed, loaded_names: bool) {
+        if let Generator::Call(turn) = generator {
+            return self.runner.on_call_yield(process, turn, item, &mut self.services);
         }
+        let owner = self.owners.of(process).expect("it is alive");
+        owner.pass_doubt_on(std::slice::from_mut(&mut item));
+        if owner.take_used_other_platforms() {
+            self.runner.on_other_platforms(process);
+        }
+        self.runner.on_yield(process, item, loaded_names, &mut self.services);
     }
 
     pub(super) fn on_stream_message(&mut self, from: NodeId, message: StreamMessage) {
@@ -69,12 +77,13 @@ impl Node {
                 None => item.copy().into_iter().for_each(|copy| services.cx.send(from, Message::Free(copy))),
             },
             StreamMessage::Credit(attempt, credit) => {
-                let Some(producer) = self.runner.producer(SlotId { submitter: from, attempt }) else {
-                    return;
-                };
-                producer.on_credit(credit);
-                if let Some(wait) = producer.review(services) {
-                    self.reads.unblock(wait, services);
+                if let Some(producer) = self.runner.producer(SlotId { submitter: from, attempt }) {
+                    producer.on_credit(credit, &mut services.cx);
+                }
+            }
+            StreamMessage::Stop(attempt) => {
+                if let Some(producer) = self.runner.producer(SlotId { submitter: from, attempt }) {
+                    producer.stop(&mut services.cx);
                 }
             }
         }

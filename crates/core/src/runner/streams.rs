@@ -6,17 +6,20 @@
 use super::halting::Halt;
 use super::slot::Slot;
 use super::{Runner, outputs};
+use crate::context::Context;
 use crate::services::Services;
-use crate::signal::{ReadId, SlotId};
+use crate::signal::{ReadEnd, ReadId, Signal, SlotId};
 use crate::{
-    Credit, Ending, JobId, Message, ProcessId, Reach, Reply, Sealed, StreamItem, StreamMessage, StreamReply,
-    TaskId,
+    Credit, Ending, Generator, JobId, Message, ProcessId, Reach, Reply, Sealed, StreamItem, StreamMessage,
+    StreamReply, TaskId,
 };
 
 /// One attempt of a generator.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Producer {
     sent: u32,
+    /// By earlier tries of the same call, which [`Credit::accepted`] counts too.
+    sent_earlier: u32,
     credit: Credit,
     /// How the attempt is to end, once an item has been held back.
     cut_short: Option<Ending>,
@@ -29,30 +32,56 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
-    pub fn on_credit(&mut self, credit: Credit) {
-        self.credit = credit;
+    pub fn on_credit(&mut self, credit: Credit, cx: &mut Context) {
+        // After `start_again` the owner's window is further back, but the worker may have been given the earlier one.
+        self.credit = Credit { limit: credit.limit.max(self.credit.limit), ..credit };
+        self.review(cx);
     }
 
-    pub fn on_question(&mut self, id: ReadId, accepted: u32) {
+    pub fn on_question(&mut self, id: ReadId, accepted: u32, cx: &mut Context) {
         self.question = Some((id, accepted));
+        self.review(cx);
     }
 
-    pub fn on_wait(&mut self, id: ReadId) {
+    pub fn on_wait(&mut self, id: ReadId, cx: &mut Context) {
         self.wait = Some(id);
+        self.review(cx);
     }
 
-    /// Answers the worker's question if that is due. Returns its wait, if that is over.
-    pub fn review(&mut self, services: &mut Services) -> Option<ReadId> {
-        let stop = Credit { accepted: u32::MAX, limit: 0, is_final: !self.is_cancelled };
-        let credit = if self.cut_short.is_some() { stop } else { self.credit };
+    /// Its owner will accept nothing more.
+    pub fn stop(&mut self, cx: &mut Context) {
+        self.cut_short.get_or_insert(Ending::Abandoned);
+        self.review(cx);
+    }
+
+    /// An actor is about to call the method again, within the same attempt.
+    pub(super) fn start_again(&mut self) {
+        self.sent_earlier = self.sent_earlier.saturating_add(std::mem::take(&mut self.sent));
+    }
+
+    /// The ending for want of room, if that has cut it short.
+    pub(super) fn lack_of_room(self) -> Option<Ending> {
+        self.cut_short.filter(|ending| matches!(ending, Ending::NoRoom(_)))
+    }
+
+    /// Answers the worker's question and ends its wait, as far as those are due.
+    fn review(&mut self, cx: &mut Context) {
+        let credit = match self.cut_short {
+            Some(_) => Credit { accepted: u32::MAX, limit: 0, is_final: !self.is_cancelled },
+            None => {
+                Credit { accepted: self.credit.accepted.saturating_sub(self.sent_earlier), ..self.credit }
+            }
+        };
         if let Some((id, _)) = self.question.take_if(|(_, accepted)| *accepted <= credit.accepted) {
-            services.cx.reply(id.process, Reply::Stream(id.request, StreamReply::Credit(credit)));
+            cx.reply(id.process, Reply::Stream(id.request, StreamReply::Credit(credit)));
         }
-        self.wait.take_if(|_| credit.is_final || credit.limit > self.sent)
+        if let Some(id) = self.wait.take_if(|_| credit.is_final || credit.limit > self.sent) {
+            cx.signal(Signal::ReadEnded(id, ReadEnd::Enough));
+        }
     }
 
     /// Stores the next item, and tells its owner.
-    fn send(
+    pub(super) fn send(
         &mut self,
         process: ProcessId,
         (id, task, job): (SlotId, TaskId, JobId),
@@ -83,7 +112,8 @@ impl Producer {
 impl Runner {
     /// `None` unless the attempt is here and is a generator's.
     pub fn producer(&mut self, id: SlotId) -> Option<&mut Producer> {
-        self.slots.get(id)?.template.stream?;
+        let Some(slot) = self.slots.get(id) else { return self.actors.producer(id) };
+        slot.template.stream?;
         let slot = self.slots.slot(id);
         let producer = slot.producer.get_or_insert_default();
         // Its owner will accept nothing more, so its worker must not wait for that.
@@ -95,9 +125,12 @@ impl Runner {
     }
 
     /// `None` unless the worker is running this generator.
-    pub fn producer_in(&mut self, process: ProcessId, task: TaskId) -> Option<&mut Producer> {
-        let (id, _) = self.running_attempt(process).filter(|(_, running)| *running == task)?;
-        self.producer(id)
+    pub fn producer_in(&mut self, process: ProcessId, generator: Generator) -> Option<&mut Producer> {
+        let (id, running) = self.running_attempt(process)?;
+        match generator {
+            Generator::Task(task) => self.producer(id).filter(|_| running == task),
+            Generator::Call(turn) => self.actors.producer_in(id, turn),
+        }
     }
 
     pub fn on_yield(
@@ -111,7 +144,7 @@ impl Runner {
         let id = worker.running().expect("only a running task yields");
         let slot = self.slots.slot(id);
         let would_count = worker.doubts.is_empty() && !worker.has_met_shutdown && !slot.met_passing_failure;
-        let reach = if loaded_names { Reach::Names } else { slot.reach };
+        let reach = if loaded_names || slot.has_used_actors { Reach::Names } else { slot.reach };
         let producer = slot.producer.get_or_insert_default();
         if !would_count {
             producer.cut_short.get_or_insert(Ending::Abandoned);

@@ -20,7 +20,8 @@ pub struct StreamOptions {
 /// How far one attempt of a generator may go. Every attempt counts its items from zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Credit {
-    /// The owner needs nothing more from the attempt for this many items.
+    /// The owner needs nothing more from the attempt for this many items. Between nodes, that includes the items of a call's
+    /// earlier tries.
     pub accepted: u32,
     /// It may yield this many in all.
     pub limit: u32,

@@ -96,6 +96,7 @@ pub struct MethodCall {
     /// The code of the call's template. Only Python reads it.
     pub method: Blob,
     pub returns: u32,
+    pub is_generator: bool,
     /// How many times the actor may call the method again, if it raises an exception that is to be retried.
     pub retries: u32,
     pub args: Blob,

@@ -9,8 +9,10 @@ use crate::{AttemptId, Body, CopyId, Credit, ITEMS_LIMIT, Output, Reach, ResultK
 pub enum StreamMessage {
     /// An attempt sends its items in order, from the first and with no gap, ahead of its `Ended`.
     Item(StreamItem),
-    /// The first follows the attempt's `Run`.
+    /// The first follows the attempt's `Run`, or its `Call`.
     Credit(AttemptId, Credit),
+    /// No more items are wanted of this call. Its actor is not killed, as a task's worker would be.
+    Stop(AttemptId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

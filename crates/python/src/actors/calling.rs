@@ -1,18 +1,20 @@
 //! A method with its options, which can be called on any actor of its class.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyTuple};
 use tenure_codec::Method;
 use tenure_core::{
-    ActorEnd, BackupRule, Call, Cause, Failure, FunctionId, Request, Resources, Role, TaskSeq, Template,
-    TemplateId,
+    ActorEnd, BackupRule, Call, Cause, Failure, FunctionId, Request, Resources, Role, StreamOptions, TaskSeq,
+    Template, TemplateId,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::client::Client;
 use crate::handle::{Mention, ObjectRef};
+use crate::streams::StreamReader;
 use crate::template::Defined;
 use crate::{arguments, errors, holds};
 
@@ -27,23 +29,28 @@ pub struct MethodTemplate {
 #[pymethods]
 impl MethodTemplate {
     /// `label` names its calls in errors. `retry_on` is the pickled tuple of the exception classes to retry, or is empty.
+    /// `num_returns` is -1 for a generator.
     #[new]
     fn new(
         client: Py<Client>,
         label: &str,
         name: &str,
-        num_returns: u32,
+        num_returns: i64,
+        backpressure: Option<NonZeroU32>,
         max_retries: i64,
         retry_on: &[u8],
     ) -> PyResult<Self> {
         let session = &client.get().session;
         session.channel.check_open()?;
-        let code =
-            postcard::to_stdvec(&Method { name, num_returns, retry_on }).expect("a Vec takes any method");
+        let stream = (num_returns < 0).then_some(StreamOptions { backpressure });
+        let (num_returns, has_retries) = (num_returns.try_into().unwrap_or(1), max_retries != 0);
+        let code = postcard::to_stdvec(&Method { name, num_returns, retry_on, has_retries })
+            .expect("a Vec takes any method");
         let (function, label) = (FunctionId(xxh3_64(label.as_bytes())), crate::text::short_name(label));
         let mut template = Template {
             code: code.into(),
             returns: num_returns.max(1),
+            stream,
             needs: Resources::default(),
             max_retries: max_retries.try_into().ok(),
             backup: BackupRule::Never,
@@ -73,11 +80,14 @@ impl MethodTemplate {
             arguments::encode(session, &template.name, args, kwargs, || Ok(None))?;
         carried.insert(0, actor);
         let site = session.sites.current(py, Some(&template.name), &session.channel)?;
-        let seq = TaskSeq::of_first_output(session.number(template.returns));
+        let seq = TaskSeq::of_first_output(session.number(template.numbers()));
         let call = Call { seq, template: template.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);
         let output = |index| session.first_handle(seq.output(index)).of_call();
+        if let Some(options) = template.stream {
+            return StreamReader::generator(py, session, output(0), options);
+        }
         match self.num_returns as usize {
             0 => {
                 drop(output(0));

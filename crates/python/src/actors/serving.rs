@@ -20,6 +20,7 @@ use crate::client::Client;
 use crate::errors::{self, ObjectLostError};
 use crate::handle::ObjectRef;
 use crate::session::Unsent;
+use crate::streams::ItemSender;
 use crate::value::{self, Encoded, Source};
 use crate::worker::{self, COLLECT_WITHIN};
 
@@ -107,6 +108,8 @@ pub struct IncomingCall {
     client: Py<Client>,
     #[pyo3(get)]
     turn: u64,
+    #[pyo3(get)]
+    is_generator: bool,
     task: TaskId,
     method: Blob,
     retries: u32,
@@ -142,6 +145,12 @@ impl IncomingCall {
         let Decoded { args, kwargs } =
             arguments::decode(function.py(), session, &self.args, inputs, None, || Ok(()))?;
         worker::call(function, &args, kwargs.as_ref())
+    }
+
+    /// For one try of a generator, which then succeeds with `None`.
+    fn item_sender(&self, py: Python<'_>) -> PyResult<ItemSender> {
+        let Method { name, has_retries, .. } = self.method()?;
+        Ok(ItemSender::new(self.client.clone_ref(py), name, has_retries, self.turn))
     }
 
     /// If the value cannot be pickled, this raises and the call has not ended.
@@ -192,13 +201,13 @@ impl IncomingCall {
 
 impl IncomingCall {
     fn new(py: Python<'_>, client: Py<Client>, invocation: Invocation) -> Self {
-        let Invocation { turn, task, method, retries, args, inputs, .. } = invocation;
+        let Invocation { turn, is_generator, task, method, retries, args, inputs, .. } = invocation;
         let inputs = if inputs.is_empty() {
             Some(Vec::new())
         } else {
             client.get().session.sources(py, inputs).ok().flatten()
         };
-        Self { client, turn, task, method, retries, args, inputs, has_ended: false }
+        Self { client, turn, is_generator, task, method, retries, args, inputs, has_ended: false }
     }
 
     fn method(&self) -> PyResult<Method<'_>> {

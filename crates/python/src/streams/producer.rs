@@ -2,39 +2,52 @@
 
 use std::time::{Duration, Instant};
 
+use pyo3::exceptions::PyOverflowError;
 use pyo3::prelude::*;
 use tenure_core::{
-    Credit, INLINE_BYTES, Payload, ProducerRequest, Reply, Request, StreamReply, StreamRequest, TaskId,
+    Credit, Generator, INLINE_BYTES, ITEMS_LIMIT, Payload, ProducerRequest, Reply, Request, StreamReply,
+    StreamRequest,
 };
 
-use crate::disruption::{self, Disruption};
+use crate::handle::ObjectRef;
 use crate::session::{Session, Unsent};
 
 /// An item that took this long to make is written at once. Quicker ones gather, since a write costs more than they do.
 const SLOW_ITEM: Duration = Duration::from_micros(200);
 
+/// The credit is renewed this often, so that a slow generator soon hears if no more items are wanted.
+const RENEW_AFTER: Duration = Duration::from_millis(100);
+
 pub struct Producer {
-    task: TaskId,
+    generator: Generator,
     sent: u32,
     /// So many items include all that are stored or have handles inside. The task must not end before they are accepted.
     must_be_accepted: u32,
+    /// The handles inside the last item. Nothing else covers them until it is accepted.
+    inner: Vec<Py<ObjectRef>>,
     credit: Credit,
     last_sent: Instant,
+    last_asked: Instant,
 }
 
 impl Producer {
-    pub fn new(task: TaskId) -> Self {
-        Self { task, sent: 0, must_be_accepted: 0, credit: Credit::default(), last_sent: Instant::now() }
+    pub fn new(generator: Generator) -> Self {
+        let ((sent, must_be_accepted, inner, credit), now) = (Default::default(), Instant::now());
+        Self { generator, sent, must_be_accepted, inner, credit, last_sent: now, last_asked: now }
     }
 
-    pub fn sent(&self) -> u32 {
-        self.sent
+    /// Whether `await_credit` would return true at once.
+    pub fn has_credit(&self) -> bool {
+        self.sent < self.credit.limit
+            && self.inner.is_empty()
+            && self.last_sent < self.last_asked + RENEW_AFTER
     }
 
     /// Waits until the generator may make its next item, and lends the task's CPU meanwhile. False if no more are wanted.
     pub fn await_credit(&mut self, py: Python<'_>, session: &Session) -> PyResult<bool> {
-        while self.sent >= self.credit.limit {
-            self.ask(py, session, 0)?;
+        while !self.has_credit() {
+            self.ask(py, session, if self.inner.is_empty() { 0 } else { self.sent })?;
+            self.inner.clear();
             if self.sent < self.credit.limit {
                 break;
             }
@@ -53,6 +66,11 @@ impl Producer {
         item: Unsent,
         loaded_names: bool,
     ) -> PyResult<()> {
+        if self.sent == ITEMS_LIMIT {
+            return Err(PyOverflowError::new_err(format!(
+                "A generator may yield at most {ITEMS_LIMIT} items."
+            )));
+        }
         let (item, inner) = item.send();
         let is_inline = matches!(&item.payload, Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES);
         let has_handles = !item.inner.is_empty();
@@ -66,14 +84,10 @@ impl Producer {
         if has_handles || !is_inline {
             self.must_be_accepted = self.sent;
         }
-        // Nothing else covers the handles on their way. And after a fault, the node may want no more items.
-        if has_handles || disruption::has_had(Disruption::Passing) || disruption::has_had(Disruption::Fault) {
-            self.ask(py, session, self.must_be_accepted)?;
-        } else if is_urgent {
+        if is_urgent {
             py.detach(|| session.channel.flush());
         }
-        drop(inner);
-        self.last_sent = Instant::now();
+        (self.inner, self.last_sent) = (if has_handles { inner } else { Vec::new() }, Instant::now());
         Ok(())
     }
 
@@ -94,11 +108,11 @@ impl Producer {
         let Reply::Stream(_, StreamReply::Credit(credit)) = reply else {
             unreachable!("{reply:?} is no credit")
         };
-        self.credit = credit;
+        (self.credit, self.last_asked) = (credit, Instant::now());
         Ok(())
     }
 
     fn request(&self, request: ProducerRequest) -> Request {
-        Request::Stream(StreamRequest::Producer(self.task, request))
+        Request::Stream(StreamRequest::Producer(self.generator, request))
     }
 }

@@ -42,10 +42,18 @@ struct Items {
 }
 
 impl StreamReader {
-    pub fn new(session: &Session, completion: Py<ObjectRef>, options: StreamOptions) -> Self {
+    /// The `ObjectRefGenerator` of a task that has just been submitted.
+    pub fn generator<'py>(
+        py: Python<'py>,
+        session: &Session,
+        completion: ObjectRef,
+        options: StreamOptions,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let completion = completion.into_python(py)?;
         let (task, lease) = (TaskId::of_first_output(completion.get().id), Lease::new(&session.channel));
         let (items, taking) = Default::default();
-        Self { task, lease, backpressure: options.backpressure, completion, items, taking }
+        let reader = Self { task, lease, backpressure: options.backpressure, completion, items, taking };
+        py.import("tenure._streams")?.call_method1("ObjectRefGenerator", (reader,))
     }
 
     fn post(&self, request: ReaderRequest) {

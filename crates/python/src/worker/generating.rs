@@ -1,10 +1,10 @@
 //! Runs a generator task. Each item is seen before the task ends, so it first passes the checks that a task's output does.
 
-use pyo3::exceptions::{PyOverflowError, PyTypeError};
+use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
-use tenure_core::{CARRIED_BYTES, FilesChanged, ITEMS_LIMIT, Request, StoreFull, TaskId};
+use tenure_core::{CARRIED_BYTES, FilesChanged, Generator, Request, StoreFull, TaskId};
 
 use super::FolderWatch;
 use super::function::Function;
@@ -38,7 +38,7 @@ impl Generating<'_> {
                 "{name} has num_returns=\"streaming\", but it returned one {class}."
             ))
         })?;
-        let mut producer = Producer::new(self.task);
+        let mut producer = Producer::new(Generator::Task(self.task));
         let outcome = self.send_all(&mut producer, function, loaded, items.clone());
         // Its `finally` blocks belong to this task, though something else may still refer to it.
         let closed =
@@ -61,11 +61,6 @@ impl Generating<'_> {
         while !activity.was_interrupted() && producer.await_credit(py, session)? {
             let Some(item) = items.next().transpose()? else { break };
             session.channel.check_open()?;
-            if producer.sent() == ITEMS_LIMIT {
-                return Err(PyOverflowError::new_err(format!(
-                    "A generator may yield at most {ITEMS_LIMIT} items."
-                )));
-            }
             let encoded = encode(&item).map_err(|error| {
                 errors::unpicklable(py, &format!("what {} yielded", template.name), error)
             })?;

@@ -106,6 +106,6 @@ impl Attempt {
         } else {
             ProducerRequest::AskCredit { request, accepted: 0 }
         };
-        Request::Stream(StreamRequest::Producer(self.task, request))
+        Request::Stream(StreamRequest::Producer(tenure_core::Generator::Task(self.task), request))
     }
 }

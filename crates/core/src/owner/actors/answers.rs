@@ -9,6 +9,7 @@ use crate::owner::results::exceptions;
 use crate::owner::retries::failing;
 use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
+use crate::owner::streams;
 use crate::owner::tasks::{Phase, ending, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -27,10 +28,13 @@ pub(super) fn on_ended(
     state: &mut OwnerState,
     host: NodeId,
     ended: Ended,
-    end: Option<CallEnd>,
+    mut end: Option<CallEnd>,
     services: &mut Services,
 ) {
     let call = ended.task.seq;
+    if state.tasks.task(call).is_generator() {
+        end = end_of_generator(state, ended, end, services);
+    }
     let is_current = state.tasks.phase(call) == Some(Phase::Called(ended.id));
     if let Some(CallEnd::Abandoned(outcome)) = &end {
         ending::discard(state, host, ended, outcome, &mut services.cx);
@@ -43,6 +47,29 @@ pub(super) fn on_ended(
     }
     state.attempts_outstanding -= 1;
     state.tasks.uncover(call, &mut state.results, services);
+}
+
+/// A generator that has returned though some of its items were lost cannot be run again, since later calls may have run.
+fn end_of_generator(
+    state: &mut OwnerState,
+    ended: Ended,
+    end: Option<CallEnd>,
+    services: &mut Services,
+) -> Option<CallEnd> {
+    let call = ended.task.seq;
+    let Some(CallEnd::Finished(outcome)) = end else {
+        streams::attempts::on_ended(state, call, ended.id, Outcome::HandedBack, services);
+        return end;
+    };
+    let outcome = streams::attempts::on_ended(state, call, ended.id, outcome, services);
+    if outcome != Outcome::HandedBack {
+        return Some(CallEnd::Finished(outcome));
+    }
+    if state.tasks.phase(call) == Some(Phase::Called(ended.id)) {
+        calls::wake_line_of(state, call).remove_sent(ended.id);
+        give_up(state, call);
+    }
+    None
 }
 
 fn on_finished(

@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::owner::retries::failing;
 use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
+use crate::owner::streams;
 use crate::owner::tasks::stalling::may_return;
 use crate::owner::tasks::{Phase, Tasks, starting};
 use crate::services::Services;
@@ -141,6 +142,7 @@ fn send(
     let inputs = starting::inputs_for(state, call, address.host, None, services);
     let recipe = state.tasks.get(call).expect("it has a run");
     starting::announce_names(state, recipe, address.host, services);
+    let is_generator = recipe.is_generator();
     let message = MethodCall {
         life: Life { owner: actor.owner.node, epoch: address.epoch },
         id,
@@ -148,6 +150,7 @@ fn send(
         job: state.results.job,
         method: recipe.template.code.clone(),
         returns: recipe.template.returns,
+        is_generator,
         retries: rule::retries_left(recipe),
         args: recipe.args.clone(),
         may_have_handles: recipe.has_handles_besides_actor(),
@@ -157,6 +160,9 @@ fn send(
     services.cx.note_task(task, Happening::SentTo(address.host));
     services.placement.calls.add(address.host, id, task);
     services.cx.send(address.host, Message::Actor(ActorMessage::Call(message)));
+    if is_generator {
+        streams::attempts::on_sent(state, call, (address.host, id), services);
+    }
 }
 
 /// Fails a call because its actor is dead or unavailable, unless it has ended already.

@@ -126,8 +126,9 @@ impl Owner {
         }
     }
 
-    pub fn on_call_retrying(&mut self, call: TaskSeq, attempt: AttemptId) {
+    pub fn on_call_retrying(&mut self, call: TaskSeq, attempt: AttemptId, services: &mut Services) {
         if self.state.tasks.phase(call) == Some(Phase::Called(attempt)) {
+            super::streams::attempts::on_retrying(&mut self.state, call, services);
             let run = self.state.tasks.run(call);
             run.failures = run.failures.saturating_add(1);
         }

@@ -13,8 +13,8 @@ use crate::owner::tasks::ending::RunEnd;
 use crate::owner::tasks::starting;
 use crate::services::Services;
 use crate::{
-    AttemptId, Credit, Failure, ITEMS_LIMIT, Message, NodeId, Outcome, Seq, Stop, StreamEnd, StreamMessage,
-    TaskSeq,
+    AttemptId, Credit, Failure, ITEMS_LIMIT, Message, NodeId, Outcome, Role, Seq, Stop, StreamEnd,
+    StreamMessage, TaskSeq,
 };
 
 /// An attempt is never more than this many items ahead of its owner, which bounds what a slow link has to queue.
@@ -30,6 +30,8 @@ pub(super) struct Feed {
     pub attempt: AttemptId,
     /// How many items have come from it.
     pub received: u32,
+    /// How many came from earlier tries of the same call.
+    received_earlier: u32,
     /// Of those that repeat ready ones.
     pub digest: RunningDigest,
     /// The last of them, which are not ready yet.
@@ -59,20 +61,43 @@ pub(in crate::owner) fn on_sent(
 ) {
     stop(state, task, services);
     let needed = state.tasks.run(task).is_rebuild.then_some(0);
-    let (received, digest, unready, awaited, least, credit) = Default::default();
-    state
-        .streams
-        .feeds
-        .insert(task, Feed { runner, attempt, received, digest, unready, awaited, needed, least, credit });
+    let (received, received_earlier, digest, unready, awaited, least, credit) = Default::default();
+    state.streams.feeds.insert(
+        task,
+        Feed { runner, attempt, received, received_earlier, digest, unready, awaited, needed, least, credit },
+    );
     extend_rebuild(state, task, services);
     grant_credit(state, task, services);
 }
 
-/// Has the attempt killed. It is then handed back, and the task runs again without using a retry.
+/// Has a task's attempt killed. It is then handed back, and the task runs again without using a retry. An actor's call is only
+/// told to end, and then fails.
 pub(super) fn stop(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
     if let Some(Feed { runner, attempt, .. }) = detach(state, task, services) {
-        services.cx.send(runner, Message::Stop { attempt, how: Stop::EvenIfRunning });
+        let stop = match state.tasks.task(task).template.role {
+            Role::Method => Message::Stream(StreamMessage::Stop(attempt)),
+            _ => Message::Stop { attempt, how: Stop::EvenIfRunning },
+        };
+        services.cx.send(runner, stop);
     }
+}
+
+/// The owner has died. An actor would otherwise wait for its credit for ever.
+pub(in crate::owner) fn stop_all(state: &mut OwnerState, services: &mut Services) {
+    while let Some(&task) = state.streams.feeds.keys().next() {
+        stop(state, task, services);
+    }
+}
+
+/// An actor is calling the method again after an exception, so the same attempt yields from the first item again.
+pub(in crate::owner) fn on_retrying(state: &mut OwnerState, call: TaskSeq, services: &mut Services) {
+    let Some(feed) = detach(state, call, services) else { return };
+    let received_earlier = feed.received_earlier.saturating_add(feed.received);
+    let (received, digest, unready, awaited, credit) = Default::default();
+    state
+        .streams
+        .feeds
+        .insert(call, Feed { received, received_earlier, digest, unready, awaited, credit, ..feed });
 }
 
 fn detach(state: &mut OwnerState, task: TaskSeq, services: &mut Services) -> Option<Feed> {
@@ -115,7 +140,9 @@ pub(in crate::owner) fn on_run_ended(
     services: &mut Services,
 ) {
     match end {
-        RunEnd::Failed(Stop::Cancel(_)) => _ = detach(state, task, services),
+        RunEnd::Failed(Stop::Cancel(_)) if state.tasks.task(task).template.role != Role::Method => {
+            _ = detach(state, task, services)
+        }
         _ => stop(state, task, services),
     }
     if !is_rebuild {
@@ -219,6 +246,7 @@ pub(super) fn grant_credit(state: &mut OwnerState, task: TaskSeq, services: &mut
     };
     if feed.credit.is_none_or(is_news) {
         feed.credit = Some(credit);
+        let credit = Credit { accepted: accepted.saturating_add(feed.received_earlier), ..credit };
         services.cx.send(feed.runner, Message::Stream(StreamMessage::Credit(feed.attempt, credit)));
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::end;
 use crate::placement::calls::position;
+use crate::runner::Producer;
 use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
 use crate::{
@@ -34,6 +35,8 @@ pub(super) struct Inbox {
     barred: BTreeSet<OwnerId>,
     /// Those that the worker has, by their turns.
     assigned: VecDeque<(u64, Assigned)>,
+    /// Those of the calls that are generators, waiting or assigned.
+    pub producers: BTreeMap<SlotId, Producer>,
     /// The handles that the worker has taken up under its calls' cover, and for which this node may not be listed yet.
     /// Each has the turn of the last call that it can have come with.
     covered: Vec<(u64, ResultId)>,
@@ -94,7 +97,7 @@ impl Waiting {
 
 impl Inbox {
     pub fn new(life: SlotId, process: ProcessId, concurrency: u32) -> Self {
-        let (waiting, firsts, fetching, barred, assigned, covered) = Default::default();
+        let (waiting, firsts, fetching, barred, assigned, producers, covered) = Default::default();
         let (concurrency, input_bytes, arrivals, turns) = (concurrency as usize, 0, 0, 0);
         Self {
             life,
@@ -105,6 +108,7 @@ impl Inbox {
             fetching,
             barred,
             assigned,
+            producers,
             covered,
             input_bytes,
             arrivals,
@@ -118,6 +122,9 @@ impl Inbox {
             self.barred.remove(&caller);
         } else if self.barred.contains(&caller) {
             return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
+        }
+        if call.is_generator {
+            self.producers.insert(id_of(&call), Producer::default());
         }
         self.arrivals += 1;
         let (number, bytes) = (self.arrivals, input_bytes(&call));
@@ -211,6 +218,8 @@ impl Inbox {
             self.end_waiting(caller, None, services);
         }
         self.barred.retain(|caller| caller.node != node);
+        let theirs = self.producers.iter_mut().filter(|(id, _)| id.submitter == node);
+        theirs.for_each(|(_, producer)| producer.stop(&mut services.cx));
         self.assigned.iter_mut().for_each(|(_, call)| call.has_caller &= call.id.submitter != node);
         self.advance(services);
     }
@@ -268,7 +277,8 @@ impl Inbox {
             self.drop_inputs(waiting, services);
             return end(id, CallEnd::Finished(Outcome::NoRoom(full)), &mut services.cx);
         }
-        let MethodCall { task, job, method, returns, retries, args, may_have_handles, .. } = waiting.call;
+        let MethodCall { task, job, method, returns, is_generator, retries, args, may_have_handles, .. } =
+            waiting.call;
         let inputs: Vec<_> = waiting.views.into_iter().flatten().collect();
         for view in &inputs {
             view.extent().inspect(|&it| services.processes.pin(self.process, it, &mut services.store));
@@ -279,7 +289,8 @@ impl Inbox {
             self.turns,
             Assigned { id, task, job, returns, has_caller: true, may_have_handles, input_bytes },
         ));
-        let call = Invocation { turn: self.turns, task, method, returns, retries, args, inputs };
+        let call =
+            Invocation { turn: self.turns, task, method, returns, is_generator, retries, args, inputs };
         services.cx.reply(self.process, Reply::Actor(ActorReply::Call(call)));
     }
 
@@ -305,6 +316,7 @@ impl Inbox {
     }
 
     fn drop_inputs(&mut self, call: Waiting, services: &mut Services) {
+        self.producers.remove(&id_of(&call.call));
         if call.has_asked() {
             self.input_bytes -= input_bytes(&call.call);
         }

@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 
 use self::inbox::Inbox;
 use super::halting::Halt;
-use super::{Runner, outputs};
+use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::SUSPECT_AFTER;
 use crate::{
-    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Life, Map, Message, MethodCall, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, ResultId, TaskId, Time,
+    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, Life, Map, Message, MethodCall,
+    NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, ResultId, Sealed, TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -40,6 +40,16 @@ impl Hosted {
     /// The worker has taken up these handles. Returns whether it is an actor that is up, so that its calls cover them.
     pub fn cover(&mut self, life: SlotId, handles: &[ResultId]) -> bool {
         self.inboxes.get_mut(&life).map(|inbox| inbox.cover(handles)).is_some()
+    }
+
+    pub fn producer(&mut self, call: SlotId) -> Option<&mut Producer> {
+        self.inboxes.values_mut().find_map(|inbox| inbox.producers.get_mut(&call))
+    }
+
+    pub fn producer_in(&mut self, life: SlotId, turn: u64) -> Option<&mut Producer> {
+        let inbox = self.inboxes.get_mut(&life)?;
+        let call = inbox.assigned(turn)?.id;
+        inbox.producers.get_mut(&call)
     }
 
     /// Returns whether the outcome that waited was a call's.
@@ -180,17 +190,37 @@ impl Runner {
         Some(self.inbox_of(process)?.assigned(turn)?.returns as usize)
     }
 
-    pub fn on_call_retrying(&self, process: ProcessId, turn: u64, cx: &mut Context) {
+    /// A call's item could never be made again, which [`Reach::Names`] tells its caller.
+    pub fn on_call_yield(&mut self, process: ProcessId, turn: u64, item: Sealed, services: &mut Services) {
+        let call = *self.inbox_of(process).and_then(|it| it.assigned(turn)).expect("the request was vetted");
+        let producer = self.producer_in(process, Generator::Call(turn)).expect("the request was vetted");
+        producer.send(process, (call.id, call.task, call.job), (item, Reach::Names), services);
+    }
+
+    pub fn on_call_retrying(&mut self, process: ProcessId, turn: u64, cx: &mut Context) {
+        self.producer_in(process, Generator::Call(turn)).into_iter().for_each(Producer::start_again);
         if let Some(call) = self.inbox_of(process).and_then(|it| it.assigned(turn)).filter(|it| it.has_caller)
         {
             cx.send(call.id.submitter, Message::Actor(ActorMessage::Retrying(call.id.attempt)));
         }
     }
 
-    pub fn on_call_done(&mut self, process: ProcessId, turn: u64, ending: Ending, services: &mut Services) {
+    pub fn on_call_done(
+        &mut self,
+        process: ProcessId,
+        turn: u64,
+        mut ending: Ending,
+        services: &mut Services,
+    ) {
         let life = self.pool.worker(process).running().expect("the request was vetted");
         let inbox = self.actors.inboxes.get_mut(&life).expect("the request was vetted");
         let call = inbox.finish(turn, services);
+        if let Some(mut producer) = inbox.producers.remove(&call.id) {
+            producer.stop(&mut services.cx);
+            if let Some(instead) = producer.lack_of_room() {
+                outputs::discard(process, std::mem::replace(&mut ending, instead), services);
+            }
+        }
         if !call.has_caller {
             return outputs::discard(process, ending, services);
         }
