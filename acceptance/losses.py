@@ -209,8 +209,16 @@ def silence(site: Site, hosts: list[Host]) -> None:
     replace()
 
 
+Schedule = list[tuple[float, list[Host]]]
+
+
+def each_in_turn(site: Site, seconds: float, options: Options) -> Schedule:
+    order = [] if options.control else random.Random(options.seed).sample(site.hosts, len(site.hosts))
+    return [(seconds * turn / len(order), [host]) for turn, host in enumerate(order, 1)]
+
+
 @contextmanager
-def striking(site: Site, strike: Strike, schedule: list[tuple[float, list[Host]]]) -> Iterator[list[float]]:
+def striking(site: Site, strike: Strike, schedule: Schedule) -> Iterator[list[float]]:
     """Strikes each group of hosts at its time. Gives a list of the seconds for which each node was away."""
     stop, start, absences = threading.Event(), time.monotonic(), []
 
@@ -229,6 +237,20 @@ def striking(site: Site, strike: Strike, schedule: list[tuple[float, list[Host]]
         finally:
             stop.set()
         striker.result()
+
+
+@CASES.add("at most 1% of the maps run again")
+def warned_shuffle(options: Options) -> Outcome:
+    """During that shuffle one of the 10 nodes is warned every 4 s, and killed 3 s later. Control: none is."""
+    maps, runs = options.scaled(800), RunCounter()
+    site = Site(nodes=10, cpus=2, store_bytes=STORE_BYTES)
+    with striking(site, warn, each_in_turn(site, maps / 20, options)) as absences:
+        start = time.monotonic()
+        check_shuffle(submit_shuffle(maps, runs), maps)
+        seconds = time.monotonic() - start
+    return runs.total() <= 1.01 * maps, (
+        f"{runs.total()} runs of {maps} maps in {seconds:.0f} s, with {len(absences)} nodes replaced"
+    )
 
 
 TRADES_A_BOOK = 100
@@ -260,9 +282,7 @@ def add_nested_case(name: str, strike: Strike, has_root: bool) -> None:
         """
         site, runs = Site(nodes=10, cpus=2, store_bytes=STORE_BYTES), RunCounter()
         trades = options.scaled(4000, TRADES_A_BOOK)
-        order = [] if options.control else random.Random(options.seed).sample(site.hosts, 10)
-        gap_s = trades * TRADE_S / 20 / 10
-        with striking(site, strike, [(gap_s * at, [host]) for at, host in enumerate(order, 1)]) as absences:
+        with striking(site, strike, each_in_turn(site, trades * TRADE_S / 20, options)) as absences:
             start = time.monotonic()
             if has_root:
                 total = tenure.get(tenure.remote(price_books).remote(trades, runs.path))
