@@ -24,8 +24,9 @@ A reducer needs all 800 maps at once. Nine nodes make 18 a second, and each loss
 | **Replicate by the rate of loss, and repair.** | Chosen. It does nothing until the owner has lost a node. |
 
 - **When.** Nobody knows how long a value will be held, so this is the ski rental problem. A value is copied when rate × age × replay time passes the copy's cost.
-- **How it is found.** A pass over the owner's index of copies, twice a second and at most 4,096 a tick. Timers would cost memory for each result, and could not
-  cover the results that were made before the first loss.
+- **How it is found.** A pass over the owner's index of copies, whose pace follows the rate of loss. Timers would cost memory for each result, and could not
+  cover the results that were made before the first loss. The first version took 4,096 looks in every tick. With 640,000 results on 1,000 nodes, one loss then raised the owner's
+  longest turn from 1.3 ms to 4.3, and the simulator's `no_event_does_work_in_proportion_to_the_table` failed on a starved machine. Such a job now takes 256.
 - **The rate** is the owner's own. The node's log of outages was the other choice, but that counts drained nodes and other jobs' nodes.
 - **Repair** begins at suspicion. A silent node's verdict takes 6 s, which is longer than the time to the next loss.
 

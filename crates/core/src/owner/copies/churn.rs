@@ -13,9 +13,15 @@ use crate::policy::{LossRate, Outputs};
 use crate::services::Services;
 use crate::{NodeId, Seq, Time};
 
-/// The values are looked at no more often than this, and so many in each tick.
-const PASS_EVERY: Duration = Duration::from_millis(500);
-const LOOKS_PER_TICK: usize = 4096;
+/// The values are looked at again once each has had this chance of being lost, but no sooner than after this long.
+const RISK_BETWEEN_PASSES: f64 = 0.002;
+const LEAST_BETWEEN_PASSES: Duration = Duration::from_millis(500);
+
+/// A look at a large table misses the cache, so a job that loses few nodes takes few in each tick. It takes the most at
+/// this rate of loss, which is about half of its nodes a minute.
+const FEWEST_LOOKS_PER_TICK: usize = 256;
+const MOST_LOOKS_PER_TICK: usize = 4096;
+const HIGH_RATE_PER_S: f64 = 0.01;
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Churn {
@@ -53,6 +59,7 @@ pub(super) fn on_copy_lost(
     if was_first && churn.counted.replace(node) != Some(node) {
         let others = state.results.nodes_with_copies().filter(|&it| it != node).count();
         churn.rate.on_loss(others + 1, now);
+        churn.next_pass = now;
         (churn.per_second, churn.has_lost_since_pass) = (churn.rate.per_second(now), true);
     }
     review(state, seq, true, services);
@@ -61,18 +68,19 @@ pub(super) fn on_copy_lost(
 pub(super) fn tick(OwnerState { churn, results, .. }: &mut OwnerState, Services { cx, .. }: &Services) {
     // More copies would add to the load that makes nodes look lost.
     churn.per_second = churn.rate.per_second(cx.now).filter(|_| !cx.suspicion.is_fleet_overloaded(cx.now));
-    if churn.per_second.is_none() {
-        return;
-    }
+    let Some(losses_per_s) = churn.per_second else { return };
     let mut suspects: Vec<_> = cx.suspicion.suspects().collect();
     suspects.sort_unstable();
     let new = suspects.iter().filter(|node| churn.suspects.binary_search(node).is_err());
     new.for_each(|&node| churn.repairs.add(node));
-    (churn.suspects, churn.looks_left) = (suspects, LOOKS_PER_TICK);
+    churn.suspects = suspects;
+    let looks = (MOST_LOOKS_PER_TICK as f64 * losses_per_s / HIGH_RATE_PER_S) as usize;
+    churn.looks_left = looks.clamp(FEWEST_LOOKS_PER_TICK, MOST_LOOKS_PER_TICK);
     if churn.pass.is_none() && churn.next_pass <= cx.now {
         let asks_again = std::mem::take(&mut churn.has_lost_since_pass);
         churn.pass = Some(Pass { walk: Walk::of_all(results), asks_again });
-        churn.next_pass = cx.now + PASS_EVERY;
+        churn.next_pass =
+            cx.now + LEAST_BETWEEN_PASSES.max(Duration::from_secs_f64(RISK_BETWEEN_PASSES / losses_per_s));
     }
 }
 
