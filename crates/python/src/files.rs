@@ -1,5 +1,6 @@
 //! The checksum that files are verified with, and folders that no other user controls.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
@@ -60,4 +61,35 @@ fn hand_over(opened: io::Result<Trusted>) -> PyResult<RawFd> {
             Err(PyOSError::new_err((error.raw_os_error().unwrap_or(libc::EPERM), error.to_string())))
         }
     }
+}
+
+/// As `os.path.realpath`. `None` unless the path exists, or its folder does and it is no link.
+#[pyfunction]
+pub fn real_path(path: PathBuf) -> Option<OsString> {
+    let in_its_folder = || Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    let real = path.canonicalize().ok().or_else(|| in_its_folder().filter(|it| !it.is_symlink()));
+    real.map(PathBuf::into_os_string)
+}
+
+/// Each descriptor that has a regular file, with that file's inode, size and time of modification in nanoseconds.
+#[pyfunction]
+#[allow(unsafe_code)]
+pub fn open_files() -> PyResult<Vec<(i32, u64, i64, i128)>> {
+    let numbers =
+        std::fs::read_dir("/proc/self/fd")?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+    let describe = |number| {
+        // SAFETY: zeros are a valid `stat`, which the call fills in. It fails if the descriptor has been closed.
+        let status = unsafe {
+            let mut status: libc::stat = std::mem::zeroed();
+            (libc::fstat(number, &mut status) == 0).then_some(status)?
+        };
+        let modified_ns = i128::from(status.st_mtime) * 1_000_000_000 + i128::from(status.st_mtime_nsec);
+        (status.st_mode & libc::S_IFMT == libc::S_IFREG).then_some((
+            number,
+            status.st_ino,
+            status.st_size,
+            modified_ns,
+        ))
+    };
+    Ok(numbers.filter_map(describe).collect())
 }

@@ -93,6 +93,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;
     module.add_function(wrap_pyfunction!(listing::list_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::make_private_folder, module)?)?;
+    module.add_function(wrap_pyfunction!(files::open_files, module)?)?;
+    module.add_function(wrap_pyfunction!(files::real_path, module)?)?;
     module.add_function(wrap_pyfunction!(files::open_trusted_folder, module)?)?;
     module.add_function(wrap_pyfunction!(handle::load_name, module)?)?;
     module.add_function(wrap_pyfunction!(value::digest, module)?)?;

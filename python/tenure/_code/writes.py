@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from tenure._native import add_audit_hook
+from tenure._native import add_audit_hook, real_path
 
 # For each event, the positions among its arguments of each path that it changes, and of that path's `dir_fd`.
 _CHANGED_PATHS: dict[str, list[tuple[int, int | None]]] = {
@@ -70,14 +70,16 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
         folder, name = os.path.split(whole := os.path.join(base, os.fsdecode(path)))
         if event in _OF_THE_LINK_ITSELF and os.path.islink(whole):
             return os.path.join(os.path.realpath(folder), name)
-        return os.path.realpath(whole)
+        return real_path(whole) or os.path.realpath(whole)
     return ""
 
 
 def count_of_calls(whose: str = "self") -> int:
     """How often this process, or with "thread-self" this thread, has written. Unknown, it always grows."""
-    with contextlib.suppress(OSError), open(f"/proc/{whose}/io") as counters:
-        return next(int(line.split()[1]) for line in counters if line.startswith("syscw"))
+    with contextlib.suppress(OSError), open(f"/proc/{whose}/io", "rb", 0) as counters:
+        return next(
+            int(line.split()[1]) for line in counters.read(4096).splitlines() if line.startswith(b"syscw")
+        )
     return time.monotonic_ns()
 
 

@@ -20,7 +20,7 @@ from pathlib import PosixPath
 from typing import Any, NamedTuple
 
 from tenure._code import commands, folders, local, writes
-from tenure._native import add_audit_hook
+from tenure._native import add_audit_hook, open_files
 from tenure._state import modules
 
 _MOST_ARGUMENTS = 200
@@ -175,16 +175,16 @@ def _stamp_of(path: str) -> _Stamp:
 def _descriptors() -> set[tuple[int, str]]:
     """Those that write a file from its start."""
     found = set()
-    for number in os.listdir("/proc/self/fd"):
+    for number, *_ in open_files():
         with contextlib.suppress(OSError):  # It has been closed.
-            if fcntl.fcntl(int(number), fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY:
-                found.add((int(number), os.readlink(f"/proc/self/fd/{number}")))
+            if fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY:
+                found.add((number, os.readlink(f"/proc/self/fd/{number}")))
     return found
 
 
 def _open_files() -> set[_Stamp]:
     """A write to one of these, such as a log or a redirected output, explains the kernel's count."""
-    return {_stamp_of(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
+    return {it[1:] for it in open_files()}
 
 
 @functools.cache
