@@ -83,9 +83,7 @@ def put_in_worker(count: int) -> list[tenure.ObjectRef]:
     return [tenure.put(encode(number, MB)) for number in range(count)]
 
 
-@CASES.add(
-    f"another job's slowest call under {SLOWEST_CALL_S} s, none declared dead, its handles readable"
-)
+@CASES.add(f"another job's slowest call under {SLOWEST_CALL_S} s, none declared dead, its handles readable")
 def job_end_stall(options: Options) -> Outcome:
     """A job that holds 8 million results on one node ends normally. Control: it first drops them by parts."""
     count = options.scaled(8_000_000, BATCH)

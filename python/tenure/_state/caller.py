@@ -188,7 +188,7 @@ def _take() -> Snapshot:
         scope = declarations.scope(declarations.in_force, roots)
         facts = Facts(
             began={name: history.began[name] for name in job} | given.facts.began,
-            digests=given.facts.digests | reader.read(job, scope),
+            digests=given.facts.digests | reader.read(job, scope, given.facts.digests),
             declared=declarations.in_force,
             roots=roots,
             clearings=digests.clearings.copy(),

@@ -215,7 +215,9 @@ class Worker:
     def _read(self) -> dict[str, digests.ModuleDigest]:
         assert self.snapshot is not None
         job, names = modules.job_modules(), [*self.snapshot.facts.digests, *self._proven]
-        return self._reader.read({it: job[it] for it in names if it in job}, self.scope())
+        return self._reader.read(
+            {it: job[it] for it in names if it in job}, self.scope(), self.snapshot.facts.digests
+        )
 
     def _prove(self) -> None:
         with self._lock:

@@ -15,6 +15,7 @@ from typing import Any
 
 from tenure._state.digests import definitions
 from tenure._state.digests.contents import ATOMS, Contents
+from tenure._state.digests.footprints import has_ordinary_memory
 from tenure._state.digests.layouts import name_of_class
 from tenure._state.digests.libraries import values_of
 from tenure._state.digests.scope import module_of, namespace_of, peek
@@ -61,7 +62,7 @@ def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
             return [(f".{name}", it) for name, it in values_of(value, layout.defining_attributes).items()]
         except Exception:  # The variable is reported as unreadable.
             return ()
-    if name_of_class(kind) == "numpy.ndarray" and value.ndim == 1 and value.base is None:
+    if name_of_class(kind) == "numpy.ndarray" and value.ndim == 1 and has_ordinary_memory(value):
         return [(f"[{at}]", it) for at, it in enumerate(value[:_MOST_PARTS])]
     if issubclass(kind, dict):
         items = list(itertools.islice(dict.items(value), _MOST_PARTS))
@@ -83,7 +84,8 @@ def _parts_of_function(function: Any, contents: Contents) -> Iterator[tuple[str,
             (f"(default {name})", it) for name, it in (*named, *(function.__kwdefaults__ or {}).items())
         )
         yield from ((f"(closure {name})", it) for name, cell in cells for it in gc.get_referents(cell))
-        yield from ((f".{name}", it) for name, it in contents.attributes_of_definition(function).items())
+        attributes = contents.attributes_of_definition(function)
+        yield from ((f".{name}", attributes[name]) for name in sorted(attributes, key=str))
 
 
 def _text_of(name: str, value: Any) -> str:

@@ -75,14 +75,14 @@ def _is_fixed(part: Any) -> bool:
 
 
 def _add_array(parts: Parts, tag: int, array: Any) -> bool:
-    if array.dtype.kind not in "biufcmMSUO" or array.dtype.metadata or not _has_ordinary_memory(array):
+    if array.dtype.kind not in "biufcmMSUO" or array.dtype.metadata or not has_ordinary_memory(array):
         return False
     parts.add_array(tag, array)
     kinds = set(map(type, array.ravel("K").tolist())) - _CELLS if array.dtype.hasobject else ()
     return all(map(reach.is_constant, kinds))
 
 
-def _has_ordinary_memory(array: Any) -> bool:
+def has_ordinary_memory(array: Any) -> bool:
     """A mapped file may be cut short, and to read it then would kill the process."""
     owner = array
     while type(owner) is type(array) or type(owner) is memoryview:

@@ -1,5 +1,6 @@
 """Makes a digest for each variable and class attribute of some modules, and tells when one has changed."""
 
+import functools
 import gc
 import time
 from collections.abc import Collection, Container, Iterator, Mapping
@@ -10,8 +11,8 @@ from tenure._native import Parts, Signs
 from tenure._state.digests import definitions, slow_checks
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
-from tenure._state.digests.contents import Contents
-from tenure._state.digests.descriptions import outline_of
+from tenure._state.digests.contents import Contents, Hold
+from tenure._state.digests.descriptions import Outline, outline_of
 from tenure._state.digests.libraries import Memory
 from tenure._state.digests.objects import Node, Objects
 from tenure._state.digests.results import CacheCheck, keys_in, results_in
@@ -28,6 +29,13 @@ class _Root(NamedTuple):
     needs: frozenset[str]
 
 
+class _Listing(NamedTuple):
+    modules: list[tuple[str, ModuleType]]
+    roots: dict[str, dict[str, _Root]]
+    local_values: dict[str, set[tuple[str, int]]]
+    """By module, the name of each local variable, with the `id` of its value."""
+
+
 class Reader:
     def __init__(self, watches: bool = True) -> None:
         """Without `watches`, it keeps nothing alive but caches, and always reports a change."""
@@ -38,6 +46,8 @@ class Reader:
         """Lets go of every object. It reports a change until the next reading."""
         self._objects: Objects | None = None
         self._namespaces = Parts(())
+        self._listed: _Listing | None = None
+        self._last: Mapping[str, ModuleDigest] = {}
         self._nodes: dict[Place, Node] = {}
         self.keys: dict[int, list[Node]] = {}
         """By `id`, the keys that equal only themselves, each with its dicts and sets."""
@@ -114,20 +124,24 @@ class Reader:
                 cache, key = self._cached[module, place, digest]
                 cache.remove(key)
 
-    def read(self, modules: Mapping[str, ModuleType], scope: Scope) -> dict[str, ModuleDigest]:
-        """`modules` are in the order of their imports."""
+    def read(
+        self, modules: Mapping[str, ModuleType], scope: Scope, like: Mapping[str, ModuleDigest] | None = None
+    ) -> dict[str, ModuleDigest]:
+        """`modules` are in the order of their imports. A variable that is as in `like` gets its outline."""
+        namespaces, listed, like = self._namespaces, self._listed, like or self._last
         objects, contents, cached_before = self._objects, Contents(scope), set(self._cached)
         self.clear()  # An interrupted reading must not be built upon.
         if objects is None or not _can_build_on(objects.contents, contents):
-            objects = Objects(contents, self._watches)
+            objects, listed = Objects(contents, self._watches), None
         objects.read_changed()
-        search = _Search(objects, self._namespaces)
-        roots = {name: dict(search.roots_in(name, module)) for name, module in modules.items()}
+        listed = self._list(objects, [*modules.items()], listed, namespaces)
+        roots, self._last = listed.roots, like
         self._nodes = {
             (name, path): it.node for name in roots for path, it in roots[name].items() if it.node is not None
         }
         kept = [*self._nodes.values()]
         digests = self._digests(roots, objects, kept)
+        self._last = digests
         self._newly_cached = self._cached.keys() - cached_before
         if self._watches:
             if objects.graph.has_left_a_constant(kept, constants := self._constants(objects, scope)):
@@ -138,10 +152,36 @@ class Reader:
                 for table, each in objects.keys.items():
                     for key in each:
                         keys.setdefault(key, []).append(table)
-                self.keys = keys
+                self.keys, self._listed = keys, listed
         if self._objects is None:
             self._namespaces = Parts(())
         return digests
+
+    def _list(
+        self,
+        objects: Objects,
+        modules: list[tuple[str, ModuleType]],
+        known: _Listing | None,
+        namespaces: Parts,
+    ) -> _Listing:
+        """It searches only the modules whose `namespaces` have changed since the `known` listing."""
+        known = known if known is not None and known.modules == modules else None
+        changed = set(range(len(modules)) if known is None else namespaces.changed_tags())
+        # The namespace of a local module is not watched.
+        changed |= {at for at, (name, _) in enumerate(modules) if objects.contents.scope.is_local(name)}
+        self._namespaces = Parts(()) if known is None else namespaces.without([*changed])
+        listing, local_values = _Listing(modules, {}, {}), set[tuple[str, int]]()
+        for number, (name, module) in enumerate(modules):
+            if known is None or number in changed:
+                search = _Search(objects, functools.partial(self._namespaces.add, number), local_values)
+                roots, own = dict(search.roots_in(name, module)), search.local_values
+                if known is not None and own != known.local_values[name]:  # Later modules depend on those.
+                    return self._list(objects, modules, None, namespaces)
+            else:
+                roots, own = known.roots[name], known.local_values[name]
+            listing.roots[name], listing.local_values[name] = roots, own
+            local_values |= own
+        return listing
 
     def _constants(self, objects: Objects, scope: Scope) -> list[Node]:
         named = [node for place, node in self._nodes.items() if scope.is_constant(".".join(place))]
@@ -172,9 +212,16 @@ class Reader:
         places = [[(name, path) for path in roots[name] if (name, path) in self._nodes] for name in roots]
         found = objects.graph.survey([[self._nodes[it] for it in each] for each in places], [*objects.caches])
         unreadable, frames = self._holders_of([*objects.unreadable], objects), self._frames(objects)
+
+        def outline(name: str, path: str, digest: int) -> Outline:
+            known = self._last[name].variables.get(path) if name in self._last else None
+            if known is not None and known.digest == digest and not known.unreadable:
+                return known.outline
+            return outline_of(path, roots[name][path].value, objects.contents)
+
         variables = {
             name: {
-                path: Variable(it.label, outline_of(path, it.value, objects.contents))
+                path: Variable(it.label, outline(name, path, it.label) if it.node is None else ())
                 for path, it in each.items()
             }
             for name, each in roots.items()
@@ -186,8 +233,9 @@ class Reader:
                 for other in frames.get((name, path), ()):
                     shares[other] = shares.get(other, 0) + 1
                 reason = objects.unreadable[unreadable[name, path]] if (name, path) in unreadable else None
-                outline = variables[name][path].outline
-                variables[name][path] = Variable(digest, outline, reason, tuple(sorted(shares.items())))
+                variables[name][path] = Variable(
+                    digest, outline(name, path, digest), reason, tuple(sorted(shares.items()))
+                )
                 caches[name] |= {(path, place): node for node, place in inner_caches}
         return variables, caches
 
@@ -205,27 +253,26 @@ class Reader:
 
 
 class _Search:
-    """Lists the variables that are compared, and adds their objects to the graph."""
+    """Lists one module's variables that are compared, and adds their objects to the graph."""
 
-    def __init__(self, objects: Objects, namespaces: Parts) -> None:
-        self._objects, self._namespaces, self._scope = objects, namespaces, objects.contents.scope
-        self._local_values = set[tuple[str, int]]()
+    def __init__(self, objects: Objects, hold: Hold, earlier: set[tuple[str, int]]) -> None:
+        """`earlier` has the local values of the modules before this one."""
+        self._objects, self._hold, self._scope = objects, hold, objects.contents.scope
+        self._earlier, self.local_values = earlier, set[tuple[str, int]]()
 
     def roots_in(self, module: str, owner: ModuleType) -> Iterator[tuple[str, _Root]]:
         """Sorted, since the first variable that leads to an object stands for it in every process."""
         namespace = namespace_of(owner)
         if not self._scope.is_local(module) or any(it.startswith(f"{module}.") for it in self._scope.sent):
-            self._namespaces.add(0, namespace)
+            self._hold(namespace)
         variables = {name: it for name, it in dict(namespace).items() if str(name).isidentifier()}
         for name in sorted(variables.keys() - definitions.BOOKKEEPING):
             value, dotted = variables[name], f"{module}.{name}"
             if issubclass(type(value), ModuleType) and namespace_of(value).get("__name__") == dotted:
                 continue  # An import adds a submodule to its package, and the worker may not need it.
             if self._scope.is_local(dotted):
-                self._local_values.add((name, id(value)))
-            elif (name, id(value)) in self._local_values and self._objects.contents.of_parts(
-                [value]
-            ).children:
+                self.local_values.add((name, id(value)))
+            elif (name, id(value)) in self._earlier and self._objects.contents.of_parts([value]).children:
                 continue  # After `from rates import _memo`, this is as local as the first.
             yield from self._roots_at(module, name, value)
 
@@ -247,7 +294,7 @@ class _Search:
 
     def _members(self, module: str, path: str, cls: type) -> Iterator[tuple[str, _Root]]:
         for part in cls, *gc.get_referents(namespace_of(cls)):
-            self._namespaces.add(0, part)
+            self._hold(part)
         members = definitions.members_of(
             cls, self._objects.contents.exemptions.names_in(peek(cls, "__mro__"))
         )
