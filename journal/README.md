@@ -6,6 +6,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [task-state](task-state.md) | A worker proves that its modules equal the caller's, or the task raises. |
 | [state-digests](state-digests.md) | The digests, the exact check at each call, and their fuzzer. |
+| [cost-of-the-check](cost-of-the-check.md) | One native check for each call, the kernel's list of written pages, and the first call beside a large package. |
 | [script-copies](script-copies.md) | What is checked of the copies of a script's globals. |
 | [surroundings](surroundings.md) | The environment, the directory, libraries' settings, and the guard on repeated imports. |
 | [checked-copies](checked-copies.md) | The same rule for the script's globals, classes and arguments. |
