@@ -37,7 +37,7 @@ Without the kernel's list it took 2.6 times, before the scan was sorted.
 | A list moves its items | Its header is on a written page, and is read first. |
 | The kernel counts a fault only after it has lifted the protection, so a thread that is descheduled between the two hides another thread's write | The count is trusted only if the program has one Python thread. Parts of pages that `malloc` shares are then always read, or the kernel is always asked. What is left is a native thread that writes to the same page of the same array during the call. |
 | Shared memory and mapped files | They are always read. |
-| A device writes with no fault | No page is watched in a process that has mapped one when a watch begins. A device that is opened later, and `process_vm_writev`, need `TENURE_WATCH_PAGES=0`. |
+| A device writes with no fault | Pinning a page for it is a write fault, and no page is protected, or protected again, in a process that has mapped a device or MPI. This was reasoned, and not run with a device. Another process's `process_vm_writev` or `ptrace` is seen only after this one's next fault. |
 | A fork, closed descriptors, or a filter on system calls | The plain scan takes over. |
 
 ## Options that were not taken

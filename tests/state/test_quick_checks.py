@@ -167,6 +167,16 @@ def test_watches_that_share_pages_each_see_every_change(script, watches_pages):
     script(RANDOM_CHANGES.format(watches_pages=watches_pages)).succeed(within_s=110)
 
 
+def test_no_page_is_watched_once_mpi_is_loaded(script, watches_pages):
+    script("""
+        import mmap, pathlib
+        from tenure._native import Parts
+        (library := pathlib.Path(__file__).with_name("libmpi.so")).write_text("code")
+        mapped, parts = mmap.mmap((file := library.open()).fileno(), 0, prot=mmap.PROT_READ), Parts(([0] * 9999,))
+        assert not any(parts.have_changed() for _ in range(3)) and not parts.watches_pages()
+        """).succeed()
+
+
 def test_a_write_to_shared_memory_by_another_process_is_seen(script, watches_pages):
     script("""
         import mmap, os

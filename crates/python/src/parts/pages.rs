@@ -32,7 +32,7 @@ const PAGE_IS_WRITTEN: usize = 2;
 /// Rough costs. They choose between two exact ways to check, so a wrong one only costs time.
 const REQUEST_NS: usize = 400;
 const FAULT_NS: usize = 2000;
-const PROTECTING_NS: usize = 50_000;
+const PROTECTING_NS: usize = 500_000;
 /// The kernel reads a page's entry in about a nanosecond, so a shorter gap is quicker to scan than to skip.
 const LONGEST_GAP_BYTES: usize = 256 * PAGE_BYTES;
 const REMEMBERED_PROTECTIONS: usize = 8;
@@ -249,6 +249,8 @@ impl Tracker {
         if self.spent_ns > PROTECTING_NS
             && self.spent_ns > PROTECTING_NS + FAULT_NS * page_count(&self.written)
         {
+            // Giving a page to a device counts as a write, so its writes are hidden only if it is protected again.
+            private_mappings()?;
             self.protect()?;
         }
         let count = Some(fault_count()?);
@@ -303,6 +305,7 @@ fn fault_count() -> Option<i64> {
 }
 
 /// `None` if the process has mapped a device or a ring of the kernel's, which may write to memory with no page fault.
+/// So may another process of MPI, with a fault that is not counted here.
 fn private_mappings() -> Option<Ranges> {
     let mut found = Ranges::new();
     for line in String::from_utf8_lossy(&fs::read("/proc/self/maps").ok()?).lines() {
@@ -310,7 +313,7 @@ fn private_mappings() -> Option<Ranges> {
         let (addresses, access, inode) = (fields.next()?, fields.next()?, fields.nth(2)?);
         let file = fields.next().unwrap_or_default();
         let is_device = file.starts_with("/dev/") && !file.starts_with("/dev/shm/") && file != "/dev/zero";
-        if is_device || file.starts_with("anon_inode:") || file == "/[aio]" {
+        if is_device || file.starts_with("anon_inode:") || file == "/[aio]" || file.contains("/libmpi") {
             return None;
         }
         if access == "rw-p" && inode == "0" {
