@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 from scale.cases import Cases, Options, Outcome
 from scale.sandbox import GIB, Probe, Site
 
@@ -160,6 +161,41 @@ def many_results(options: Options) -> Outcome:
         f"{count:,} results: slowest call {getting.slowest_s:.2f} s during the get, "
         f"{dropping.slowest_s:.2f} s during the drop"
     )
+
+
+@CASES.add("a result takes at most 150 bytes of its owner's memory")
+def bytes_per_result(options: Options) -> Outcome:
+    """A driver holds 100 million tiny results, reads them by parts, and drops them at once."""
+    count = options.scaled(100_000_000, BATCH)
+    Site(nodes=3, cpus=1, store_bytes=GIB)
+    before = psutil.Process().memory_info().rss
+    refs = make_results(count, 8)
+    each = (psutil.Process().memory_info().rss - before) / count
+    with Probe(echo.remote) as getting:
+        for at in range(0, count, BATCH):
+            assert tenure.get(refs[at : at + BATCH]) == list(map(encode, range(at, at + BATCH)))
+    with Probe(echo.remote) as dropping:
+        refs.clear()
+        time.sleep(10)
+    return each <= 150, (
+        f"{count:,} results: {each:.0f} bytes each, slowest call {getting.slowest_s:.2f} s during the reads, "
+        f"{dropping.slowest_s:.2f} s during the drop"
+    )
+
+
+@CASES.add("the driver is held to the rate of its tasks, and grows by under 1 GB")
+def eager_driver(options: Options) -> Outcome:
+    """A driver submits up to 3 million tasks of 1 ms to one CPU, until it is slowed to their rate."""
+    Site(nodes=1, cpus=1, store_bytes=GIB)
+    before, nap = psutil.Process().memory_info().rss, tenure.remote(time.sleep)
+    count, is_slowed = 0, False
+    while count < options.scaled(3_000_000) and not is_slowed:
+        start = time.monotonic()
+        for _ in range(BATCH):
+            nap.remote(0.001)
+        count, is_slowed = count + BATCH, time.monotonic() - start > 0.0008 * BATCH
+    growth = psutil.Process().memory_info().rss - before
+    return is_slowed and growth < 1000 * MB, f"after {count:,} tasks it had grown by {growth / MB:.0f} MB"
 
 
 @tenure.remote

@@ -80,7 +80,7 @@ pub fn encode(
             Rest::Inline(encoded.layout(py).to_blob(Digesting::Bytes).0)
         } else {
             let stored = session.put(py, encoded, &what())?;
-            inputs.push(stored.id);
+            inputs.push(stored.id());
             handles.push(stored.into_python(py)?);
             Rest::LastInput
         };

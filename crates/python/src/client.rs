@@ -256,7 +256,7 @@ impl Client {
     }
 
     fn provenance<'py>(&self, handle: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyAny>> {
-        crate::provenance::of(handle.py(), self.open_session()?, handle.get().id)
+        crate::provenance::of(handle.py(), self.open_session()?, handle.get().id())
     }
 
     fn timeline(&self, py: Python<'_>) -> PyResult<String> {

@@ -21,24 +21,42 @@ use crate::{doubt, gil};
 /// A handle on a result, which is kept for as long as any handle on it lives.
 #[pyclass(frozen, generic, module = "tenure")]
 pub struct ObjectRef {
-    pub id: ResultId,
-    /// An error for a *dead* handle: a name that was loaded after its result had been freed, or its owner lost.
+    // The parts of its id. A `ResultId` has padding, which would make every handle a quarter larger.
+    node: NodeId,
+    process: ProcessId,
+    seq: Seq,
+    /// `None` for a *dead* handle: a name that was loaded after its result had been freed, or its owner lost.
     /// It holds nothing, is never named in a request, and stays dead wherever it is passed.
-    lease: Result<Lease, Refusal>,
+    lease: Option<Lease>,
+    why_dead: Option<Refusal>,
     /// It is from `tenure.per_worker`, so tasks that are given it are routed.
     is_recipe: AtomicBool,
     /// A call of an actor's method has returned this very object.
     pub is_of_call: bool,
 }
 
+const _: () = assert!(size_of::<ObjectRef>() <= 32);
+
 impl ObjectRef {
     /// Takes charge of a hold that the node has been told of.
     pub fn holding(id: ResultId, channel: &Arc<Channel>) -> Self {
-        Self { id, lease: Ok(Lease::new(channel)), is_recipe: AtomicBool::new(false), is_of_call: false }
+        Self::new(id, Ok(Lease::new(channel)))
     }
 
     pub fn dead(id: ResultId, why: Refusal) -> Self {
-        Self { id, lease: Err(why), is_recipe: AtomicBool::new(false), is_of_call: false }
+        Self::new(id, Err(why))
+    }
+
+    fn new(
+        ResultId { owner: OwnerId { node, process }, seq }: ResultId,
+        lease: Result<Lease, Refusal>,
+    ) -> Self {
+        let (why_dead, lease) = (lease.as_ref().err().copied(), lease.ok());
+        Self { node, process, seq, lease, why_dead, is_recipe: AtomicBool::new(false), is_of_call: false }
+    }
+
+    pub fn id(&self) -> ResultId {
+        OwnerId { node: self.node, process: self.process }.result(self.seq)
     }
 
     pub fn of_call(mut self) -> Self {
@@ -61,26 +79,24 @@ impl ObjectRef {
     /// For whatever Python can see of the id, which another run of a task would not repeat.
     fn shown_id(&self, py: Python<'_>) -> ResultId {
         doubt::note_id(py);
-        self.id
+        self.id()
     }
 
     /// Fails for a handle of an earlier session or of a parent process. Only one channel is open at a
     /// time, so a handle that passes is the current session's.
     pub fn mention(&self) -> PyResult<Mention> {
-        match &self.lease {
-            Ok(lease) => lease.channel().check_open().map(|()| Mention::Live(self.id)),
-            Err(why) => Ok(Mention::Dead(self.id, *why)),
-        }
+        self.lease.iter().try_for_each(|lease| lease.channel().check_open())?;
+        Ok(self.why_dead.map_or(Mention::Live(self.id()), |why| Mention::Dead(self.id(), why)))
     }
 }
 
 impl Drop for ObjectRef {
     fn drop(&mut self) {
-        if let Ok(lease) = &self.lease {
+        if let Some(lease) = &self.lease {
             if let Some(cache) = lease.channel().read_cache() {
-                cache.remove(self.id);
+                cache.remove(self.id());
             }
-            let backlog = lease.channel().post(Request::Release(vec![self.id]));
+            let backlog = lease.channel().post(Request::Release(vec![self.id()]));
             // Other threads' calls would otherwise queue behind the releases of a long list.
             gil::share_in_destructor(|| lease.channel().wait_if_behind(backlog));
         }
@@ -130,7 +146,7 @@ impl ObjectRef {
 
     fn __richcmp__(&self, other: &Self, operator: CompareOp, py: Python<'_>) -> bool {
         let is_equality = matches!(operator, CompareOp::Eq | CompareOp::Ne);
-        operator.matches(if is_equality { self.id } else { self.shown_id(py) }.cmp(&other.id))
+        operator.matches(if is_equality { self.id() } else { self.shown_id(py) }.cmp(&other.id()))
     }
 
     fn __copy__(slf: Bound<'_, Self>) -> Bound<'_, Self> {
@@ -149,7 +165,7 @@ impl ObjectRef {
         if let Ok(client) = client.cast::<Client>()
             && client.get().session.channel.is_open()
         {
-            client.get().session.make_known(py, self.id)?;
+            client.get().session.make_known(py, self.id())?;
         }
         Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary(py)),)))
     }

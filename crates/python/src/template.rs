@@ -272,7 +272,7 @@ impl Template {
         if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
         }
-        inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id));
+        inputs.extend(self.stored.as_ref().map(|pickle| pickle.get().id()));
         if !self.carried.is_empty() {
             carried.extend(&self.carried);
             carried.sort_unstable();
@@ -319,7 +319,7 @@ fn store(session: &Session, code: &Bound<'_, Code>, hash: u128, name: &str) -> P
     if stored.len() >= STORED_FUNCTIONS_REMEMBERED {
         stored.clear();
     }
-    stored.insert(hash, handle.id);
+    stored.insert(hash, handle.id());
     drop(stored);
     handle.into_python(py)
 }

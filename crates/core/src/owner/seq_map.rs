@@ -52,14 +52,24 @@ impl<T> SeqMap<T> {
     }
 
     pub fn insert(&mut self, seq: Seq, value: T) {
-        let page = self.pages.entry(page_of(seq)).or_insert_with(|| {
-            self.page_numbers.insert(page_of(seq));
-            Page { present: 0, values: VecDeque::new() }
-        });
+        let page = match self.pages.get_mut(&page_of(seq)) {
+            Some(page) => page,
+            None => self.add_page(page_of(seq)),
+        };
         assert!(page.find(seq).is_none(), "{seq:?} was used twice");
         page.values.insert(page.count_before(seq), value);
         page.present |= bit(seq);
         self.len += 1;
+    }
+
+    /// It will probably get as full as the one before, and growing it in steps would copy its entries each time.
+    fn add_page(&mut self, number: u64) -> &mut Page<T> {
+        let expected = self
+            .pages
+            .get(&number.wrapping_sub(1))
+            .map_or(1, |before| before.values.len().next_power_of_two());
+        self.page_numbers.insert(number);
+        self.pages.entry(number).or_insert(Page { present: 0, values: VecDeque::with_capacity(expected) })
     }
 
     pub fn remove(&mut self, seq: Seq) -> Option<T> {

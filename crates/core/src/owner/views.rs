@@ -102,7 +102,9 @@ impl Owners {
                 task.handles().iter().filter(|&&each| each == result).for_each(|_| count(kind, task.site));
                 work += task.handles().len();
             }
-            if let Some(Entry { inner: Some(inner), site, .. }) = state.results.get(seq) {
+            if let Some(entry @ Entry { site, .. }) = state.results.get(seq)
+                && let Some(inner) = &entry.inner
+            {
                 let own = inner.own.iter().map(|&own| state.results.owner.result(own));
                 let kind = if inner.is_holding { UseKind::HeldValue } else { UseKind::Recipe };
                 let inside = own.chain(inner.borrowed.iter().copied());

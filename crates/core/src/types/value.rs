@@ -47,6 +47,7 @@ pub struct Checksum(pub u64);
 
 /// A hash of what a value means, the same however it was pickled. It checks rebuilds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(C, packed)] // So that an owner's entries need no padding for it.
 pub struct Digest(pub u64);
 
 /// Names exact bytes, so the output of a superseded attempt is never taken for the accepted one.

@@ -74,7 +74,10 @@ impl MethodTemplate {
         super::note_use_of_actor();
         session.channel.await_leave_to_submit(py)?;
         let Mention::Live(actor) = life.mention()? else {
-            return Err(errors::failed(py, &Failure::of(life.id, Cause::ActorDied(ActorEnd::Unreferenced))));
+            return Err(errors::failed(
+                py,
+                &Failure::of(life.id(), Cause::ActorDied(ActorEnd::Unreferenced)),
+            ));
         };
         let arguments::Encoded { args, inputs, mut carried, handles, .. } =
             arguments::encode(session, &template.name, args, kwargs, || Ok(None))?;

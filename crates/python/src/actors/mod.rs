@@ -52,7 +52,7 @@ fn holder_of_name<'py>(
     let channel = &client.session.channel;
     channel.check_open()?;
     let claim = claim.map(|(life, description)| NamedActor {
-        actor: ActorId::of_first_output(life.get().id),
+        actor: ActorId::of_first_output(life.get().id()),
         description: description.as_bytes().into(),
     });
     let (request, question) = (channel.new_request(), Box::new((ActorName { namespace, name }, claim)));

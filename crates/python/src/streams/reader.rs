@@ -50,7 +50,7 @@ impl StreamReader {
         options: StreamOptions,
     ) -> PyResult<Bound<'py, PyAny>> {
         let completion = completion.into_python(py)?;
-        let (task, lease) = (TaskId::of_first_output(completion.get().id), Lease::new(&session.channel));
+        let (task, lease) = (TaskId::of_first_output(completion.get().id()), Lease::new(&session.channel));
         let (items, taking) = Default::default();
         let reader = Self { task, lease, backpressure: options.backpressure, completion, items, taking };
         py.import("tenure._streams")?.call_method1("ObjectRefGenerator", (reader,))

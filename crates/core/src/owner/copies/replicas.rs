@@ -53,7 +53,8 @@ fn replicate_if_due(
     let mut outputs = Outputs::default();
     for result in task.outputs(seq) {
         let Some(entry) = results.get_mut(result).filter(|entry| !entry.is_replicated()) else { continue };
-        (entry.replay_us, entry.order) = (replay.total_us(), order);
+        entry.change(|it| it.replay_us = replay.total_us());
+        entry.order = order;
         if let Some(stored) = at_risk(entry) {
             outputs.count += 1;
             outputs.bytes += stored.size;
@@ -148,7 +149,7 @@ pub(super) fn replicate(state: &mut OwnerState, seq: Seq, node: NodeId, cx: &mut
     requests::ask(state, seq, CopyPurpose::Replica, node, cx);
     let entry = state.results.entry(seq);
     // Its descendants are timed as if this had already worked. If it fails, a later one is replicated instead.
-    entry.replay_us = 0;
+    entry.change(|it| it.replay_us = 0);
     entry.stored_mut().expect("it is at risk").is_replicated = true;
 }
 

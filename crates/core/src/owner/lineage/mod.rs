@@ -128,7 +128,8 @@ fn weigh_again(state: &mut OwnerState, seq: Seq) -> usize {
     // One that has been cut, or whose cut has failed, weighs nothing and must not be cut again.
     let has_weight = state.results.entry(seq).kept_bytes > 0;
     let Some(task) = state.results.task_of(seq).filter(|_| has_weight) else { return 0 };
-    state.results.entry(seq).kept_bytes = weigh(state, task).kept_bytes;
+    let kept_bytes = weigh(state, task).kept_bytes;
+    state.results.entry(seq).change(|it| it.kept_bytes = kept_bytes);
     state.tasks.task(task).handles().len()
 }
 
@@ -160,7 +161,7 @@ fn relieve(state: &mut OwnerState, seq: Seq, excess: u64, services: &mut Service
     let handles = state.tasks.task(task).handles().len();
     let Packed { recipes, shared_bytes } = spilled_lineage::pack(state, task, services);
     if recipes > 0 {
-        state.results.entry(seq).lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX);
+        state.results.entry(seq).change(|it| it.lineage_bytes = shared_bytes.try_into().unwrap_or(u32::MAX));
         return Some(recipes + handles);
     }
     // Only a cut can free a shared history. The further over budget, the larger a value it takes.
@@ -222,7 +223,7 @@ fn cut(state: &mut OwnerState, seq: Seq, services: &mut Services) -> bool {
         return true;
     };
     // Its descendants are weighed as if this had already worked. If it fails, a later one is cut instead.
-    (entry.lineage_bytes, entry.kept_bytes) = (0, 0);
+    entry.change(|it| (it.lineage_bytes, it.kept_bytes) = (0, 0));
     if state.lineage.held.insert(seq, services.cx.now + CUT_HOLDS_FOR).is_none() {
         state.results.hold(seq);
     }

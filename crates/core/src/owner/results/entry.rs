@@ -1,5 +1,6 @@
 //! All that an owner knows of one result.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use smallvec::{SmallVec, smallvec};
@@ -19,8 +20,6 @@ pub(in crate::owner) struct Entry {
     pub retains: u32,
     /// How many of those are tasks that are not shielded, and so may yet run.
     pub unshielded_readers: u32,
-    /// How many of its retainers are doubted tasks.
-    pub doubted_readers: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
     pub output: Option<u32>,
     /// Whether anybody may have seen the value, after which it must never change.
@@ -31,6 +30,19 @@ pub(in crate::owner) struct Entry {
     pub is_doubted: bool,
     /// Whether its task has `verify=False`.
     pub is_unverified: bool,
+    pub extra: Option<Box<Extra>>,
+    /// The Strahler number of its history. It stays small in a chain or a tree, and rises with each step of a coupled job.
+    pub order: u8,
+    pub site: SiteId,
+}
+
+/// An owner may have a hundred million entries.
+const _: () = assert!(size_of::<Entry>() <= 72);
+
+/// The fields that are empty for a small, plain value, which then has no room for them. They are read as the entry's
+/// own, and written with [`Entry::change`].
+#[derive(Clone, Debug)]
+pub(in crate::owner) struct Extra {
     pub inner: Option<Box<Inner>>,
     /// About how many bytes of recipe would go if it were kept.
     pub lineage_bytes: u32,
@@ -38,9 +50,28 @@ pub(in crate::owner) struct Entry {
     pub kept_bytes: u32,
     /// About how long it would take to make again from the nearest replicas.
     pub replay_us: u32,
-    /// The Strahler number of its history. It stays small in a chain or a tree, and rises with each step of a coupled job.
-    pub order: u8,
-    pub site: SiteId,
+    /// How many of its retainers are doubted tasks.
+    pub doubted_readers: u32,
+}
+
+static NO_EXTRA: Extra =
+    Extra { inner: None, lineage_bytes: 0, kept_bytes: 0, replay_us: 0, doubted_readers: 0 };
+
+impl Extra {
+    fn is_empty(&self) -> bool {
+        matches!(
+            self,
+            Self { inner: None, lineage_bytes: 0, kept_bytes: 0, replay_us: 0, doubted_readers: 0 }
+        )
+    }
+}
+
+impl Deref for Entry {
+    type Target = Extra;
+
+    fn deref(&self) -> &Extra {
+        self.extra.as_deref().unwrap_or(&NO_EXTRA)
+    }
 }
 
 /// Where a result's bytes are. A rebuild is an ordinary run, so it has no state of its own.
@@ -49,7 +80,7 @@ pub(in crate::owner) enum Value {
     /// Not made yet, lost, or freed.
     Absent,
     Inline(Blob),
-    Stored(Stored),
+    Stored(Box<Stored>),
     Failed(Arc<Failure>),
 }
 
@@ -111,8 +142,8 @@ pub(in crate::owner) enum Search {
 }
 
 impl Stored {
-    pub fn on(node: NodeId, checksum: Checksum, size: u64) -> Self {
-        Self {
+    pub fn on(node: NodeId, checksum: Checksum, size: u64) -> Box<Self> {
+        Box::new(Self {
             checksum,
             size,
             copies: smallvec![node],
@@ -123,7 +154,7 @@ impl Stored {
             restart_points: 0,
             is_spared: false,
             is_kept_for_recipes: false,
-        }
+        })
     }
 
     /// Whether a reader can be sent to the copy on this node.
@@ -141,8 +172,10 @@ impl Stored {
     }
 
     /// A value that no task makes.
-    pub fn kept_on(node: NodeId, checksum: Checksum, size: u64) -> Self {
-        Self { is_irreplaceable: true, ..Self::on(node, checksum, size) }
+    pub fn kept_on(node: NodeId, checksum: Checksum, size: u64) -> Box<Self> {
+        let mut stored = Self::on(node, checksum, size);
+        stored.is_irreplaceable = true;
+        stored
     }
 }
 
@@ -156,19 +189,33 @@ impl Entry {
             task_holds: 0,
             retains: 0,
             unshielded_readers: 0,
-            doubted_readers: 0,
             output,
             is_seen: false,
             was_contained_early: false,
             is_doubted: false,
             is_unverified: false,
-            inner: None,
-            lineage_bytes: 0,
-            kept_bytes: 0,
-            replay_us: 0,
+            extra: None,
             order: 0,
             site,
         }
+    }
+
+    pub fn change<T>(&mut self, change: impl FnOnce(&mut Extra) -> T) -> T {
+        let mut new = NO_EXTRA.clone();
+        let answer = change(self.extra.as_deref_mut().unwrap_or(&mut new));
+        self.extra.take_if(|it| it.is_empty());
+        if !new.is_empty() {
+            self.extra = Some(Box::new(new));
+        }
+        answer
+    }
+
+    pub fn inner_mut(&mut self) -> Option<&mut Inner> {
+        self.extra.as_mut()?.inner.as_deref_mut()
+    }
+
+    pub fn take_inner(&mut self) -> Option<Box<Inner>> {
+        self.extra.as_mut()?.inner.take()
     }
 
     pub fn is_finished(&self) -> bool {

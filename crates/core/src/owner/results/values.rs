@@ -110,8 +110,8 @@ impl Results {
     /// Replaces the value, freeing any copies of the old one.
     pub fn set(&mut self, seq: Seq, value: Value, cx: &mut Context) {
         self.free_copies(seq, |_| true, cx);
-        if let Value::Stored(Stored { copies, .. }) = &value {
-            for &node in copies {
+        if let Value::Stored(stored) = &value {
+            for &node in &stored.copies {
                 self.copies.insert(node, seq);
             }
         }

@@ -74,8 +74,8 @@ fn take(state: &mut OwnerState, creator: &mut Creator, task: TaskSeq) -> StreamR
     let end = stream.end.filter(|_| stream.taken == stream.ready);
     let values = indexes.map(|index| {
         creator.add_handle(task.item(index));
-        match state.results.entry(task.item(index)) {
-            Entry { value: Value::Inline(bytes), inner: None, .. } => Some(bytes.clone()),
+        match &*state.results.entry(task.item(index)) {
+            entry @ Entry { value: Value::Inline(bytes), .. } if entry.inner.is_none() => Some(bytes.clone()),
             _ => None,
         }
     });

@@ -312,13 +312,13 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
         if gives_up_recipe || matches!(entry.value, Value::Inline(_)) {
             crate::owner::views::note_dropped_recipe(state, result, &mut services.cx);
             let entry = state.results.entry(result);
-            (entry.output, entry.lineage_bytes) = (None, 0);
-            if entry.inner.is_none() {
-                entry.kept_bytes = 0;
-            }
+            entry.output = None;
+            entry.change(|it| {
+                (it.lineage_bytes, it.kept_bytes) = (0, if it.inner.is_some() { it.kept_bytes } else { 0 })
+            });
             state.tasks.lose_dependent(seq, &mut state.results);
         } else {
-            (entry.lineage_bytes, entry.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes);
+            entry.change(|it| (it.lineage_bytes, it.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes));
             lineage::on_ready(state, result, services);
         }
         state.results.release(result);
