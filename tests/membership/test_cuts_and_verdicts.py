@@ -442,8 +442,9 @@ def test_a_repeat_that_hangs_does_not_leave_the_file_short(sandboxed, backup):
 def return_or_poll_under_a_lock(first_node):
     if os.environ["ACCEPTANCE_NODE"] == first_node and not flag("begun").exists():
         flag("begun").touch()
-        wait_until(flag("locked").exists, 30, "the second attempt")
+        wait_until(flag("repeated").exists, 30, "the second attempt")
         return
+    open(flag("repeated"), "a").close()
     with open(flag("lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not flag("locked").exists():
@@ -459,12 +460,11 @@ def a_repeat_polls_under_a_lock():
     wait_until(flag("begun").exists, 30, "the first attempt")
     node.pause()
     stage.add_node()
-    wait_until(flag("locked").exists, 30, "the second attempt")
+    wait_until(flag("repeated").exists, 30, "the second attempt")
     node.resume()
     tenure.get(result, timeout=40)
 
 
-@pytest.mark.xfail(reason="W9", strict=True)
 def test_a_repeat_that_polls_under_a_lock_does_not_keep_the_result_back(sandboxed):
     sandboxed(a_repeat_polls_under_a_lock)
 
@@ -1161,7 +1161,6 @@ EXPECTED_ERRORS = {
     "test_a_dead_nodes_attempt_whose_native_code_writes_its_file_in_parts_leaves_it_whole": "for the file to be whole",
     "test_a_driver_that_is_killed_while_the_head_is_cut_off_leaves_no_worker": "for the end of the dead driver's worker",
     "test_a_firewall_that_rejects_round_the_head_and_a_driver_repeats_no_work": "of its tasks ran again",
-    "test_a_repeat_that_polls_under_a_lock_does_not_keep_the_result_back": "GetTimeoutError",
 }
 
 REMEDIES = {"test_a_worker_does_not_skip_a_set_up_that_only_its_driver_has_done": local("feeds.started")}

@@ -124,8 +124,12 @@ impl Membership {
     }
 
     pub fn shares_machine_with(&self, node: NodeId, cx: &Context) -> bool {
-        let (ours, theirs) = (self.address.ip(), cx.roster.peer(node).map(|peer| peer.address.ip()));
-        theirs.is_some_and(|theirs| theirs == ours || (theirs.is_loopback() && ours.is_loopback()))
+        cx.roster.peer(node).is_some_and(|peer| self.is_own_machine(&peer))
+    }
+
+    pub fn is_own_machine(&self, peer: &Peer) -> bool {
+        let (ours, theirs) = (self.address.ip(), peer.address.ip());
+        theirs == ours || (theirs.is_loopback() && ours.is_loopback())
     }
 
     /// Whether a head is in touch that would lend this node's jobs an idle node.

@@ -8,11 +8,13 @@
 //!
 //! A node to which many peers fall silent at once may itself be the slow one (Lifeguard, 2018), and running all their
 //! work again would add to its load. So it waits longer, and then suspects them one at a time. It waits much
-//! longer if late peers keep turning out to be alive (`overload.rs`). A driver that nobody answers suspects
+//! longer if late peers keep turning out to be alive (`overload.rs`), and no longer if they share one other machine.
+//! A driver that nobody answers suspects
 //! nobody (`isolation.rs`).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -340,13 +342,18 @@ impl Suspicion {
         self.isolation.as_mut().map(|isolation| isolation.take_refusals(now)).unwrap_or_default()
     }
 
-    /// `gap` is the time since the last tick.
-    pub fn tick(&mut self, gap: Duration, now: Time) -> Overdue {
+    /// `gap` is the time since the last tick. `remote_machine` is a peer's address, unless it is on this node's machine.
+    pub fn tick(
+        &mut self,
+        gap: Duration,
+        now: Time,
+        remote_machine: impl Fn(NodeId) -> Option<IpAddr>,
+    ) -> Overdue {
         self.ticked = Some(now);
         self.excuse(gap, now);
         self.review_isolation(gap, now);
         self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);
-        let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now));
+        let (mut overdue, (timeout, most_suspected)) = (Overdue::default(), self.limits(now, remote_machine));
         for (&node, watch) in &mut self.watches {
             let silence = now - watch.silent_since;
             // A node that is behind counts no silence, but must not give up on a peer that it has never asked.
@@ -394,19 +401,26 @@ impl Suspicion {
 
     /// How long a peer may be silent, and how many may become suspects in one tick. The timeout grows with the share of
     /// peers that are late, to three times as long if all are.
-    fn limits(&self, now: Time) -> (Duration, usize) {
+    fn limits(&self, now: Time, remote_machine: impl Fn(NodeId) -> Option<IpAddr>) -> (Duration, usize) {
         if self.is_isolated(now) {
             return (Duration::MAX, 0);
         }
         if self.is_fleet_overloaded(now) {
             return (SUSPECT_IN_OVERLOAD_AFTER, 1);
         }
-        let needed = self.watches.values().filter(|watch| watch.is_needed);
-        let late = needed.filter(|watch| now - watch.silent_since >= LATE_AFTER).count();
+        let late_peers =
+            self.watches.iter().filter(|(_, it)| it.is_needed && now - it.silent_since >= LATE_AFTER);
+        let late = late_peers.clone().count();
         if late < MANY {
             return (SUSPECT_AFTER, usize::MAX);
         }
         let on_time = count_heard_within(&self.last_heard, LATE_AFTER, now);
+        // A slow node would not lose touch with the peers on just one machine.
+        let mut machines = late_peers.map(|(&node, _)| remote_machine(node));
+        if on_time > 0 && machines.next().flatten().is_some_and(|first| machines.all(|it| it == Some(first)))
+        {
+            return (SUSPECT_AFTER, usize::MAX);
+        }
         let timeout = SUSPECT_AFTER + 2 * SUSPECT_AFTER * late as u32 / (late + on_time) as u32;
         (timeout, if late > on_time { 1 } else { usize::MAX })
     }
@@ -467,7 +481,7 @@ mod tests {
     fn a_nodes_own_pause_is_not_its_peers_silence_even_before_the_next_tick() {
         let (mut suspicion, start) = (Suspicion::default(), Time::default());
         suspicion.expect(NodeId(1), start);
-        suspicion.tick(TICK, start);
+        suspicion.tick(TICK, start, |_| None);
         assert!(suspicion.silence(NodeId(1), start + Duration::from_secs(20)) <= OWN_PAUSE);
     }
 
@@ -476,11 +490,11 @@ mod tests {
         let (mut suspicion, start) = (Suspicion::default(), Time::default() + Duration::from_secs(100));
         let peers = || (1..=8).map(NodeId);
         peers().for_each(|node| suspicion.expect(node, start));
-        assert_eq!(suspicion.tick(TICK, start + PING_AFTER).to_ping.len(), 8);
+        assert_eq!(suspicion.tick(TICK, start + PING_AFTER, |_| None).to_ping.len(), 8);
         let is_overloaded_after_answers = |second| {
             let now = start + Duration::from_secs(second);
             peers().for_each(|node| assert!(suspicion.on_pong(node, now)));
-            suspicion.tick(TICK, now);
+            suspicion.tick(TICK, now, |_| None);
             suspicion.is_fleet_overloaded(now)
         };
         assert_eq!([2, 3].map(is_overloaded_after_answers), [false, true]);
@@ -494,7 +508,7 @@ mod tests {
             waited += gap;
             let inbound_lag = if waited < caught_up { LONG_INBOUND_LAG } else { Duration::ZERO };
             suspicion.note_inbound_lag(inbound_lag, Time::default() + waited);
-            suspicion.tick(gap, Time::default() + waited);
+            suspicion.tick(gap, Time::default() + waited, |_| None);
         }
         waited
     }
@@ -507,11 +521,15 @@ mod tests {
 
     /// When each of the `silent` peers is suspected, by a node that hears from `talking` others.
     fn suspicions(silent: u64, talking: u64) -> Vec<Duration> {
+        suspicions_on(silent, talking, |_| None)
+    }
+
+    fn suspicions_on(silent: u64, talking: u64, machine: fn(NodeId) -> Option<IpAddr>) -> Vec<Duration> {
         let (mut suspicion, start, mut times) = (Suspicion::default(), Time::default(), Vec::new());
         (0..silent).for_each(|node| suspicion.expect(NodeId(node), start));
         for now in (1..1000).map(|count| start + TICK * count) {
             (silent..silent + talking).for_each(|node| _ = suspicion.on_heard(NodeId(node), now));
-            times.extend(suspicion.tick(TICK, now).suspected.iter().map(|_| now - start));
+            times.extend(suspicion.tick(TICK, now, machine).suspected.iter().map(|_| now - start));
         }
         times
     }
@@ -528,6 +546,14 @@ mod tests {
         assert_eq!(suspicions(50, 950), [SUSPECT_AFTER + 3 * TICK; 50]);
     }
 
+    #[test]
+    fn so_are_all_the_peers_on_one_other_machine_while_the_rest_answer() {
+        let machine = |node: NodeId| Some(IpAddr::from([10, 0, 0, node.0 as u8 / 8]));
+        assert_eq!(suspicions_on(8, 8, machine), [SUSPECT_AFTER; 8]);
+        assert_eq!(suspicions_on(16, 16, machine), [2 * SUSPECT_AFTER; 16]);
+        assert_eq!(suspicions_on(8, 0, machine)[0], 3 * SUSPECT_AFTER);
+    }
+
     /// How long a node that is always behind takes to give up on a peer, whose messages last it this long.
     fn gives_up_after(messages_last: Duration) -> Duration {
         let (mut suspicion, start) = (Suspicion::default(), Time::default());
@@ -538,7 +564,7 @@ mod tests {
                 suspicion.on_heard(NodeId(1), now);
             }
             suspicion.note_inbound_lag(LONG_INBOUND_LAG, now);
-            suspicion.tick(TICK, now);
+            suspicion.tick(TICK, now, |_| None);
             suspicion.unproven_for(PRESUME_LOST_AFTER, now).next().is_some()
         });
         given_up.expect("it gives up") - start
@@ -559,7 +585,7 @@ mod tests {
             peers.clone().for_each(|node| _ = suspicion.suspect(node, start));
             suspicion.note_inbound_lag(inbound_lag, later);
             peers.for_each(|node| _ = suspicion.on_pong(node, later));
-            suspicion.tick(TICK, later);
+            suspicion.tick(TICK, later, |_| None);
             assert_eq!(suspicion.is_fleet_overloaded(later), is_overloaded);
         }
     }

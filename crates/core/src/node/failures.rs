@@ -28,7 +28,8 @@ impl Node {
         cx.is_roster_current = self.membership.is_roster_current(cx.now);
         placement.awaited(cx.now).for_each(|node| cx.expect(node));
         locator.awaited().chain(borrows.awaited()).for_each(|node| cx.expect_owner(node));
-        let overdue = cx.suspicion.tick(gap, cx.now);
+        let remote_peer = |node| cx.roster.peer(node).filter(|peer| !self.membership.is_own_machine(peer));
+        let overdue = cx.suspicion.tick(gap, cx.now, |node| Some(remote_peer(node)?.address.ip()));
         self.reads.review_postponed(cx);
         let members = cx.roster.members().filter(|line| line.verdict.is_none() && !is_only_driver(line));
         let members = members.map(|line| line.peer.incarnation.node);
