@@ -5,9 +5,11 @@ import os
 import shutil
 from collections.abc import Callable, Sequence
 
+from tenure._native import DRAFT_PREFIX
 from tenure._storage.base import Bytes, Storage
 
-_DRAFT = ".draft-"
+# A confined attempt may rename only a draft with the first prefix. Saved runs may have some with the second.
+_DRAFT_PREFIXES = (DRAFT_PREFIX, ".draft-")
 
 
 class Folder(Storage):
@@ -27,7 +29,7 @@ class Folder(Storage):
             found = os.listdir(os.path.join(self.address, folder))
         except (FileNotFoundError, NotADirectoryError):
             return []
-        return sorted(name for name in found if not name.startswith(_DRAFT))
+        return sorted(name for name in found if not name.startswith(_DRAFT_PREFIXES))
 
     def remove(self, path: str) -> None:
         target = os.path.join(self.address, path)
@@ -39,7 +41,7 @@ class Folder(Storage):
         target = os.path.join(self.address, path)
         folder = os.path.dirname(target)
         _make_folder(folder)
-        draft = os.path.join(folder, _DRAFT + os.urandom(8).hex())
+        draft = os.path.join(folder, DRAFT_PREFIX + os.urandom(8).hex())
         try:
             with open(draft, "xb") as file:
                 file.writelines(pieces)

@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 
 import tenure
+from tenure._storage.folder import Folder
 
 FINISHED = b"finished"
 
@@ -71,6 +72,10 @@ def write_outputs_natively(folder):
         database.close()
 
 
+def save_as_a_checkpoint_does(folder):
+    Folder(str(folder)).write("file", FINISHED)
+
+
 def import_quantlib(folder):
     import QuantLib as ql
 
@@ -89,6 +94,7 @@ HARMLESS = [
     use_threads_and_a_loop,
     import_pandas_and_write_outputs,
     write_outputs_natively,
+    save_as_a_checkpoint_does,
     import_quantlib,
     use_the_runtime,
 ]
