@@ -38,7 +38,7 @@ workers, which uses no retry. The cost of that round trip was not measured.
 With ticks and pings in every order, one task under a stall had passed 1.4 million states at depth 17. Delivering those at once, in the new scenarios only, leaves 5,969.
 
 **It found an overlap** after 10.6 million states of `--faults stall childs-file`. A node woke, answered a sweep before its killed worker had exited, and then granted that worker's child a lease.
-The core now revokes such leases at once. That search has not been run to its end since, and nor has `make model-check`. The model has one outage at a time, and did not show a later bug that needs two.
+The core now revokes such leases at once. That search has since ended with no broken property, after 27.9 million states and [one correction of a property](orphans.md#tests-that-were-replaced). The rest of `make model-check` has not been run. The model has one outage at a time, and did not show a later bug that needs two.
 
 ## A load that its owner has not confirmed (K13, R24)
 

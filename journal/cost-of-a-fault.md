@@ -30,3 +30,11 @@ A value that the program holds gets a [replica](replicas.md) once the tasks befo
 At a verdict, the owner rebuilds at once whatever its pending tasks will read. It now does the same after 3.5 s of silence, or when the node's port refuses a call. Until now only a result that
 somebody was already reading was rebuilt then. A shorter wait than 3.5 s was not tried: a job with other work loses nothing by it, and [K50](bugs/K50-repeat-after-a-stall.md) shows what it protects.
 A stall of between 3.5 and 6 s now repeats more finished tasks than before.
+
+## A silent machine with several nodes
+
+[Between real machines](features-on-machines.md), a task that only computes sometimes took over 2 s to run again. A node waits up to three times as long when four or more peers are late together,
+in case it is itself the slow one, and one machine's nodes were enough for that. It no longer does if all the late peers share one other machine, and some other peer is on time.
+
+With three network namespaces of four nodes each, and one of them stopped, the slowest call of 0.3 s took 2.42, 2.52 and 2.53 s before, and 1.71, 1.79 and 1.81 s after.
+That was not repeated on real machines. Two machines that fall silent together still get the longer wait.

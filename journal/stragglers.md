@@ -43,7 +43,7 @@ Options without a figure were rejected by reasoning.
 
 ## What it costs
 
-- A task with `backup=True` that starts a process or writes a file directly no longer has a working backup, and waits for the lease after a silence. That includes a save of checkpoints to a folder.
+- A task with `backup=True` that starts a process or writes a file directly no longer has a working backup, and waits for the lease after a silence. A save of checkpoints can run confined, unless it must make a new folder.
 - A beaten attempt that hangs keeps its CPU for 25 s, and delays the end of its job by about 10 s. It used to be killed at once.
 - A beaten attempt that needs longer than that is still killed, and its file is then as a crash would leave it. That matters only to a task that skips a file because it is there.
 - A backup needs a new worker. A task on default options that runs for a minute sends its submitter about eleven more messages.
@@ -61,3 +61,4 @@ Options without a figure were rejected by reasoning.
 | Simulator: `by_default_nothing_runs_twice_for_a_slow_cpu_…` | No repeat on default options. | The same assertions with `backup=False`. Three new cases bound the default's time, and require its repeats to be confined. |
 | The oracle | `OneAttemptAtATime` exempted `backup=True`. | It exempts no task. `LostRace` and a backup on the owner's node now cover default options too. |
 | The planted bug of a loser that takes its results with it | The kill at the end of a race. | Also the later kill of the beaten attempt. |
+| `test_a_repeat_that_polls_under_a_lock_…` | An expected failure. It waited until the second attempt had its lock, which under leases is only after the first has been killed, so it could never pass. | It waits until the second attempt is about to take the lock, and must pass within the same 40 s. |
