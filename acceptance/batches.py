@@ -84,16 +84,31 @@ def memory(cpus: int, scale: float) -> bool:
     batches = [price.map(trades, shift=it / 100) for it in range(100)]
     totals = tenure.get([it.reduce(operator.add) for it in batches])
     summed_s, summed_gb = time.perf_counter() - began, peak_gb()
-    assert np.allclose(totals, [sum(it.values()) for it in batches])
+    most_gb = summed_gb
+    for batch, total in zip(batches, totals, strict=True):
+        assert np.isclose(sum(batch.values()), total)
+        most_gb = max(most_gb, resident_gb())
     print(
         f"memory: summed in {summed_s:.1f} s with {summed_gb:.2f} GB in the driver, and all read by "
-        f"{time.perf_counter() - began:.1f} s with {peak_gb():.2f} GB, its store included"
+        f"{time.perf_counter() - began:.1f} s with {most_gb:.2f} GB, its store included "
+        f"({peak_gb():.2f} if each of its mappings counts)"
     )
-    return peak_gb() <= 2
+    return most_gb <= 2
 
 
 def peak_gb() -> float:
     return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024 / 1e9
+
+
+def resident_gb() -> float:
+    """The kernel's own figure counts a page of the store once for each mapping that has touched it."""
+    total_kb, is_store = 0, False
+    for line in Path("/proc/self/smaps").read_text().splitlines():
+        if not (field := line.split()[0]).endswith(":"):
+            is_store = "tenure-store" in line
+        elif field == ("Pss:" if is_store else "Rss:"):
+            total_kb += int(line.split()[1])
+    return total_kb * 1024 / 1e9
 
 
 def pause(seconds: float, model: object = None) -> float:
