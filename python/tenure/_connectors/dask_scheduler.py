@@ -20,9 +20,9 @@ from dask.utils import key_split
 
 from tenure._api import results, session
 from tenure._api.options import TaskOptions
-from tenure._api.remote import RemoteFunction, remote
+from tenure._api.remote import remote
 from tenure._connectors import dask_operations, executor, pool_worker
-from tenure._connectors.pool import Pool, as_raised
+from tenure._connectors.pool import Pool, Variants, as_raised, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._native import Completions, ObjectRef
 from tenure._values.writable import guarded, loader, writable
@@ -58,7 +58,7 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     receipts: set[_Receipt] = set()
     check_finished = functools.partial(_check_finished, unfinished, receipts)
     try:
-        outputs = _submit(nodes, wanted, task, pool, unfinished, check_finished)
+        outputs = _submit(nodes, wanted, variants_of(task), pool, unfinished, check_finished)
         check_finished(None)
         values = writable(results.get(list(outputs.values())))
         if receipts == {(None, False)}:
@@ -114,7 +114,7 @@ _task = remote(num_returns=2)(_run)
 def _submit(
     nodes: _Graph,
     wanted: set[Hashable],
-    task: RemoteFunction[Any],
+    tasks: Variants,
     pool: Pool,
     unfinished: Completions,
     check_finished: Callable[[float], None],
@@ -135,7 +135,7 @@ def _submit(
         else:
             reducer = dask_operations.Reducer()
             handles[key], receipt = pool.pack(node, reducer).submit(
-                task.options(name=key_split(key)), reducer.seed, inputs, *(handles[read] for read in inputs)
+                tasks, key_split(key), reducer.seed, inputs, *(handles[read] for read in inputs)
             )
             unfinished.add(receipt)
         for read in inputs:

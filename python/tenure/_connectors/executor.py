@@ -27,7 +27,7 @@ from tenure._api.options import TaskOptions
 from tenure._api.remote import remote
 from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Call, Pool, as_raised, count_cpus
+from tenure._connectors.pool import Call, Pool, as_raised, count_cpus, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._native import ObjectRef, pickle_built_in
 from tenure._values import task_errors
@@ -86,7 +86,7 @@ class Executor(concurrent.futures.Executor):
         self._only_worker = only_worker.Record() if max_workers == 1 else None
         if max_workers == 1:  # A backup attempt would run in another worker.
             self._task = self._task.options(backup=False)
-        self._name = options.get("name")
+        self._tasks, self._name = variants_of(self._task), options.get("name")
         self._client = session.client()
         self._max_workers = max_workers or 2 * max(count_cpus(), os.cpu_count() or 1)
         self._pool = Pool("fork of one" if max_workers == 1 else "fork", initializer, initargs, is_fork=True)
@@ -227,7 +227,8 @@ class Executor(concurrent.futures.Executor):
 
     def _wake(self) -> None:
         """Both threads last until there is no work, so that none need be started while the program exits."""
-        self._events.put(None)
+        if len(self._running) < self._max_workers:  # Otherwise the end of a call will wake the thread.
+            self._events.put(None)
         with self._lock:
             if not self._has_work():
                 return
@@ -276,10 +277,10 @@ class Executor(concurrent.futures.Executor):
         if self._broken is not None:
             raise BrokenProcessPool(self._broken)
         self._check_session()
-        task, turn, home = self._task.options(name=name), None, None
+        turn = home = None
         if (only := self._only_worker) is not None:
-            turn, home = only.next_turn(may_repeat=bool(task._options.retry_exceptions)), only.node
-        handle = call.submit(task, turn, home=home)
+            turn, home = only.next_turn(may_repeat=bool(self._task._options.retry_exceptions)), only.node
+        handle = call.submit(self._tasks, name, turn, home=home)
         events = self._events
         # The call's workers must not end before it has.
         handle.future().add_done_callback(lambda outcome, _=call.workers: events.put((future, outcome)))

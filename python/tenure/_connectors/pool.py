@@ -274,6 +274,20 @@ class _GroupedOptions(Options):
         return hash((*self, self.group, self.home))
 
 
+Variants = Callable[[str, tuple[int, bool], int | None], RemoteFunction[Any]]
+"""Gives a pool's task with a name, for a group of workers, and perhaps for one node."""
+
+
+def variants_of(task: RemoteFunction[Any]) -> Variants:
+    @functools.lru_cache
+    def variant(name: str, group: tuple[int, bool], home: int | None) -> RemoteFunction[Any]:
+        options = _GroupedOptions(*task._options.updated({"name": name}))
+        options.group, options.home = group, home
+        return RemoteFunction(task._function, options)
+
+    return variant
+
+
 class Call:
     """A packed call, with the script's state as it was then."""
 
@@ -297,7 +311,7 @@ class Call:
                 return
         self._packed = backlog.Queued(packed)
 
-    def submit(self, task: RemoteFunction[Any], *args: object, home: int | None = None) -> Any:
+    def submit(self, tasks: Variants, name: str, *args: object, home: int | None = None) -> Any:
         """The task is given the arguments of `running`, and `args`.
 
         A handle among those also arrives as a function that loads its value. That may import modules, which
@@ -305,10 +319,8 @@ class Call:
         """
         if isinstance(self._packed, backlog.Queued):
             self._packed = self._packed.load()  # That frees its chunks.
-        options = _GroupedOptions(*task._options)
-        options.group, options.home = self.workers.group, home
         packed = self._packed.plainest() if isinstance(self._packed, Deferred) else self._packed
-        return RemoteFunction(task._function, options).remote(self._start, self._state, packed, *args)
+        return tasks(name, self.workers.group, home).remote(self._start, self._state, packed, *args)
 
 
 _cpus: dict[str, int] = {}
