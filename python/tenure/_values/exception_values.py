@@ -6,6 +6,7 @@ message a second time.
 
 import contextlib
 import copyreg
+import functools
 import pickle
 from collections.abc import Callable
 from types import FunctionType, MemberDescriptorType
@@ -68,8 +69,15 @@ def blank(kind: type[BaseException], members: tuple[object, ...]) -> Any:
 
 
 def _slots_of(kind: type) -> dict[str, Any]:
+    return _find_slots(kind) if kind.__flags__ & _HEAP_TYPE else _slots_of_static_class(kind)
+
+
+def _find_slots(kind: type) -> dict[str, Any]:
     slots = ((name, it) for base in reversed(kind.__mro__) for name, it in vars(base).items())
     return {name: it for name, it in slots if type(it) is MemberDescriptorType and it not in _NOT_CARRIED}
+
+
+_slots_of_static_class: Callable[[type], dict[str, Any]] = functools.cache(_find_slots)
 
 
 def fields_of(error: BaseException) -> Fields:

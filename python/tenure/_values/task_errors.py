@@ -25,6 +25,7 @@ from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickl
 from tenure._values import classes, exception_values
 from tenure._values.exception_values import ARGS, blank, fields_of, members_of
 from tenure._values.pickling import ValuePickler
+from tenure._values.reach import ATOMS
 from tenure.exceptions import TaskError
 
 ATTACHED = "_tenure_report"
@@ -50,6 +51,9 @@ _OF_A_TASK_ERROR = {
     *("cause", "function_name", "traceback_str"),
     *("_tenure_given", "_tenure_message", "_tenure_origin"),
 }
+
+_WITH_ANY_ARGUMENTS = {AssertionError, Exception, IndexError, KeyError, RuntimeError, TypeError, ValueError}
+_WITH_ANY_ARGUMENTS |= {FloatingPointError, NotImplementedError, OverflowError, ZeroDivisionError}
 
 _task_error_classes: WeakValueDictionary[type[BaseException], type[TaskError]] = WeakValueDictionary()
 
@@ -87,14 +91,18 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
     bare = _Assembled(kind, (), ((message,), {}, {}))
     handles: dict[ObjectRef[Any], int] = {}
     whole_error, left_out = _pickle_whole(error, handles), list[str]()
-    parts = None
+    # Every reader can load such an exception with only numbers and strings, so it needs no fallback.
+    is_plain = kind in _WITH_ANY_ARGUMENTS and ATOMS.issuperset(
+        map(type, (*error.args, *vars(error).values()))
+    )
+    parts, needs_more = None, whole_error is None or not is_plain
     with contextlib.suppress(Exception):  # Its groups may be nested too deeply.
-        parts = _pickle(_parts_that_travel(error, left_out), handles)
+        parts = _pickle(_parts_that_travel(error, left_out), handles) if needs_more else None
     if left_out and whole_error is None:
         text += (
             f"\nThese parts of the exception could not be pickled, and are left out: {', '.join(left_out)}."
         )
-    pickles = [it for it in (whole_error, parts, _pickle(bare, handles)) if it is not None]
+    pickles = [*filter(None, (whole_error, parts, _pickle(bare, handles) if needs_more else None))]
     report = _Report(os.getpid(), text, frames, pickles, list(handles), is_disrupted())
     headline = (
         " ".join(f"{kind.__name__}: {without_arguments(message)}".split()).encode(errors="replace") + b"\n"
@@ -181,7 +189,7 @@ def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | Non
 
 
 class _PicklerOfKnownClasses(ValuePickler):
-    """A class brings its methods' globals along, and in a worker one of those may be a connection."""
+    """A class brings its methods' globals along, and in a worker such an exception may be a connection."""
 
     def reducer_override(self, obj: Any) -> Any:
         reduced = classes.reduce_to_id(obj) if issubclass(type(obj), type) else NotImplemented
