@@ -28,7 +28,7 @@ from tenure._values import classes, outlines, packed_classes, private_memory, qu
 from tenure._values.pickling import Pickled, ValuePickler, dump_value
 
 purpose = ContextVar[anchors.Globals | Callable[[Any], None] | None]("purpose", default=None)
-"""For a call, what its function brings. For a driver's `put`, what to tell of each function and class."""
+"""For a call, what its function brings. For a driver's `put`, what to tell of code and of a handle."""
 
 
 # The caller's side
@@ -112,6 +112,8 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     """
     by_definition: dict[Any, list[object]] = {}
     pickled = outlines.dump(value, functools.partial(_first_pickler, by_definition, undated is None))
+    if pickled[2] and callable(note := purpose.get()):
+        note(pickled[2][0])
     if undated is not None:
         undated += by_definition
     if not any(by_definition.values()):

@@ -81,7 +81,7 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
         arguments.purpose.reset(token)
     if by_identity:
         keys.note_put(handle, value, by_identity)
-    records = records_in([value]) if by_handle else frozenset()
+    records = records_in([value]) if by_handle and (None, []) in noted else frozenset()
     if any(found for _, found in noted):
         records |= {_record(value, noted)}
     if records:
@@ -92,7 +92,9 @@ def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]
 def _note(noted: _Noted, by_identity: set[type], definition: Any) -> None:
     if _is_class(definition) and keys.is_found_only_by_identity(definition):
         by_identity.add(definition)
-    if type(definition) is FunctionType:
+    if type(definition) is ObjectRef:  # Only then is the value searched for handles.
+        noted.append((None, []))
+    elif type(definition) is FunctionType:
         namespace, code = definition.__globals__, definition.__code__
         # A function that came with a result has a copy of some globals, which is no module's namespace.
         if namespace is script_globals() or (

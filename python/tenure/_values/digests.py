@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._values import canonical, derived, outlines, packed_classes, trust
+from tenure._values import canonical, derived, outlines, packed_classes, reach, trust
 from tenure._values import classes as _classes
 from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 
@@ -201,7 +201,7 @@ class _CanonicalPickler(_ResultPickler):
         if _is_array(obj) and not canonical.has_padding(obj.dtype):
             return self._reduce_in_c_order(obj)
         form = canonical.form_for(type(obj))(obj)  # type: ignore[misc]
-        if getattr(derived.base_of(type(obj)), "__module__", None) == "numpy":
+        if reach.is_jobs(type(obj)) and getattr(derived.base_of(type(obj)), "__module__", None) == "numpy":
             form = form, {name: it for name, it in derived.attributes_of(obj).items() if self.can_travel(it)}
         # As a state rather than as arguments, so that it may refer back to the object.
         return type(obj), (), form

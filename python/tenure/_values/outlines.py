@@ -80,7 +80,7 @@ def _are_only_code(leaves: list[Any], packs: dict[type, packed_classes.Pack]) ->
 def _layout_of(pickler: ValuePickler, known: dict[type, object], instance: object) -> object:
     """`dict` if its `__dict__` is all that it has, `tuple` for a named tuple, its slots' names, or `None`."""
     if (kind := type(instance)) not in known:
-        known[kind] = _layout_by_trial(instance) if _has_no_hooks(kind) and pickler.is_usual(kind) else None
+        known[kind] = _layout_by_trial(instance) if pickler.is_usual(kind) and _has_no_hooks(kind) else None
     return known[kind]
 
 

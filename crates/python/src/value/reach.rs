@@ -67,7 +67,7 @@ pub fn is_smaller_than(value: &Bound<'_, PyAny>, count: usize) -> bool {
 }
 
 #[inline]
-fn is_atom(value: &Bound<'_, PyAny>) -> bool {
+pub(super) fn is_atom(value: &Bound<'_, PyAny>) -> bool {
     value.is_exact_instance_of::<PyFloat>()
         || value.is_exact_instance_of::<PyString>()
         || value.is_exact_instance_of::<PyInt>()

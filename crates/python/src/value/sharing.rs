@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyIterator, PyList, PyMemoryView, PyString, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyIterator, PyList, PyMemoryView, PyTuple};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Buffer;
 use super::heap::{each_part, reference_count};
+use super::reach::is_atom;
 
 /// A deeper value counts as shared, to spare the stack.
 const DEEPEST: usize = 100;
@@ -100,7 +101,6 @@ impl Sharing {
         has_private_parent: bool,
         depth: usize,
     ) -> PyResult<bool> {
-        self.visit_count += 1;
         let kind = self.kind(value)?;
         if kind == Kind::Constant {
             return Ok(true);
@@ -116,7 +116,10 @@ impl Sharing {
         }
         let count_before = self.visit_count;
         let mut parts = SmallVec::<[_; 16]>::new();
-        each_part(value, |part| parts.push(part.clone()));
+        each_part(value, |part| {
+            self.visit_count += 1;
+            parts.extend((!is_atom(part)).then(|| part.clone()));
+        });
         for part in parts {
             if !self.is_private(&part, is_alone, depth + 1)? {
                 return Ok(false);
@@ -129,10 +132,7 @@ impl Sharing {
     }
 
     fn kind(&mut self, value: &Bound<'_, PyAny>) -> PyResult<Kind> {
-        if value.is_exact_instance_of::<PyFloat>()
-            || value.is_exact_instance_of::<PyInt>()
-            || value.is_exact_instance_of::<PyString>()
-        {
+        if is_atom(value) {
             return Ok(Kind::Constant);
         }
         if let Some((kind, _)) = self.kinds.get(&value.get_type_ptr().addr()) {
