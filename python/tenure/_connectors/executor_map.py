@@ -7,6 +7,7 @@ task starts, and a task that overruns leaves its other calls to later ones. So s
 
 import functools
 import itertools
+import operator
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -19,6 +20,7 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure
 from tenure._connectors import pool_worker
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, as_raised
+from tenure._values.writable import loader
 
 if TYPE_CHECKING:
     from tenure._connectors.executor import Executor
@@ -118,16 +120,18 @@ class Map:
                 entry[0].cancel()
 
     def _pack(self, block: Sequence[tuple[Any, ...]]) -> Call:
-        """A row stays a tuple if nothing in it can change. Any other arrives as a loader of its call."""
-        function, rows = self._function, list[Any]()
-        if len(block) == 1:
-            return self.executor._pack(functools.partial(_run_calls, function, False, block))
-        for row in block:
-            is_constant = _ATOMS.issuperset(map(type, row))
-            rows.append(row if is_constant else Apart(functools.partial(function, *row)))
-        is_copied = _has_own_state(function)
-        sent = Apart(function) if is_copied else function
-        return self.executor._pack(functools.partial(_run_calls, sent, is_copied, rows))
+        """What a call can change is pickled apart. A function with state may share objects with its row."""
+        function: Any = self._function
+        rows: Any = list(block)
+        if len(rows) > 1:
+            are_constant = _ATOMS.issuperset(map(type, itertools.chain.from_iterable(rows)))
+            if not _has_own_state(function):
+                rows = rows if are_constant else Apart(rows)
+            elif are_constant:
+                function = Apart([function])
+            else:
+                function, rows = operator.call, Apart([(function, *row) for row in rows])
+        return self.executor._pack(functools.partial(_run_calls, function, rows))
 
 
 class _Calls(CallFuture[list[Any]]):
@@ -169,15 +173,11 @@ def _has_own_state(function: Any) -> bool:
     return "<" in function.__qualname__ and any(parts)
 
 
-def _run_calls(
-    function: Any, is_copied: bool, rows: Sequence[Any], start: int, stop: int
-) -> tuple[list[Any], float]:
+def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tuple[list[Any], float]:
     def call(row: Any) -> object:
         with pool_worker.carrying_exit():
-            if type(row) is not tuple:
-                value = row()()
-            else:
-                value = (_load_again(function) if is_copied else function)(*row)
+            own = _load_again(loader(function[0])) if type(function) is list else function
+            value = own(*row if type(row) is tuple else loader(row)())
         if type(value) in _ATOMS:
             return value
         packed = pool_worker.pack_result(value)
@@ -201,7 +201,7 @@ def _run_calls(
     return values, time.perf_counter() - began
 
 
-def _load_again(deferred: functools.partial[Any]) -> Any:
+def _load_again(deferred: Any) -> Any:
     """Loading empties the list of buffers that it is given."""
     data, buffers, handles = deferred.args
     return deferred.func(data, list(buffers), handles)

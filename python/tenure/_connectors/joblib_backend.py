@@ -21,6 +21,7 @@ from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
 from tenure._native import ObjectRef
 from tenure._values.shared_memory import read_only, writes_to_shared_memory
+from tenure._values.writable import loader
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
@@ -62,8 +63,8 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
     return get(array).copy(order="K")
 
 
-def _load_and_call(load: Callable[[], Any]) -> object:
-    function, args, kwargs = load()
+def _load_and_call(apart: list[Any]) -> object:
+    function, args, kwargs = loader(apart[0])()
     return function(*args, **kwargs)
 
 
@@ -82,7 +83,7 @@ class _Batches(Executor):
             return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
         except _SharedInBatchError:
             batch = copy.copy(batch)
-            batch.items = [(_load_and_call, (Apart(item),), {}) for item in batch.items]
+            batch.items = [(_load_and_call, (Apart([item]),), {}) for item in batch.items]
         return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
 
     def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:

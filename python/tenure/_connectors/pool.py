@@ -35,7 +35,7 @@ from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
 from tenure._state import surroundings
-from tenure._values import script_reducers, task_errors
+from tenure._values import pickling, script_reducers, task_errors
 from tenure._values.writable import CallPickler, Deferred, Reducer
 from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError, StateError
 
@@ -48,9 +48,9 @@ _start_numbers = itertools.count()
 
 
 class Apart(NamedTuple):
-    """A part of a call that shares no object with the rest. It arrives as a function that loads it."""
+    """Parts of a call that share no object with each other or the rest. Each arrives as for `loader`."""
 
-    value: object
+    values: list[Any]
 
 
 class Workers:
@@ -174,7 +174,9 @@ class Pool:
 
         def reduce(obj: Any) -> Any:
             if type(obj) is Apart:
-                return Deferred(obj.value, pickler).__reduce__()
+                return list, (
+                    [Deferred.of_parts(it).plainest() for it in pickling.dump_each(obj.values, pickler)],
+                )
             return reducer and reducer(obj)
 
         script, mentions = self._script, Mentions({}, [], [], set(), [])

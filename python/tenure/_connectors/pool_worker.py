@@ -69,6 +69,7 @@ _kept: list[object] = []
 _as_started: object = None
 """`_settings` before the first task of a graph, in a worker that a later graph may be given."""
 
+_skeletons: dict[type, object] = {}
 _unpickled = functools.lru_cache(maxsize=4)(pickle.loads)
 
 
@@ -229,8 +230,11 @@ class _ResultPickler(WritablePickler):
     """Sends the script's classes back without their attributes. An initializer may have put a lock there."""
 
     def reducer_override(self, obj: Any) -> Any:
-        reduced = super().reducer_override(obj)
-        return reduced[:2] if isinstance(obj, type) and classes.is_kept(obj) else reduced
+        if not isinstance(obj, type) or not classes.is_kept(obj):
+            return super().reducer_override(obj)
+        if obj not in _skeletons:
+            _skeletons[obj] = super().reducer_override(obj)[:2]
+        return _skeletons[obj]
 
 
 class _BatchPickler(_ResultPickler, GuardingPickler):

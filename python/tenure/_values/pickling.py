@@ -14,7 +14,7 @@ import os
 import pickle
 import random
 import sys
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, ClassVar, ParamSpec, TypeVar
 from weakref import WeakKeyDictionary
@@ -23,7 +23,7 @@ import cloudpickle
 
 from tenure._code import local, sender
 from tenure._interpreter import lazy_annotations, main_module
-from tenure._native import ObjectRef, handle_at, resume_collecting
+from tenure._native import ObjectRef, handle_at, pickle_built_in, resume_collecting
 from tenure._state import references
 from tenure._state.surroundings import torch_generator
 from tenure._values import (
@@ -324,6 +324,11 @@ class Writing:
         self.file, self._buffers = io.BytesIO(), list[pickle.PickleBuffer]()
         self.pickler = make(self.file, protocol=5, buffer_callback=self._buffers.append)
 
+    def start_again(self) -> None:
+        self.pickler.forget_objects()
+        self._buffers.clear()
+        self.file.truncate(self.file.seek(0))
+
     def finish(self, data: bytes, handles: list[ObjectRef[Any]]) -> Pickled:
         if self._buffers and self.pickler.wants_private_memory:
             data += private_memory.MARK
@@ -334,6 +339,18 @@ class Writing:
 def dump_value(value: object, pickler: MakePickler = ValuePickler) -> Pickled:
     handles = dump((writing := Writing(pickler)).pickler, value)
     return writing.finish(writing.file.getvalue(), handles)
+
+
+def dump_each(values: Iterable[object], pickler: MakePickler) -> Iterator[Pickled]:
+    """As `dump_value` for each, but with one pickler."""
+    writing = Writing(pickler)
+    for value in values:
+        if (data := pickle_built_in(value)) is not None:
+            yield data, [], []
+            continue
+        handles = dump(writing.pickler, value)
+        yield writing.finish(writing.file.getvalue(), handles)
+        writing.start_again()
 
 
 def note_value() -> None:

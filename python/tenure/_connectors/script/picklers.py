@@ -89,7 +89,7 @@ class _HolderPickler(CallPickler):
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _goes_by_name(obj):
             return classes.member_of, (type(obj), obj._name_)
-        if isinstance(obj, DEFINITIONS) and is_by_value(obj):
+        if isinstance(obj, DEFINITIONS) and (id(obj) in self.mentions or is_by_value(obj)):
             return self._refer_to(obj)
         return super().reducer_override(obj)
 
@@ -127,6 +127,10 @@ class ArgumentPickler(_HolderPickler):
         self._is_by_identity = dict[type, bool]()
 
     def reducer_override(self, obj: Any) -> Any:
+        if obj is worker.find_holder or obj is functools.partial:  # Every call has these two.
+            return NotImplemented
+        if id(obj) in self.mentions and isinstance(obj, DEFINITIONS):
+            return self._refer_to(obj)
         if (kind := type(obj)) not in self._is_by_identity:
             self._is_by_identity[kind] = keys.is_found_only_by_identity(kind)
         if self._is_by_identity[kind]:
