@@ -59,7 +59,8 @@ The pickler's search for special cases took 0.58 s of the 1.2 s that a profiled 
 ## Memory
 
 Equal pieces of items are stored once, by checksum. Part sizes are powers of two so that the pieces recur. A million tuples in 100 scenarios were summed with 0.49 GB in the driver.
-Reading all 100 million values raised its peak resident size to 2.31 GB. Those are cached copies in its store, which is bounded and evicts them.
+Reading all 100 million values raised its peak resident size to 2.31 GB. That figure counts each cached copy in its store twice, for the mapping that wrote it and the one that read it.
+With each page counted once it is 1.38 GB, and the benchmark now prints both. The runtime was not changed for this.
 
 ## `Executor.map`
 
@@ -73,7 +74,7 @@ It cannot be `f.map`, since its calls need the pool's workers, initializer and l
 | 4,000 calls of 1 ms | 1.29 s | 1.22 s |
 | 100,000 empty calls, `chunksize=1000` | 0.099 s | 0.051 s |
 
-A generator's items are not grouped, since it may wait for earlier calls or change what it has yielded. joblib still chooses the sizes of its own batches.
+A generator's items are not grouped, since it may wait for earlier calls or change what it has yielded.
 
 ## Tests that changed
 

@@ -48,6 +48,9 @@ The ranges are those of two or three runs of `breadth.py`.
 | | `Executor.map` with `chunksize=1000`, a chunk (the standard pool: 557 to 938) | 1,485 to 1,858 µs | 657 to 765 |
 | | `Executor.map` of 1 ms sleeps (the standard pool: 1.46 to 1.51) | 1.66 to 1.73 ms | 1.23 to 1.25 |
 | Those, and the pace | joblib, 10,000 calls | 151 ms | 77 |
+| One pickler for a block's calls | `Executor.map`, the driver's CPU for a dict and a dataclass (the standard pool: 60 to 100) | 450, 1,070 µs | 10, 140 |
 | Workers kept | Dask: 11 tasks, an array, a groupby | 267, 987, 1,610 ms | 17, 75, 50 |
+
+`Executor.submit` is now about as quick as at c2763174, and still takes two to three times as long as the standard pool's. Its profile is flat, over three threads of the driver.
 
 No test was removed.
