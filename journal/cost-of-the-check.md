@@ -51,10 +51,10 @@ Without the kernel's list it took 2.6 times, before the scan was sorted.
 
 ## What is left
 
-- Beside large state the check takes 4 to 5 µs, and not 1 to 2. About half is `getrusage`, which goes over every thread. Beside 300 classes it took 10 to 16 µs before the scan's loop was tightened, since classes lie in `malloc`'s pages.
+- Beside large state the check takes 4 to 5 µs, and not 1 to 2. About half is `getrusage`, which goes over every thread. Classes lie in `malloc`'s pages, and are read at each call: beside 300 the check takes 4.8 µs.
 - The first call beside a large package is still slower than Ray's: 0.75 s against 0.23 for 100,000 objects, 0.41 against 0.33 for 80 MB, and 1.0 against 0.16 for 100 modules before the last two changes to imports.
   Ray imports the package twice. Tenure also reads it twice, at about 3 µs an object, much of it faults on new memory, and 70 µs a function, which is still read in Python.
-- QuantLib's settings, a logger among the script's globals, and a library's other objects are read in Python at each call. An `Executor` makes the full checks, though with the kernel's list.
+- QuantLib's settings, a `ContextVar`, a `threading.local` and any library's object without a footprint are read in Python at each call, for 10 to 30 µs each. Random generators took 100 to 260 µs before they had one. An `Executor` makes the full checks, though with the kernel's list.
 - The Python package did not shrink. The encoder and the graph's tables moved to Rust, and the lists of signs took their place.
 
 ## Tests

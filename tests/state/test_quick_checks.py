@@ -3,6 +3,7 @@
 import pytest
 
 from tenure import _native
+from tenure._state.digests import footprints
 
 pytestmark = pytest.mark.by_version
 
@@ -233,3 +234,36 @@ def test_a_worker_that_has_run_many_like_tasks_still_compares_a_late_import_and_
             else:
                 raise AssertionError(what)
         """).succeed()
+
+
+NATIVE_STATES = {
+    **{
+        name: (
+            f"np.random.Generator(np.random.{name}(1))",
+            "it.random(); it.integers(9, dtype='u4'); it.spawn(1)",
+        )
+        for name in ("MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64")
+    },
+    "RandomState": ("np.random.RandomState(1)", "it.normal(); it.normal(); it.seed(2)"),
+    "Random": ("random.Random(1)", "it.gauss(); it.gauss(); it.seed(2)"),
+    "count": ("itertools.count(0.5)", "next(it), next(it), next(it); next(it)"),
+    "Context": ("decimal.Context()", "it.prec = 5; it.traps[decimal.Inexact] = True"),
+    "a series of dates": (
+        "pandas.Series(1.0, pandas.date_range('2030', periods=5, freq='B'))",
+        "it.iloc[2] = 2; it.name = 'pv'; it.index.freq = None",
+    ),
+}
+
+
+@pytest.mark.parametrize(("source", "changes"), NATIVE_STATES.values(), ids=NATIVE_STATES)
+def test_a_footprint_shows_each_change_to(source, changes):
+    names = {
+        it: pytest.importorskip(it) for it in ("decimal", "itertools", "pandas", "random") if it in source
+    }
+    names["np"] = pytest.importorskip("numpy")
+    names["it"] = eval(source, names)
+    for change in changes.split("; "):
+        assert footprints.add(parts := _native.Parts(()), 0, names["it"])
+        assert not parts.have_changed() and not parts.have_changed()
+        exec(change, names)
+        assert parts.have_changed(), change

@@ -1,4 +1,4 @@
-"""The objects and the memory that an array or a frame consists of, so that `Parts` can watch it natively.
+"""The objects and the memory of an array, a frame or the like, so that `Parts` can watch it natively.
 
 **If its footprint is unchanged, so is the value.** A value with any part that is not known here has none.
 """
@@ -11,7 +11,7 @@ import weakref
 from typing import Any
 
 from tenure._native import Parts
-from tenure._state.digests.layouts import package_of
+from tenure._state.digests.layouts import name_of_class, package_of
 from tenure._state.digests.scope import module_of, peek
 from tenure._values import reach
 
@@ -20,18 +20,30 @@ _CACHES = {"_cache", "_item_cache", "_cacher", "_is_copy", "_id", "_references"}
 """The attributes of pandas that are no part of a value."""
 _ARROW_TEXTS = "string", "large_string"
 """Any other column of Arrow may lie in the memory of a writable array."""
+_OF_NUMPY_RANDOM = {
+    *("_generator.Generator", "mtrand.RandomState", "bit_generator.SeedSequence"),
+    *("_mt19937.MT19937", "_pcg64.PCG64", "_pcg64.PCG64DXSM", "_philox.Philox", "_sfc64.SFC64"),
+}
+_WITH_OWN_FIELDS = {"decimal.Context", "itertools.count", "random.Random"}
+"""The native classes whose state is in their own fields, and in the objects that those refer to."""
+_WITH_OWN_FIELDS |= {f"numpy.random.{it}" for it in _OF_NUMPY_RANDOM}
+_LOGGERS = {"logging.Logger", "logging.RootLogger"}
+"""They are pickled by their names."""
+_BOOKKEEPING = {"BlockValuesRefs", "PyCapsule", "RLock", "lock", "SignalDict", "cython_function_or_method"}
 
 
 def may_have_one(value: object) -> bool:
     kind = type(value)
-    return kind is getattr(sys.modules.get("numpy"), "ndarray", None) or package_of(kind) == "pandas"
+    if kind is getattr(sys.modules.get("numpy"), "ndarray", None) or package_of(kind) == "pandas":
+        return True
+    return (name := name_of_class(kind)) in _WITH_OWN_FIELDS or name in _LOGGERS
 
 
 def add(parts: Parts, tag: int, value: object) -> bool:
     """Returns whether the value has a footprint. If not, some of its parts may still have been added."""
     if not may_have_one(value):
         return False
-    array = sys.modules["numpy"].ndarray
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
     pending: list[Any] = [value]
     seen = set[int]()
     for it in pending:
@@ -44,10 +56,14 @@ def add(parts: Parts, tag: int, value: object) -> bool:
         elif kind is dict or kind is list or kind is tuple:
             parts.add(tag, it)
             pending += [*it, *it.values()] if kind is dict else it
-        elif package_of(kind) == "pandas":
+        elif may_have_one(it):
             own = vars(it) if kind.__dictoffset__ else {}
             parts.add(tag, it)
             parts.add(tag, own)
+            if name_of_class(kind) in _LOGGERS:
+                continue
+            if name_of_class(kind) in _WITH_OWN_FIELDS:
+                parts.add_fields(tag, it)
             pending += (part for name, part in own.copy().items() if name not in _CACHES)
             inline = set(map(id, own.copy().values()))
             cache = getattr(it, "_cache", None) if hasattr(kind, "_cache") else None
@@ -69,9 +85,7 @@ def _is_fixed(part: Any) -> bool:
     if module_of(kind) == "pyarrow.lib":
         is_column = peek(kind, "__name__") == "ChunkedArray"
         return is_column and str(part.type) in _ARROW_TEXTS
-    return peek(kind, "__name__") == "BlockValuesRefs" or (
-        module_of(kind) == "numpy.dtypes" and not part.names
-    )
+    return peek(kind, "__name__") in _BOOKKEEPING or (module_of(kind) == "numpy.dtypes" and not part.names)
 
 
 def _add_array(parts: Parts, tag: int, array: Any) -> bool:

@@ -60,6 +60,7 @@ _IMMUTABLE = {
     *("builtins.wrapper_descriptor", "builtins.getset_descriptor", "builtins.member_descriptor"),
     *("collections._tuplegetter", "_collections._tuplegetter", "decimal.Decimal", "re.Pattern"),
     *("types.GenericAlias", "types.UnionType", "dataclasses._MISSING_TYPE", "dataclasses._FIELD_BASE"),
+    *("ipaddress", "collections.abc._CallableGenericAlias"),
     *("numpy.ufunc", "numpy._ArrayFunctionDispatcher"),
     *(
         "pandas.Interval",

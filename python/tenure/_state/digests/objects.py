@@ -16,6 +16,7 @@ from tenure._state.digests.caches import Cache
 from tenure._state.digests.contents import Content, Contents, hold_nothing
 from tenure._state.digests.definitions import Cached
 from tenure._state.digests.libraries import Memory
+from tenure._state.digests.scope import peek
 
 Node = int
 _Signature = tuple[int, frozenset[tuple[int, int]]]
@@ -84,6 +85,10 @@ class Objects:
             self.unreadable[node] = content.unreadable
         if content.is_volatile:
             self.volatile[node] = _signature_of(content)
+        # The graph keeps the target of a weak reference alive, and a native function has only its attributes.
+        is_settled = bool(content.children) and issubclass(type(obj), weakref.ref)
+        if is_settled or peek(type(obj), "__name__") == "cython_function_or_method":
+            self._with_footprints.add(node)
         return content
 
     def note_keys_and_caches(self, node: Node, obj: object) -> None:
