@@ -26,6 +26,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [cost-of-a-fault](cost-of-a-fault.md) | What one lost node costs the main job, and how that was cut. |
 | [seeds-and-exemptions](seeds-and-exemptions.md) | What nine failing seeds showed, and how four of the oracle's exemptions were tightened. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
+| [actors](actors.md) | An actor's life and its calls are tasks, and drivers keep the names. |
 | [batches](batches.md) | `f.map`: submit every part at the call, and let a long one split itself. |
 | [items-apart](items-apart.md) | Reference counts prove that an item of a batch is private, or it is copied. |
 | [quick-pickles](quick-pickles.md) | Native pickles of plain data, classes that are pickled once, and workers that outlast a Dask graph. |

@@ -300,8 +300,16 @@ def test_a_task_that_has_been_killed_three_times_is_left_to_finish(firm, trace):
     [
         f"tenure.get(tenure.remote(**{LICENCE})(lambda: [tenure.put(1), hold('research')][1]).remote())",
         holding("research", backup=False, **LICENCE),
+        f"""
+        @tenure.remote(max_restarts=-1, max_task_retries=-1, **{LICENCE})
+        class Model:
+            def run(self):
+                hold("research")
+
+        tenure.get(Model.remote().run.remote())
+        """,
     ],
-    ids=["owns a result", "may not be repeated"],
+    ids=["owns a result", "may not be repeated", "is an actor"],
 )
 def test_a_task_whose_death_would_cost_more_than_time_is_never_killed(firm, trace, source):
     firm.start(cpus=2, **LICENCE)

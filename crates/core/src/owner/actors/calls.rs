@@ -54,7 +54,9 @@ pub(super) fn on_found(state: &mut OwnerState, actor: ActorId, status: ActorStat
     // The owner may be later than this node to hear of a death.
     let is_stale =
         matches!(status, ActorStatus::Up(at) if at.epoch <= line.ended || cx.roster.is_dead(at.host));
-    state.actors.wake(actor).status = (!is_stale).then_some(status);
+    let line = state.actors.wake(actor);
+    line.has_started |= status != ActorStatus::Starting;
+    line.status = (!is_stale).then_some(status);
 }
 
 pub(super) fn on_run_ended(state: &mut OwnerState, call: TaskSeq, phase: Phase, cx: &mut Context) {
@@ -217,7 +219,7 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
     // A job waits for its own driver. If that does not return, the job ends.
     let is_worth_waiting = match line.status {
         _ if is_owner_silent => owner.node == job.driver() && line.address().is_none(),
-        None => line.failing.is_empty() && line.sent_to.is_none(),
+        None => !line.has_started,
         ref status => *status == Some(ActorStatus::Starting),
     };
     line.unavailable_for =

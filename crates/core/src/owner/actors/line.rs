@@ -30,6 +30,8 @@ pub(super) struct Line {
     pub failing: Vec<TaskSeq>,
     /// What the actor's owner last said, unless that is known to be out of date.
     pub status: Option<ActorStatus>,
+    /// The owner has said that the actor is past its first start.
+    pub has_started: bool,
     /// The latest epoch that its host has reported to be over.
     pub ended: AttemptId,
     /// The first attempt that the host has handed back since a call was last sent. All later ones are on their way back too.
@@ -53,6 +55,7 @@ impl Line {
             sent_to,
             failing,
             status,
+            has_started: false,
             ended,
             handed_back,
             ask_at,
