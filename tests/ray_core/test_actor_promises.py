@@ -5,17 +5,18 @@ import atexit
 import contextlib
 import os
 import signal
+import subprocess
 import time
 
 import numpy as np
 import pytest
-from cluster import MIB
+from cluster import MIB, program
 
 import tenure
 from support.actors import Log, await_death, await_restart, other_driver, start
 from support.ray_cases import LARGE, await_exit, is_running, run, until
 from support.tasks import get
-from tenure.exceptions import ActorDiedError, ActorError, TaskCancelledError
+from tenure.exceptions import ActorDiedError, ActorError, ActorUnavailableError, TaskCancelledError
 
 pytestmark = pytest.mark.usefixtures("two_nodes")
 
@@ -193,6 +194,27 @@ def test_a_flood_of_calls_keeps_its_order_through_crashes(tally, retries):
         assert ran == sorted(ran)
         assert answered[caller] <= set(ran)
         assert len(answered[caller]) == 6_000 if retries else len(ran) == len(set(ran))
+
+
+def test_a_call_with_one_retry_waits_for_a_slow_restart(cluster, gate):
+    actor = start(Log, max_restarts=1, resources={"licence": 1})
+    retried = actor.call.options(max_task_retries=1).remote(gate.enter, "again")
+    gate.await_arrivals()
+    cluster.nodes[0].kill()
+    for _ in range(2):  # The first may be sent, and fail at once. The second waits for as long as any does.
+        assert isinstance(outcome(actor.pid.remote()), ActorUnavailableError)
+    cluster.add_node(store_bytes=64 * MIB, resources={"licence": 1})
+    gate.open()
+    assert get(retried) == "again"
+
+
+def test_an_actor_that_is_dropped_is_not_listed_as_a_failed_task(cluster):
+    actor = start(Log, "kept")
+    get(actor.pid.remote())
+    await_exit(get(start(Log).pid.remote()))
+    listing = subprocess.check_output([program("tenure"), "tasks", "--address", cluster.address], text=True)
+    assert "Log(<as an actor>, 'kept')" in listing
+    assert "Failed: none" in listing
 
 
 def test_actors_and_their_names_need_no_head(cluster):

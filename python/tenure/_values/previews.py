@@ -19,7 +19,12 @@ _HARMLESS = {
     (kind.__module__, kind.__name__): kind
     for kind in (datetime.date, datetime.datetime, datetime.timedelta, datetime.timezone, decimal.Decimal)
 }
-_MADE_BY = {"_frombuffer": "ndarray", "_reconstruct": "ndarray", "handle_at": "handle"}
+_MADE_BY = {
+    "_frombuffer": "ndarray",
+    "_reconstruct": "ndarray",
+    "handle_at": "handle",
+    "ActorHandle": "actor",
+}
 
 
 class _StandIn(datetime.tzinfo):
@@ -69,6 +74,8 @@ class _Brief(reprlib.Repr):
             return x.__name__ if isinstance(x, type) else super().repr1(x, level)
         if type(x).__name__ in (*_MADE_BY.values(), "DataFrame", "Series"):
             return f"<{type(x).__name__}>"
+        if type(x).__name__ == "Harness" and x.given and getattr(x.given[0], "__name__", None) == "live":
+            return "<as an actor>"
         # An object with slots has a pair of dicts.
         states = x.state if type(x.state) is tuple else (x.state,)
         fields = [(f"{name}=", it) for state in states if type(state) is dict for name, it in state.items()]

@@ -235,9 +235,13 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
     if line.unavailable_for >= UNAVAILABLE_AFTER {
         // A retry is of use only if the owner is there to restart the actor.
         let may_retry = !is_owner_silent || owner.node == job.driver();
-        let gives_up =
+        let is_last_try =
             |&call: &TaskSeq| !may_retry || tasks.get(call).is_none_or(|it| rule::retries_left(it) == 0);
-        line.failing.extend(line.sent.iter().map(|&(_, call)| call).filter(gives_up));
+        line.failing.extend(line.sent.iter().map(|&(_, call)| call).filter(is_last_try));
+        // One that has been given its last retry has yet to use it.
+        let gives_up = |&call: &TaskSeq| {
+            !may_retry || tasks.get(call).is_none_or(|it| it.template.max_retries == Some(0))
+        };
         line.failing.extend(line.unsent.iter().copied().filter(gives_up));
         line.unsent.retain(|call| !gives_up(call));
     }

@@ -21,7 +21,7 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, Cause, Exit, Failure, Killing,
-    Message, NodeId, Outcome, OwnerId, Seq, Stop, TaskSeq, Time,
+    Message, NodeId, Outcome, OwnerId, Seq, Stop, TaskSeq, Template, Time,
 };
 
 /// An actor with no handles has this long to finish its constructor and to clean up. With a dead holder's verdict and slack,
@@ -165,6 +165,15 @@ fn end(state: &mut OwnerState, seq: TaskSeq, why: ActorEnd, services: &mut Servi
     let node = if let Phase::Placed(host, _) = run.phase { host } else { services.cx.me.node };
     let failure = failing::failure(state, seq, node, Cause::ActorDied(why));
     failing::stop(state, seq, failure, Stop::EvenIfRunning, services);
+}
+
+/// Every life ends in a failure, for its calls to report. These are not shown or counted as failed tasks.
+pub(in crate::owner) fn is_intended_end(template: &Template, failure: &Failure) -> bool {
+    template.role.is_actor()
+        && matches!(
+            failure.cause,
+            Cause::ActorDied(ActorEnd::Unreferenced | ActorEnd::Exited | ActorEnd::Killed)
+        )
 }
 
 pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {

@@ -370,6 +370,9 @@ pub(in crate::owner) fn stop(
     }
     exceptions::cover(state, seq, &failure, services);
     let (id, task) = (state.results.owner.task(seq), state.tasks.task(seq));
+    if crate::owner::actors::lives::is_intended_end(&task.template, &failure) {
+        return ending::end_run(state, seq, RunEnd::Succeeded, services);
+    }
     services.cx.note_task(id, Happening::Failed);
     services.cx.diagnostics.failures.note(services.cx.now, id, &task.template, &task.args, &failure);
     ending::end_run(state, seq, RunEnd::Failed(how), services);
