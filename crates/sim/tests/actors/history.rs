@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_core::{
-    ActorEnd, ActorId, ActorName, Blob, Cause, Failure, JobId, NodeId, OwnerId, ResultId, TaskId, Time,
+    ActorEnd, ActorId, ActorMessage, ActorName, AttemptId, Blob, CallEnd, Cause, Failure, JobId, Message,
+    NodeId, Outcome, OwnerId, ResultId, TaskId, Time,
 };
 
 const FAILS_WITHIN: Duration = Duration::from_secs(10);
@@ -19,7 +20,12 @@ pub struct History {
     pub unanswered: BTreeMap<TaskId, Time>,
     /// The drivers that the head has declared dead at some time.
     pub condemned: BTreeSet<NodeId>,
+    /// All the nodes that it has declared dead, apart from drivers. They never reach their drivers again.
+    pub expelled: BTreeSet<NodeId>,
     pub seen: BTreeMap<&'static str, u64>,
+    attempts: BTreeMap<(NodeId, AttemptId), TaskId>,
+    /// The calls whose hosts have sent an answer with a handle inside, and the node of that handle's owner.
+    lenders: BTreeMap<TaskId, NodeId>,
     /// The latest call of each caller that each process has started.
     latest: BTreeMap<(OwnerId, OwnerId), TaskId>,
     /// The same for each actor over all its restarts, among the calls that have no retries.
@@ -107,6 +113,22 @@ impl History {
         self.calls.get_mut(&id).and_then(|it| it.runs.last_mut()).expect("it has started").1 = Some(value);
     }
 
+    pub fn on_sent(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        match message {
+            Message::Actor(ActorMessage::Call(call)) => _ = self.attempts.insert((from, call.id), call.task),
+            Message::Actor(ActorMessage::Ended(attempt, CallEnd::Finished(outcome))) => {
+                let call = self.attempts[&(to, *attempt)];
+                let handles = match outcome {
+                    Outcome::Returned { outputs, .. } => outputs[0].inner.iter(),
+                    Outcome::Raised { exception: Some(it), .. } => it.inner.iter(),
+                    _ => return,
+                };
+                self.lenders.extend(handles.map(|it| (call, it.owner.node)));
+            }
+            _ => {}
+        }
+    }
+
     pub fn on_answered(&mut self, id: TaskId, value: &Blob) {
         let runs = &self.calls[&id].runs;
         assert_eq!(
@@ -136,8 +158,8 @@ impl History {
         }
     }
 
-    /// `is_excused` is given a caller, the node of the actor's owner, and the start of the time in which the call should have failed.
-    pub fn check_waits(&self, now: Time, is_excused: impl Fn(OwnerId, NodeId, Time) -> bool) {
+    /// `is_excused` is given a caller, the nodes of the actor's owner and of a handle's in the answer, and the start of the time in which the call should have failed.
+    pub fn check_waits(&self, now: Time, is_excused: impl Fn(OwnerId, NodeId, Option<NodeId>, Time) -> bool) {
         for (id, &made) in &self.unanswered {
             let call = &self.calls[id];
             let Some(since) = self.actors[&call.actor].down_since.map(|died| died.max(made)) else {
@@ -146,7 +168,7 @@ impl History {
             let is_late = call.max_retries == Some(0) && now - since > FAILS_WITHIN;
             let start = Time { micros: now.micros.saturating_sub(FAILS_WITHIN.as_micros() as u64) };
             assert!(
-                !is_late || is_excused(id.owner, call.actor.owner.node, start),
+                !is_late || is_excused(id.owner, call.actor.owner.node, self.lenders.get(id).copied(), start),
                 "{id:?} still waits at {now:?}, though {:?} has been dead since {since:?}",
                 call.actor
             );

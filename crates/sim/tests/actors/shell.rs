@@ -281,6 +281,7 @@ impl World {
                     self.machines.get(node).is_some_and(|it| it.processes.contains_key(&ProcessId::DRIVER))
                 };
                 let dead = lines.iter().filter(|it| it.verdict.is_some()).map(|it| it.peer.incarnation.node);
+                self.history.expelled.extend(dead.clone().filter(|it| !has_driver(it)));
                 self.history.condemned.extend(dead.filter(has_driver));
             }
             HeadEffect::Probe(Peer { incarnation, .. })
@@ -304,6 +305,7 @@ impl World {
                     .iter()
                     .filter(|it| is_handed_back(it))
                     .for_each(|_| self.history.count("handed back"));
+                messages.iter().for_each(|it| self.history.on_sent(node, to.incarnation.node, it));
                 let (from, to) = (Peer { incarnation: from, address: address(node) }, to.incarnation);
                 self.send(node, to.node, Action::Tell(to.node, Event::Received { from, to, messages }));
             }

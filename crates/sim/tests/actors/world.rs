@@ -139,12 +139,20 @@ impl World {
     }
 
     fn check(&self) {
-        self.history.check_waits(self.now, |caller, owner, since| {
+        self.history.check_waits(self.now, |caller, owner, lender, since| {
             let driver = self.machines[&caller.node].processes[&caller.process].job.id.driver();
             // A job waits for its own driver.
             let other = if owner == driver { driver } else { caller.node };
-            self.crashed.contains_key(&other)
-                || self.troubles.iter().any(|(it, during)| during.end > since && it.parts(caller.node, other))
+            let is_out_of_reach = |other| {
+                self.crashed.contains_key(&other)
+                    || (other != caller.node && self.history.expelled.contains(&caller.node))
+                    || self
+                        .troubles
+                        .iter()
+                        .any(|(it, during)| during.end > since && it.parts(caller.node, other))
+            };
+            // No result is ready until the owners of the handles inside have listed its own.
+            is_out_of_reach(other) || lender.is_some_and(is_out_of_reach)
         });
     }
 
