@@ -143,10 +143,12 @@ def variable_with_key(key: object, other_than: Container[int]) -> str | None:
         return reader.variable_with_key(key, other_than)
 
 
-def holders_of(objects: list[object], among: list[str]) -> dict[modules.Place, list[object]]:
+def holders_of(
+    objects: list[object], among: list[str], enters_script: bool = False
+) -> dict[modules.Place, list[object]]:
     """Those that these modules' variables led to at the latest snapshot, each under one such variable."""
     with _lock:
-        return reader.holders_of(objects, among)
+        return reader.holders_of(objects, among, enters_script)
 
 
 def arrays_over(view: object) -> list[Any]:

@@ -56,14 +56,20 @@ def steps(pickled: list[object], snapshot: Snapshot) -> Iterator[tuple[object, S
         if id(it) in homes and (place := references.place_of(it)):
             loaded.add(place[0])
             yield it, (references.share, *place)
-    yield from ((it, (share, part)) for it, part in among(pickled, snapshot.needs(*loaded)))
+    yield from (
+        (it, (share, part)) for it, part in among(pickled, snapshot.needs(*loaded), enters_script=True)
+    )
 
 
-def among(objects: list[object], loaded: list[str]) -> Iterator[tuple[object, Part]]:
+def among(
+    objects: list[object], loaded: list[str], enters_script: bool = False
+) -> Iterator[tuple[object, Part]]:
     """Those that the `loaded` modules have. Any other module could only cause a needless refusal."""
     views = array_views.among(objects, caller.arrays_over) if loaded else {}
     own = set(map(id, objects))
-    for place, found in caller.holders_of([*objects, *(it for it, _ in views.values())], loaded).items():
+    for place, found in caller.holders_of(
+        [*objects, *(it for it, _ in views.values())], loaded, enters_script
+    ).items():
         found = [it for it in found if references.has_identity(it)]
         found = [it for it in found if id(it) in views or not references.place_of(it)]
         paths = _paths_in(references.value_at(*place), set(map(id, found)))

@@ -187,7 +187,9 @@ class Script:
         if id(obj) not in self._parts or self._inherited is None:
             return None
         scope = _state.declarations.scope(self._inherited.facts.declared, self._inherited.facts.roots)
-        return ModulesPart(self._parts[id(obj)][1], digests.digest_of(obj, scope).digest)
+        return ModulesPart(
+            self._parts[id(obj)][1], digests.digest_of(obj, scope._replace(names_the_script=True)).digest
+        )
 
     def _modules_for(self, mentions: Mentions, walk: "_Walk") -> tuple[str, ...]:
         assert self._inherited is not None

@@ -257,7 +257,10 @@ class _Unpickler(pickle.Unpickler):
         if isinstance(place, ModulesPart):
             if place not in self._parts:
                 self._parts[place] = found = parts.share(place.part)
-                if digests.digest_of(found, proof.worker.scope()).digest != place.digest:
+                if (
+                    digests.digest_of(found, proof.worker.scope()._replace(names_the_script=True)).digest
+                    != place.digest
+                ):
                     parts.refuse_changed(place.part.place)
                 self.of_modules.append(found)
             return self._parts[place]

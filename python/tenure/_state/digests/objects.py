@@ -14,7 +14,7 @@ from tenure._native import Graph, Parts, Signs
 from tenure._state.digests import footprints, libraries
 from tenure._state.digests.caches import Cache
 from tenure._state.digests.contents import Content, Contents, hold_nothing
-from tenure._state.digests.definitions import Cached
+from tenure._state.digests.definitions import Cached, home_of, is_definition
 from tenure._state.digests.libraries import Memory
 from tenure._state.digests.scope import peek
 
@@ -35,6 +35,8 @@ class Objects:
     def __init__(self, contents: Contents, watches: bool) -> None:
         self.contents, self.graph = contents, Graph()
         self.unreadable: dict[Node, str] = {}
+        self.of_the_script: set[Node] = set()
+        """Its classes and functions."""
         self.caches: dict[Node, Cache] = {}
         self.keys: dict[Node, set[int]] = {}
         """For each dict and set, the `id`s of its keys that equal only themselves."""
@@ -81,6 +83,8 @@ class Objects:
             self._add_footprint(node, obj)
         hold = functools.partial(self._parts.add, node) if self._watches else hold_nothing
         content = self.contents.of_node(obj, hold)
+        if is_definition(type(obj)) and (home := home_of(obj)) and home[0] == "__main__":
+            self.of_the_script.add(node)
         if content.unreadable is not None:
             self.unreadable[node] = content.unreadable
         if content.is_volatile:
@@ -159,6 +163,7 @@ class Objects:
         for notes in self.unreadable, self.caches, self.keys, self.volatile:
             notes.pop(node, None)
         self._with_footprints.discard(node)
+        self.of_the_script.discard(node)
 
     def keeps_alive(self, roots: list[Node]) -> bool:
         """Whether it holds an object to which the roots have only weak references."""

@@ -90,14 +90,21 @@ class Reader:
         tables = [it for it in self.keys.get(id(key), ()) if id(objects.graph[it]) not in other_than]
         return next(map(".".join, self._holders_of(tables, objects)), None)
 
-    def holders_of(self, values: list[object], modules: Collection[str]) -> dict[Place, list[object]]:
-        """Each value that a variable of these modules leads to, under the first such variable."""
+    def holders_of(
+        self, values: list[object], modules: Collection[str], enters_script: bool
+    ) -> dict[Place, list[object]]:
+        """Each value that a variable of these modules leads to, under the first such variable.
+
+        Without `enters_script`, no path may go through one of the script's classes or functions.
+        """
         if (objects := self._objects) is None or not modules:
             return {}
         wanted, found = {node: it for it in values if (node := objects.node_of(it)) is not None}, {}
         for place in self._holders_of([*wanted], objects) if wanted else ():
             if wanted and place[0] in modules:
-                nodes = objects.graph.reachable([self._nodes[place]], [])
+                nodes = objects.graph.reachable(
+                    [self._nodes[place]], [] if enters_script else [*objects.of_the_script]
+                )
                 found[place] = [wanted.pop(it) for it in nodes if it in wanted]
         return {place: it for place, it in found.items() if it}
 
