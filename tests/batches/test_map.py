@@ -137,6 +137,13 @@ def test_no_item_sees_what_another_has_done_to_a_shared_argument(local, first_ch
     assert tenure.get(batch) == tenure.get([draw.remote([it], seen, generator, log) for it in range(40)])
 
 
+def test_no_item_sees_what_another_has_done_to_a_closure(local):
+    generator, call = random.Random(1), tenure.remote(lambda own, fixed: (own or fixed)())
+    draw, expected = lambda: generator.random(), [random.Random(1).random()] * 6
+    assert tenure.get(call.map([None] * 6, fixed=draw, chunksize=3)) == expected
+    assert tenure.get(call.map([draw] * 6, fixed=None, chunksize=3)) == expected
+
+
 def test_wait_cancel_and_progress_take_batches(local, trace, capsys):
     done, handle = same.map(range(1_000)), same.remote(1)
     tenure.progress([done, handle])

@@ -20,14 +20,16 @@ _CONTAINERS = dict, frozenset, list, set, slice, tuple
 
 class FixedArguments:
     def __init__(self, values: list[object]) -> None:
-        objects, pandas = reach.objects_in(values).values(), sys.modules.get("pandas")
+        found = reach.with_closures(values)
+        closures = map(reach.parts_of_function, reach.functions_among(found))
+        objects, pandas = found.values(), sys.modules.get("pandas")
         frames = [it for it in objects if type(it) in (pandas.DataFrame, pandas.Series)] if pandas else []
         self._views = [*filter(private_memory.is_view_of_the_store, objects)]
         self._layouts = [*map(_layout_of, self._views)]
         self._frames, self._are_frames_untouched = frames, _look_at(frames)
         self._of_bulk, self._of_rest = Watch(), Watch()
         self._of_bulk.begin(*self._views, *frames)
-        self._of_rest.begin(*values, apart_from=[*self._views, *frames])
+        self._of_rest.begin(*values, *closures, apart_from=[*self._views, *frames])
 
     def have_changed(self) -> bool:
         if self._frames and not self._are_frames_untouched():

@@ -45,17 +45,12 @@ class _Contents:
     """All that a class's attributes lead to, apart from other classes."""
 
     def __init__(self, attributes: classes.Attributes) -> None:
-        self.functions: list[FunctionType] = []
-        objects: reach.Objects = {id(attributes): attributes}
-        new = reach.objects_in(it for name, it in attributes.items() if name not in _NOT_PICKLED)
-        while new:
-            objects |= new
-            functions = [
-                it for it in new.values() if type(it) is FunctionType and reach.is_pickled_by_value(it)
-            ]
-            self.functions += functions
-            parts = (part for it in functions for part in _parts_of(it))
-            new = {key: it for key, it in reach.objects_in(parts, objects).items() if key not in objects}
+        objects = reach.with_closures(
+            it for name, it in attributes.copy().items() if name not in _NOT_PICKLED
+        )
+        objects[id(attributes)], self.functions = attributes, reach.functions_among(objects)
+        for function in self.functions:
+            quoted.note(function)
         self.variables = [
             (it.__globals__, name, it.__globals__.get(name, self))
             for it in self.functions
@@ -69,12 +64,6 @@ class _Contents:
         return self._parts.have_changed() or any(
             of.get(name, self) is not it for of, name, it in self.variables
         )
-
-
-def _parts_of(function: FunctionType) -> tuple[object, ...]:
-    quoted.note(function)
-    made_when_read = vars(function), lazy_annotations.of(function)
-    return function.__closure__, function.__defaults__, function.__kwdefaults__, *made_when_read
 
 
 class Pack:

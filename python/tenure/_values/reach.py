@@ -15,6 +15,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _native
 from tenure._code import local
+from tenure._interpreter import lazy_annotations
 from tenure._interpreter.bytecode import names_in
 from tenure._interpreter.main_module import is_marker
 
@@ -109,6 +110,25 @@ def objects_in(
     """The values and all their parts, but for numbers and strings. It enters neither code nor `leaves`."""
     is_open = OpenClasses(_CONTAINERS) if is_open is None else is_open
     return _native.objects_in(values, leaves or None, is_open, None)
+
+
+def with_closures(values: Iterable[object]) -> Objects:
+    """As `objects_in`, but it enters the functions that are pickled by value, apart from their globals."""
+    found = Objects()
+    while new := {key: it for key, it in objects_in(values, found).items() if key not in found}:
+        found |= new
+        values = [part for it in functions_among(new) for part in parts_of_function(it)]
+    return found
+
+
+def functions_among(objects: Objects) -> list[FunctionType]:
+    """Those that are pickled by value."""
+    return [it for it in objects.values() if type(it) is FunctionType and is_pickled_by_value(it)]
+
+
+def parts_of_function(function: FunctionType) -> tuple[object, ...]:
+    made_when_read = vars(function), lazy_annotations.of(function)
+    return function.__closure__, function.__defaults__, function.__kwdefaults__, *made_when_read
 
 
 def handles_in(values: Iterable[object]) -> Iterable[_native.ObjectRef[Any]]:
