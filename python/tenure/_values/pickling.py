@@ -121,7 +121,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self.reducers[kind] in (None, _reduce_plain_key) and kind not in self.dispatch_table
 
     def reducer_override(self, obj: Any) -> Any:
-        if id(obj) in _by_name:
+        if (home := _by_name.get(id(obj))) is not None and home[0].get(home[1]) is obj:
             return NotImplemented
         try:
             reduce = self.reducers[type(obj)]
@@ -219,15 +219,16 @@ def _reduce_key(otherwise: Reducer | None, pickler: ValuePickler, key: object) -
 
 _reduce_plain_key = functools.partial(_reduce_key, None)
 
-_by_name: dict[int, object] = {}
-"""By `id`, the functions and classes of `_PLAIN_LIBRARIES` that a pickler has left to `pickle`."""
+_by_name: dict[int, tuple[dict[str, Any], str, object]] = {}
+"""By `id`, the functions and classes of `_PLAIN_LIBRARIES` that were left to `pickle`, and where each was."""
 
 
 def _noting_names(definition: Any, reduced: Any) -> Any:
     if reduced is NotImplemented and reach.package_of(definition) in _PLAIN_LIBRARIES:
         is_plain = not isinstance(definition, type) or not private_memory.is_wanted_by(definition)
         if is_plain and not reach.is_jobs(definition):
-            _by_name[id(definition)] = definition
+            home = getattr(sys.modules.get(definition.__module__), "__dict__", {})
+            _by_name[id(definition)] = home, definition.__name__, definition
     return reduced
 
 
