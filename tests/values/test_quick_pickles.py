@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import datetime
+import decimal
 import gc
 import pickle
 import random
@@ -26,6 +27,11 @@ class Box:
 
 @dataclasses.dataclass(slots=True)
 class Slotted:
+    content: object
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Frozen:
     content: object
 
 
@@ -55,9 +61,12 @@ def random_value(generator, made, depth):
         lambda: generator.choice([1, -1]) * 2 ** generator.randrange(63) + generator.randrange(-1, 2),
         lambda: generator.choice(["é", "x", b"y"]) * generator.choice([0, 2, 127, 128, 255, 256]),
         lambda: generator.choice([datetime.date(2030, 1, 1), {1, 2}, np.zeros(2), bytes(70_000), *range(9)]),
+        lambda: datetime.datetime(2030, 1, 1, tzinfo=generator.choice([None, datetime.UTC]), fold=1),
+        lambda: generator.choice([datetime.time(fold=1), datetime.timedelta(-1), decimal.Decimal("-0.50")]),
         lambda: generator.choice(made),
     ]
     containers = [
+        lambda: Frozen(inner()),
         *(several, lambda: tuple(several()), lambda: dict(enumerate(several()))),
         *(lambda: Box(inner()), lambda: Slotted(inner()), lambda: Row(inner(), inner())),
     ]
@@ -78,7 +87,7 @@ def shape_of(value, seen):
     if isinstance(value, dict | list | tuple):
         parts = [*value, *(value.values() if type(value) is dict else ())]
         return type(value), [shape_of(it, seen) for it in parts]
-    if isinstance(value, Box | Slotted):
+    if isinstance(value, Box | Frozen | Slotted):
         return type(value), shape_of(value.content, seen)
     return vars(value) if type(value) is Empty else repr(value)
 

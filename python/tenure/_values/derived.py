@@ -81,7 +81,7 @@ def reduce(obj: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
     if base in _FILLERS:
         return _reduce_container(obj, base, can_travel)
     if base in _VALUES:
-        if not _overrides(kind, ("__new__", "__init__") if base is frozenset else ("__new__",)):
+        if is_plain_value(kind, base):
             return None
         return _make_value, (kind, base, _arguments_of(obj, base)), object.__getstate__(obj)
     if isinstance(reduced := obj.__reduce_ex__(5), str):
@@ -94,6 +94,13 @@ def reduce(obj: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:
     if not (lost := _lost_by(obj, base, state)):
         return make, arguments, state
     return make, arguments, (state, _sorted_out(kind, lost, can_travel)), None, None, _set_state
+
+
+def is_plain_value(kind: type, base: type) -> bool:
+    """Whether it is like a named tuple, which `pickle` makes exactly."""
+    return base in _VALUES and not _overrides(
+        kind, ("__new__", "__init__") if base is frozenset else ("__new__",)
+    )
 
 
 def _reduce_container(obj: Any, base: Any, can_travel: Callable[[object], bool]) -> Any:

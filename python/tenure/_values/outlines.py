@@ -6,9 +6,12 @@ That is built-in data, and the instances that Python would pickle by its default
 
 import collections
 import copyreg
+import dataclasses
+import datetime
+import decimal
 import functools
 import pickle
-from types import MemberDescriptorType
+from types import MemberDescriptorType, MethodDescriptorType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -27,6 +30,12 @@ _HOOKS = reach.PICKLING_METHODS - {"__setstate__"} | {
     "__iter__",
 }
 _OF_NAMED_TUPLES = vars(collections.namedtuple("Row", ()))["__getnewargs__"].__code__
+_OF_DATACLASSES = vars(dataclasses)["_dataclass_getstate"]
+_WITH_NATIVE_REDUCERS = datetime.date, datetime.datetime, datetime.time, datetime.timedelta, decimal.Decimal
+
+_Layout = tuple[str, tuple[str, ...]]
+"""How `pickle` would write an instance, as `value/outline.rs` names that, and its slots."""
+_LEAF: _Layout = "leaf", ()
 
 
 def dump_built_in(value: object) -> Pickled | None:
@@ -77,11 +86,30 @@ def _are_only_code(leaves: list[Any], packs: dict[type, packed_classes.Pack]) ->
     )
 
 
-def _layout_of(pickler: ValuePickler, known: dict[type, object], instance: object) -> object:
-    """`dict` if its `__dict__` is all that it has, `tuple` for a named tuple, its slots' names, or `None`."""
+def _layout_of(pickler: ValuePickler, known: dict[type, _Layout], instance: object) -> _Layout:
     if (kind := type(instance)) not in known:
-        known[kind] = _layout_by_trial(instance) if pickler.is_usual(kind) and _has_no_hooks(kind) else None
+        known[kind] = _usual_layout_of(instance) if pickler.is_usual(kind) else _LEAF
     return known[kind]
+
+
+def _usual_layout_of(instance: Any) -> _Layout:
+    if (kind := type(instance)) in _WITH_NATIVE_REDUCERS:
+        return ("reduced", ()) if type(kind.__reduce__) is MethodDescriptorType else _LEAF
+    if not _has_no_hooks(kind):
+        return _LEAF
+    try:
+        instance.__reduce_ex__(5)
+    except TypeError:  # It has native parts.
+        return _LEAF
+    name, slots = "slots", tuple(copyreg._slotnames(kind))  # type: ignore[attr-defined]
+    if kind.__getstate__ is _OF_DATACLASSES:
+        name, slots = "fields", tuple(it.name for it in dataclasses.fields(kind))
+    if any(type(getattr(kind, it, None)) is not MemberDescriptorType for it in slots):
+        return _LEAF
+    if slots or name == "fields" or issubclass(kind, tuple):
+        return _LEAF if kind.__dictoffset__ else ("named tuple" if issubclass(kind, tuple) else name, slots)
+    has_own_dict = any(type(vars(it).get("__dict__")) is property for it in kind.__mro__)
+    return ("dict", ()) if kind.__dictoffset__ and not has_own_dict else _LEAF
 
 
 def _has_no_hooks(kind: type) -> bool:
@@ -89,21 +117,6 @@ def _has_no_hooks(kind: type) -> bool:
         if cls is not tuple and not cls.__flags__ & vars(copyreg)["_HEAPTYPE"]:
             return False
         for name in () if cls is tuple else _HOOKS.intersection(vars(cls)):
-            if getattr(vars(cls)[name], "__code__", None) is not _OF_NAMED_TUPLES:
+            if getattr(vars(cls)[name], "__code__", None) not in (_OF_NAMED_TUPLES, _OF_DATACLASSES.__code__):
                 return False
     return kind is not object
-
-
-def _layout_by_trial(instance: Any) -> object:
-    kind = type(instance)
-    try:
-        instance.__reduce_ex__(5)
-    except TypeError:  # It has native parts.
-        return None
-    slots = tuple(copyreg._slotnames(kind))  # type: ignore[attr-defined]
-    if any(type(getattr(kind, it, None)) is not MemberDescriptorType for it in slots):
-        return None
-    if issubclass(kind, tuple) or slots:
-        return None if kind.__dictoffset__ else slots or tuple
-    has_own_dict = any(type(vars(it).get("__dict__")) is property for it in kind.__mro__)
-    return dict if kind.__dictoffset__ and not has_own_dict else None

@@ -160,7 +160,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if wrappers.is_derived_descriptor(kind):
             return lambda _, descriptor: wrappers.reduce_descriptor(descriptor)
         if (base := derived.base_of(kind)) is not None:
-            reduce = functools.partial(_reduce_derived, base)
+            reduce = None if derived.is_plain_value(kind, base) else functools.partial(_reduce_derived, base)
         elif main_module.may_be_sentinel(kind):
             reduce = _reduce_sentinel
         elif self.skips_new and own_new.applies_to(kind):

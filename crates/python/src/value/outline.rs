@@ -6,9 +6,9 @@
 #![allow(unsafe_code)]
 
 use pyo3::exceptions::PyValueError;
-use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use pyo3::{ffi, intern};
 use rustc_hash::FxHashMap;
 use tenure_codec::canonical::op;
 
@@ -31,6 +31,10 @@ enum Layout<'py> {
     Dict,
     NamedTuple,
     Slots(Bound<'py, PyTuple>),
+    /// Its state is a list of these slots' values, as a frozen dataclass's is.
+    Fields(Bound<'py, PyTuple>),
+    /// Its reducer is native, and gives its class and a tuple of arguments.
+    Reduced,
 }
 
 /// What is written once the leaves' places in the memo are known.
@@ -77,9 +81,10 @@ pub fn outline_of<'py>(
     memo: Option<Bound<'py, PyDict>>,
 ) -> PyResult<Option<Outline>> {
     let (py, mut layouts, mut wasted) = (value.py(), FxHashMap::default(), 0);
+    let reducer_name = intern!(py, "__reduce_ex__");
     loop {
         let (outline, has_leaves, memo) = (Outline::default(), layout_of.is_some(), memo.as_ref());
-        let mut writer = Writer { outline, has_leaves, memo, layouts: &layouts, unknown: None };
+        let mut writer = Writer { outline, has_leaves, reducer_name, memo, layouts: &layouts, unknown: None };
         if heap::without_collecting(py, || writer.write(value, 0)).is_ok() {
             return Ok(Some(writer.outline));
         }
@@ -89,12 +94,14 @@ pub fn outline_of<'py>(
         let (true, Some(instance), Some(layout_of)) = (is_worthwhile, writer.unknown, &layout_of) else {
             return Ok(None);
         };
-        let answer = layout_of.call1((&instance,))?;
-        let layout = match answer.cast::<PyTuple>() {
-            Ok(names) => Layout::Slots(names.clone()),
-            Err(_) if answer.is(py.get_type::<PyDict>()) => Layout::Dict,
-            Err(_) if answer.is(py.get_type::<PyTuple>()) => Layout::NamedTuple,
-            Err(_) => Layout::Leaf,
+        let (name, slots): (String, _) = layout_of.call1((&instance,))?.extract()?;
+        let layout = match name.as_str() {
+            "dict" => Layout::Dict,
+            "named tuple" => Layout::NamedTuple,
+            "slots" => Layout::Slots(slots),
+            "fields" => Layout::Fields(slots),
+            "reduced" => Layout::Reduced,
+            _ => Layout::Leaf,
         };
         layouts.insert(instance.get_type_ptr().addr(), (layout, instance.get_type().into_any()));
     }
@@ -178,6 +185,7 @@ fn recall(index: usize) -> ([u8; 5], usize) {
 struct Writer<'a, 'py> {
     outline: Outline,
     has_leaves: bool,
+    reducer_name: &'a Bound<'py, PyString>,
     memo: Option<&'a Bound<'py, PyDict>>,
     /// By the address of the class, which is kept beside it.
     layouts: &'a FxHashMap<usize, (Layout<'py>, Bound<'py, PyAny>)>,
@@ -312,22 +320,40 @@ impl<'py> Writer<'_, 'py> {
             return Ok(false);
         }
         self.leaf(class)?;
-        if matches!(layout, Layout::NamedTuple) {
-            self.tuple(value.cast().map_err(|_| Declined)?, depth)?;
-            self.opcode(op::NEWOBJ);
-            return Ok(true);
-        }
-        self.opcode_with(op::EMPTY_TUPLE, &[op::NEWOBJ]);
-        if let Layout::Slots(names) = layout {
-            self.opcode_with(op::NONE, &[op::EMPTY_DICT, op::MARK]);
-            for name in names {
-                let name = name.cast_into::<PyString>().map_err(|_| Declined)?;
-                self.write(&name, depth)?;
-                self.write(&value.getattr(name).map_err(|_| Declined)?, depth)?;
+        let slot = |name: &Bound<'py, PyAny>| value.getattr(name.cast::<PyString>().ok()?).ok();
+        match layout {
+            Layout::Leaf => unreachable!("it has returned"),
+            Layout::Dict => self.attributes(value, depth)?,
+            Layout::NamedTuple => {
+                self.tuple(value.cast().map_err(|_| Declined)?, depth)?;
+                self.opcode(op::NEWOBJ);
             }
-            self.opcode_with(op::SETITEMS, &[op::TUPLE2, op::BUILD]);
-            return Ok(true);
+            Layout::Reduced => {
+                let reduced = value.call_method1(self.reducer_name, (5,));
+                let arguments = reduced.and_then(|it| it.get_item(1)).map_err(|_| Declined)?;
+                self.tuple(arguments.cast().map_err(|_| Declined)?, depth)?;
+                self.opcode(op::REDUCE);
+            }
+            Layout::Slots(names) => {
+                self.opcode_with(op::EMPTY_TUPLE, &[op::NEWOBJ, op::NONE, op::EMPTY_DICT, op::MARK]);
+                for name in names {
+                    self.write(&name, depth)?;
+                    self.write(&slot(&name).ok_or(Declined)?, depth)?;
+                }
+                self.opcode_with(op::SETITEMS, &[op::TUPLE2, op::BUILD]);
+            }
+            Layout::Fields(names) => {
+                self.opcode_with(op::EMPTY_TUPLE, &[op::NEWOBJ, op::EMPTY_LIST]);
+                let write = |writer: &mut Self, name| writer.write(&slot(&name).ok_or(Declined)?, depth);
+                self.in_runs(names.iter(), op::APPENDS, write)?;
+                self.opcode(op::BUILD);
+            }
         }
+        Ok(true)
+    }
+
+    fn attributes(&mut self, value: &Bound<'py, PyAny>, depth: usize) -> Written {
+        self.opcode_with(op::EMPTY_TUPLE, &[op::NEWOBJ]);
         // SAFETY: the instance is alive, and this gives a new reference or sets an error.
         let attributes = unsafe {
             Bound::from_owned_ptr_or_err(
@@ -343,7 +369,7 @@ impl<'py> Writer<'_, 'py> {
             self.dict(attributes, depth)?;
             self.opcode(op::BUILD);
         }
-        Ok(true)
+        Ok(())
     }
 
     fn leaf(&mut self, value: &Bound<'py, PyAny>) -> Written {
