@@ -4,7 +4,7 @@
 
 A value of `f.map` depended on the parts' sizes in five ways. Items that shared an object saw each other's changes. A returned buffer was checked only for a part's first item, and a yielded one
 only for the very first. Sharing with another argument was sought in 64 items. Fixed arguments were compared only after the first item and the last, so a change that a later item undid was missed.
-`reduce(operator.iadd)` had the first two faults as well.
+`reduce(operator.iadd)` had the first two faults as well, and the closure of a fixed argument was not watched at all.
 
 ## The options
 

@@ -18,6 +18,7 @@ All times here are from four cores of a busy machine, with a native module built
 - **A hole that reasoning found.** A leaf's reducer can reach an object that has only one reference. The value is therefore walked again once the leaves are pickled, unless they are all classes.
 - **A hidden cost.** After any `put` of a script's class, every later `put` and call searched its value for handles in Python. That took longer than the pickle, and is now native.
 - **Loading** was slow only because of the collector, which is now off while a pickle of over 32 KiB loads. Another thread's `gc.disable()` during such a load is undone.
+- Lists of NumPy scalars or of tiny arrays still go through Python, at 3 to 8 µs each.
 - A list of floats gains nothing without LTO: 1.5 ms against 1.3 for 100,000.
 
 ## A script's class
@@ -41,6 +42,7 @@ The ranges are those of two or three runs of `breadth.py`.
 |---|---|---|---|
 | Outlines, and the native search for handles | `put` of 50,000 dataclasses | 284 to 345 ms | 48 to 62 |
 | | `put` of 50,000 dicts | 41 to 87 ms | 23 to 27 |
+| Outlines for more layouts | Pickling a named tuple, frozen slots, a dataclass with a date (the machine was up to twice as quick in the second run) | 7.4, 7.1, 6.5 µs | 0.2, 0.3, 0.5 |
 | No collection while loading | `get` of 50,000 dataclasses | 134 to 258 ms | 25 to 31 |
 | Large `bytes` copied once, into huge pages | 10 MB to a task and back | 23 to 24 ms | 9 to 14 |
 | Packed classes | A dataclass as an argument | 498 to 673 µs | 131 |
