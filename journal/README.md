@@ -112,6 +112,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 | For users | |
 |---|---|
+| [generators](generators.md) | Each item is an output of its task, and a retry must repeat the earlier ones. |
+| [resource-options](resource-options.md) | GPUs and variables belong to a worker. Node affinity, and `max_calls`. |
 | [shipping-code](shipping-code.md) | Local modules travel by content hash, outside the store. |
 | [descriptors](descriptors.md) | Share a process with code that closes streams, dies of `SIGPIPE` and forks. |
 | [verifying-code](verifying-code.md) | Verify a node's copy of the code in each worker, and let the kernel say when to look again. |
