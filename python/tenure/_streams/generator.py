@@ -2,7 +2,7 @@
 
 from typing import Any, Generic, NoReturn, Self, TypeVar
 
-from tenure._api import futures, session
+from tenure._api import session
 from tenure._api.composite import Stream
 from tenure._native import ObjectRef, StreamReader
 from tenure.exceptions import GetTimeoutError, TenureError
@@ -49,6 +49,8 @@ class ObjectRefGenerator(Stream, Generic[T_co]):
         return self
 
     async def __anext__(self) -> ObjectRef[T_co]:
+        from tenure._api import futures  # It is slow to import, and most programs never need it.
+
         while (item := self._reader.pop()) is None:
             if self._reader.is_exhausted:
                 raise StopAsyncIteration
