@@ -10,8 +10,8 @@ of the way through. Each is one run, and only the share of work that was repeate
 
 | | Before | After |
 |---|---|---|
-| Work repeated after a kill | 3.1% | 0.1% |
-| Work repeated after a pause | 3.0% | 0.1% |
+| Work repeated after a kill | 3.1% | 0.3% |
+| Work repeated after a pause | 3.0% | 0.2% |
 
 ## Replicas of the ends of chains
 
@@ -22,7 +22,7 @@ A value that the program holds gets a [replica](replicas.md) once the tasks befo
 | [Spares](spares.md), as built before | They were a mechanism of their own. Replicas now exist, so this is one more condition. |
 | Copy to the owner | Not built. Every chain's end would cross the driver's link, and take room there. |
 | Count the task's own time too | Not built. Every result of a wide map would be copied, though those are rebuilt side by side. |
-| Any size that the work pays for | Built first, and measured above. It doubled the memory of large held results, and five of the simulator's cases no longer replayed anything. |
+| Any size that the work pays for | Built first, and repeated only 0.1%. But it doubled the memory of large held results, and five of the simulator's cases no longer replayed anything. |
 | **Up to 128 KiB** | Chosen. That is 95% of the main job's chains. |
 
 ## Rebuilding before the verdict

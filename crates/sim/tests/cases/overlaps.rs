@@ -263,3 +263,15 @@ fn it_is_stopped_however_much_later_an_ancestor_runs_again() {
         });
     }
 }
+
+/// Node 6 runs the task again and then dies, so only the driver can tell the orphan on node 3 of that.
+#[test]
+fn an_orphan_is_given_up_though_the_node_that_gave_its_ancestor_up_has_died() {
+    let top = task_on(6, [submit(ancestor(false), &[], &[]), get(0)], value(SMALL, &[]));
+    let mut script = job(top, cut_off(&[3, 4], 60).into_iter().chain([crash(1, Manner::Silent), NO_HEAD]));
+    let driver = script.0.nodes[0].driver.as_mut().unwrap();
+    *driver = [&driver[..], &[sleep(200.0)]].concat().into();
+    script
+        .at(FAULT_AT + 40.0, crash(6, Manner::Silent))
+        .check(|report| saw(report, "task: run again", 2..=2));
+}
