@@ -38,3 +38,9 @@ in case it is itself the slow one, and one machine's nodes were enough for that.
 
 With three network namespaces of four nodes each, and one of them stopped, the slowest call of 0.3 s took 2.42, 2.52 and 2.53 s before, and 1.71, 1.79 and 1.81 s after.
 That was not repeated on real machines. Two machines that fall silent together still get the longer wait.
+
+## The full job
+
+On a quiet machine of 32 cores, three alternating runs of 0496515b and 0cb4632c. Many other changes lie between those commits, so this does not isolate these.
+With a node paused, the share of the limit went from 0.91, 0.87 and 0.83 to 0.92, 0.93 and 0.94. With one killed it went from 0.52, 0.74 and 0.94 to 0.88, 0.91 and 0.85, which misses the goal of 0.93.
+The host disturbed at least the first of those runs. What the replicas cost when nothing fails has only been estimated.
