@@ -26,7 +26,8 @@ So only the kernel can make the check independent of size. Its list of written p
 | A plain function is pickled once, and the state once for many | Submitting a new lambda, or a function with 50,000 objects | 956 µs, 0.79 s | 339 µs, 0.28 s |
 
 `acceptance/reference_data.py` with 3 CPUs took 1.27 times its limit, 1.29 with `constant`, and 1.24 with a single object. So the state no longer shows there, and the rest is the busy machine and the runtime.
-Without the kernel's list it took 2.6 times, before the scan was sorted.
+Without the kernel's list a call took 1,720 µs and the job 2.6 times its limit. With the sorted scan a call takes 540 µs, which would still keep only four CPUs busy.
+On a quiet machine, 8 nodes of 4 CPUs took 1.24 to 1.26 times the limit with no declaration.
 
 ## Why the pages are exact
 
@@ -52,7 +53,7 @@ Without the kernel's list it took 2.6 times, before the scan was sorted.
 ## What is left
 
 - Beside large state the check takes 4 to 5 µs, and not 1 to 2. About half is `getrusage`, which goes over every thread. Classes lie in `malloc`'s pages, and are read at each call: beside 300 the check takes 4.8 µs.
-- The first call beside a large package is still slower than Ray's: 0.75 s against 0.23 for 100,000 objects, 0.41 against 0.33 for 80 MB, and 1.0 against 0.16 for 100 modules before the last two changes to imports.
+- The first call beside a large package is still slower than Ray's: 0.55 s against 0.33 for 100,000 objects, 0.51 against 0.40 for 80 MB, and 0.79 against 0.21 for 100 modules.
   Ray imports the package twice. Tenure also reads it twice, at about 3 µs an object, much of it faults on new memory, and 70 µs a function, which is still read in Python.
 - QuantLib's settings, a `ContextVar`, a `threading.local` and any library's object without a footprint are read in Python at each call, for 10 to 30 µs each. Random generators took 100 to 260 µs before they had one. An `Executor` makes the full checks, though with the kernel's list.
 - The Python package did not shrink. The encoder and the graph's tables moved to Rust, and the lists of signs took their place.
