@@ -9,6 +9,8 @@ on four cores of a busy machine, and their tasks sleep. Each figure is one run. 
 | `deep_loss` | 100% replayed | 1% | 25% |
 | `slow_link_put` | 7.3 and 8.9 copies | 1.1, in 19 s | 1.5 |
 | `starved` | 38 times the median | 2.4, from an earlier change | 5 |
+| `warned_shuffle` | Not measured | No map runs again, with draining as it was | 1% |
+| `spot_night` | Not measured | **0.86** of the limit | 0.9 |
 
 Each of the first three rows is the gain of one mechanism, since no other acts in that case.
 
@@ -84,6 +86,22 @@ case for a handover is made. It was not built:
 - A handle's name has its owner in it, and names are inside values, recipes and digests. Changing an owner means renaming all of those, or forwarding through a node
   that may be dead. That is a change to the ownership protocol, and needs the model check.
 
+The first two rows were measured before this page's changes, which do not act on them.
+
+## The main job
+
+`spot_night` runs it for four minutes on 50 nodes, while 1% go each minute and once 30% together. It reached 0.86 of the limit, and 0.81 at half the size, while
+another load kept the same cores busy. The smaller run was traced, and took 148 s for a limit of about 120.
+
+| Where the time went | Seconds |
+|---|---|
+| Steps filled 95% of the CPUs' time, before any loss too. | 6 |
+| The dip after the loss of 15 nodes, of which the limit excuses a part | 4 |
+| Steps that ran again, 2.1% of the work | 2 |
+| **Hardly any step ran between the last chain and the stress steps**, while the desks read the final states. | 12 |
+
+That gap was not diagnosed, and no run without losses was made to compare it with. Without it the longer run would be at about 0.9.
+
 ## Tests that were replaced
 
 | Test | Why | Now |
@@ -95,4 +113,6 @@ case for a handover is made. It was not built:
 - A worker's table starts with no rate, so the children of a young task get no extra replicas.
 - Each node whose tasks pass on a borrowed value builds a tree of its own, and so may fetch its own copy from a slow root.
 - A warned node hands on its copies in the order of their names, and not by what they would cost to make again.
+- The cost to a job with no losses was not timed. It is one more look at each input of a task, and a coupled job's restart points.
+- `kept_results.py` was not run again: [second copies](second-copies.md) has its last figures.
 - None of this ran on real machines.
