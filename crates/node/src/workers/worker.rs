@@ -25,7 +25,7 @@ const CRASH_LOG_BYTES: u64 = 16 << 10;
 /// No signal ends a process that waits in the kernel for a disk that hangs.
 const KILL_PATIENCE: Duration = Duration::from_secs(5);
 /// A worker's ring is open only while its tasks end at least this often. Polling would cost longer ones more than it saves.
-const SHORT_TASK: Duration = Duration::from_millis(6);
+const SHORT_TASK: Duration = Duration::from_millis(16);
 
 pub struct Worker {
     process: ProcessId,

@@ -149,7 +149,7 @@ impl Channel {
         }
     }
 
-    /// The same, between a worker's tasks. If it has plenty more, the node may not hear for a millisecond or two.
+    /// The same, between a worker's tasks. If it has plenty more, the node may not hear for a few milliseconds.
     pub fn flush_outcome(&self) {
         if let Transport::Socket(socket) = &self.transport {
             socket.flush_outcome(|count| {
