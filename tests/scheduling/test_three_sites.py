@@ -101,11 +101,14 @@ def lose_the_nodes_at_home():
     result = costly.remote()
     tenure.get(add_up.remote(result))  # Only a step of a chain is worth a replica.
 
-    def sites_with_copies():
-        return {it["site"] for it in members(cluster.address) if it["store_bytes"] >= MIB}
+    def holders():
+        return [it for it in members(cluster.address) if it["store_bytes"] >= MIB]
 
-    wait_until(lambda: len(sites_with_copies()) == 2, 60, "a copy in another site")
-    require("s0" in sites_with_copies(), "it ran in another site")
+    wait_until(lambda: len({it["site"] for it in holders()}) == 2, 60, "a copy in another site")
+    require(any(it["site"] == "s0" for it in holders()), "it ran in another site")
+    # A store also counts a download that is under way. These tasks wait for that to end.
+    names = {name for it in holders() for name in it["resources"]}
+    tenure.get([add_up.options(**node.pin).remote(result) for node in cluster.nodes if node.name in names])
     kill_all(area.nodes[0])
     require(tenure.get(add_up.remote(result)) == sum(range(MIB // 8)), "a wrong sum")
     require((scratch() / "runs").read_text() == "x", "it ran again")

@@ -24,6 +24,9 @@ const MOST_PATIENCE: u32 = 4;
 /// A peer may hear of a new node a moment before that node is welcomed. After this long, the welcome has been lost.
 const WELCOME_IS_LOST_AFTER: Duration = Duration::from_secs(4);
 
+/// A heartbeat asks for the profiles of so many members. After a whole fleet has restarted, every former member lacks one.
+const UNCONFIRMED_PER_BEAT: usize = 16;
+
 /// A driver that leaves tells so many nodes. One that reaches a head is enough.
 const WITNESSES_OF_LEAVING: usize = 3;
 
@@ -41,6 +44,8 @@ pub(crate) struct Membership {
     version: Option<RosterVersion>,
     /// What peers have shown it since, and no update has confirmed.
     hearsay: BTreeMap<NodeId, Recency>,
+    /// Where the round of the members that have no profile has got to.
+    last_asked: NodeId,
     verdicts_expected_until: Time,
     /// The machine has been suspended since a head was last heard, and nobody knows for how long.
     was_suspended: bool,
@@ -97,6 +102,7 @@ impl Membership {
             timeouts: 0,
             version: None,
             hearsay: BTreeMap::new(),
+            last_asked: NodeId::default(),
             verdicts_expected_until: Time::default(),
             was_suspended: false,
             reconnecting_until: Time::default(),
@@ -227,8 +233,8 @@ impl Membership {
     }
 
     /// A node that has no term yet takes its head's, and asks again to be admitted.
-    pub fn take_term(&mut self, term: TermId, cx: &mut Context) {
-        let first = Incarnation { number: cx.roster.horizon().of(term), term, ..cx.me };
+    pub fn take_term(&mut self, term: TermId, number: u32, cx: &mut Context) {
+        let first = Incarnation { number, term, ..cx.me };
         if self.standing == Standing::New && !cx.me.has_term() && first.has_term() {
             cx.me = Incarnation { number: first.number.max(cx.me.number), ..first };
             self.say_hello(self.version, cx);
@@ -257,7 +263,10 @@ impl Membership {
             cx.suspicion.on_head_answered(cx.now);
         }
         match *message {
-            FromHead::Update(ref update) => self.on_update(update, cx),
+            FromHead::Update(ref update) => {
+                self.on_update(update);
+                cx.effects.push(Effect::ToHead(ToHead::Applied));
+            }
             _ if self.connection.is_none() => {}
             FromHead::RosterRequest => self.say_hello(None, cx),
             FromHead::Ack {
@@ -272,11 +281,11 @@ impl Membership {
                     cx.suspicion.on_overload_reported(cx.now);
                 }
                 self.quiet = (quiet.clone(), cx.now);
-                self.silent_drivers.clone_from(silent_drivers);
+                silent_drivers.iter().for_each(|latest| self.silent_drivers.clone_from(latest));
                 self.absent_drivers.retain(|_, until| cx.now < *until);
                 self.awaited_drivers.retain(|_, until| cx.now < *until);
                 self.awaited_drivers
-                    .extend(silent_drivers.iter().map(|&driver| (driver, cx.now + VERDICT_AFTER)));
+                    .extend(self.silent_drivers.iter().map(|&driver| (driver, cx.now + VERDICT_AFTER)));
                 for &node in vouched {
                     if !self.is_behind_loopback(node, cx) {
                         cx.suspicion.on_vouched(node, cx.now);
@@ -296,7 +305,7 @@ impl Membership {
     }
 
     /// The lines are merged next, and may make this node say `Hello` again. That must find the new version.
-    fn on_update(&mut self, RosterUpdate { lines, version, .. }: &RosterUpdate, cx: &mut Context) {
+    pub fn on_update(&mut self, RosterUpdate { lines, version, .. }: &RosterUpdate) {
         (self.version, self.timeouts) = (Some(*version), 0);
         for line in lines {
             let node = line.peer.incarnation.node;
@@ -304,7 +313,6 @@ impl Membership {
                 self.hearsay.remove(&node);
             }
         }
-        cx.effects.push(Effect::ToHead(ToHead::Applied));
     }
 
     /// A peer has shown this line, which is about to be merged.
@@ -376,7 +384,14 @@ impl Membership {
         }
         let span = cx.now - std::mem::replace(&mut connection.beat, cx.now);
         let unknown = cx.unsent().filter(|&node| cx.roster.get(node).is_none());
-        let strangers = unknown.chain(cx.roster.unconfirmed()).map(|node| (node, cx.roster.peer(node)));
+        let unconfirmed: Vec<_> =
+            cx.roster.unconfirmed_after(self.last_asked).take(UNCONFIRMED_PER_BEAT).collect();
+        self.last_asked = unconfirmed
+            .last()
+            .copied()
+            .filter(|_| unconfirmed.len() == UNCONFIRMED_PER_BEAT)
+            .unwrap_or_default();
+        let strangers = unknown.chain(unconfirmed).map(|node| (node, cx.roster.peer(node)));
         let unreachable = cx.suspicion.unreachable(cx.now).collect();
         let heartbeat = ToHead::Heartbeat {
             span,
@@ -390,9 +405,13 @@ impl Membership {
         cx.effects.extend(self.leavers.iter().map(|&driver| Effect::ToHead(ToHead::Left(driver))));
     }
 
-    fn say_hello(&mut self, version: Option<RosterVersion>, cx: &mut Context) {
+    pub fn own_line(&self, cx: &Context) -> Member {
         let peer = Peer { incarnation: cx.me, address: self.address };
-        let me = Member { peer, profile: Some(self.profile.clone()), verdict: None };
+        Member { peer, profile: Some(self.profile.clone()), verdict: None }
+    }
+
+    fn say_hello(&mut self, version: Option<RosterVersion>, cx: &mut Context) {
+        let me = self.own_line(cx);
         self.hearsay.retain(|&node, _| cx.roster.get(node).is_some());
         let is_unknown =
             |line: &&Member| version.is_none() || self.hearsay.contains_key(&line.peer.incarnation.node);

@@ -34,6 +34,15 @@ pub fn with_visit_limit<T>(limit: u64, call: impl FnOnce() -> T) -> T {
     answer
 }
 
+/// How many entries `call` visits.
+#[cfg(feature = "meter")]
+pub fn count_visits(call: impl FnOnce()) -> u64 {
+    with_visit_limit(u64::MAX, || {
+        call();
+        u64::MAX - VISITS_LEFT.get()
+    })
+}
+
 #[inline]
 pub(crate) fn count_visit() {
     #[cfg(feature = "meter")]

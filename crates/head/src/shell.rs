@@ -27,6 +27,11 @@ use crate::term::Term;
 
 const INBOX_EVENTS: usize = 4096;
 
+/// Listing the addresses for tunnels visits every member. If that were done at each join, a fleet's start would take time as
+/// the square of its size.
+const LISTING_PAUSE_PER_MEMBER: Duration = Duration::from_micros(20);
+const FEW_MEMBERS: usize = 256;
+
 /// A head that has lost touch with a whole fleet must not dial all of it at once.
 const PROBES_AT_ONCE: usize = 128;
 
@@ -89,6 +94,7 @@ impl Shell {
         // A member that is waiting for its handshake is not silent either.
         let mut gauges = [Handle::current(), lobby.callers.clone()].map(InboundLagGauge::new);
         let mut in_force = Arc::default();
+        let (mut is_listing_stale, mut listed) = (false, Instant::now());
         loop {
             let latest = policies.borrow().clone();
             if !Arc::ptr_eq(&in_force, &latest) {
@@ -106,13 +112,19 @@ impl Shell {
             let next_poll = self.core.poll(self.now(), &mut effects);
             log_quorum(withheld_verdicts, &self.core);
             self.go_on()?;
-            if effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_))) {
+            is_listing_stale |= effects.iter().any(|effect| matches!(effect, HeadEffect::Save(_)));
+            if is_listing_stale && listed.elapsed() >= self.pause_between_listings() {
                 lobby.set_members(self.core.addresses());
+                (is_listing_stale, listed) = (false, Instant::now());
             }
             effects.drain(..).try_for_each(|effect| self.carry_out(effect, lobby))?;
             let until_poll = Duration::from_micros(next_poll.micros).saturating_sub(self.started.elapsed());
             let _ = timeout(until_poll, self.inbox.recv_many(&mut arrived, INBOX_EVENTS)).await;
         }
+    }
+
+    fn pause_between_listings(&self) -> Duration {
+        LISTING_PAUSE_PER_MEMBER * self.connections.len().saturating_sub(FEW_MEMBERS) as u32
     }
 
     fn now(&self) -> Time {

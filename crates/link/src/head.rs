@@ -143,6 +143,17 @@ async fn talk_to_head(
     ending
 }
 
+/// Makes one connection to the head, with none of a node's threads, and carries messages until either end closes it.
+pub async fn call_head<Delivery: Future<Output = ()>>(
+    heads: &Heads,
+    credentials: &Credentials,
+    outgoing: mpsc::Receiver<ToHead>,
+    deliver: impl Fn(FromHead) -> Delivery,
+) -> Result<(), DialError> {
+    let wire = settle(Search::begin(heads, credentials).next().await?).map_err(DialError::Broke)?;
+    converse(wire, outgoing, deliver).await.map(drop).map_err(DialError::Broke)
+}
+
 async fn find_leader(Caller { credentials, heads, post, .. }: &Caller, trusts_refusals: bool) -> Wire {
     let mut search = Search::begin(heads, credentials);
     loop {

@@ -45,7 +45,7 @@ pub use address::{AddressError, Heads};
 pub use callback::{check_loopback, check_loopback_nodes};
 pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{Absence, DialError, probe};
-pub use head::{HeadError, NodeCall, serve_as_head};
+pub use head::{HeadError, NodeCall, call_head, serve_as_head};
 pub use inbound_lag::InboundLagGauge;
 pub use inquiry::{Inquirer, Interview};
 pub use listener::{BindError, Listener, raise_descriptor_limit};

@@ -18,7 +18,11 @@ impl PresentHead {
 
     pub(crate) fn hear(&self, word: &FromHead) {
         let mut head = self.lock();
-        let term = if let FromHead::Update(update) = word { Some(update.term) } else { head.map(|it| it.0) };
+        let term = match word {
+            FromHead::Update(update) => Some(update.term),
+            FromHead::Expect(relay) => Some(relay.term),
+            _ => head.map(|it| it.0),
+        };
         *head = term.map(|term| (term, Instant::now()));
     }
 

@@ -45,6 +45,15 @@ impl Bulletin {
         self.unsaved.push(line);
     }
 
+    /// Has every member told the node's line again, with its profile.
+    pub fn post_again(&mut self, node: NodeId) {
+        if let Some(posted) = self.lines.get_mut(&node) {
+            self.changes.record(node);
+            posted.described = Some(self.changes.end());
+            self.versions.insert(self.version, self.changes.end());
+        }
+    }
+
     /// The horizon has been raised, and these verdicts dropped. Returns the position before which a member would miss one.
     pub fn post_horizon(&mut self, forgotten: &[NodeId]) -> Position {
         let mut oldest = Position::default();

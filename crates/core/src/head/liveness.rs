@@ -44,6 +44,8 @@ const PROBERS: usize = 3;
 /// asked about more than this many, however much of the fleet is silent.
 const PROBER_CANDIDATES: usize = 64;
 
+const COUNTED_AT_EACH_JOIN: usize = 256;
+
 const PROBE_INTERVAL: Duration = HEARTBEAT.saturating_mul(3);
 
 /// Up to this much of the time with no head counts against a node, if a peer lost touch with it meanwhile.
@@ -347,8 +349,14 @@ impl Liveness {
         }
     }
 
-    /// Counts the members. Between ticks, only a join is worth that.
-    pub fn review_quorum(&mut self) {
+    /// Between ticks, only a join is worth a count of the members, and only if there are few.
+    pub fn on_joined_in_minority(&mut self) {
+        if self.lives.len() <= COUNTED_AT_EACH_JOIN {
+            self.review_quorum();
+        }
+    }
+
+    fn review_quorum(&mut self) {
         let all_heard = self.lives.values().map(|life| life.heard).min().unwrap_or(self.listened);
         let is_overloaded = self.overload.is_overloaded(self.ticked);
         self.quorum.review(self.census(UNHEARD_AFTER), all_heard, is_overloaded, self.listened);

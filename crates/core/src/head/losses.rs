@@ -2,49 +2,61 @@
 //!
 //! Only the status reads this. A new head starts with none, since the roster does not say how a node went.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 
 use crate::membership::Roster;
-use crate::{Member, NodeId};
+use crate::{Member, NodeId, Profile};
 
-/// Oldest first.
 #[derive(Clone, Default)]
-pub(super) struct Losses(Vec<NodeId>);
+pub(super) struct Losses {
+    /// Each with how many were lost before it.
+    all: BTreeMap<NodeId, (u64, Arc<Profile>)>,
+    by_host: BTreeSet<(String, u64, NodeId)>,
+    by_cpu: BTreeSet<(u64, u64, NodeId)>,
+    count: u64,
+}
 
 impl Losses {
     pub fn on_died(&mut self, node: NodeId, roster: &Roster) {
-        if roster.get(node).and_then(|dead| dead.profile.as_ref()).is_some_and(|it| !it.has_driver) {
-            self.0.push(node);
+        if let Some(profile) =
+            roster.get(node).and_then(|dead| dead.profile.as_ref()).filter(|it| !it.has_driver)
+        {
+            self.excuse(node);
+            self.all.insert(node, (self.count, profile.clone()));
+            self.by_host.insert((profile.hostname.clone(), self.count, node));
+            self.by_cpu.insert((profile.resources.cpu, self.count, node));
+            self.count += 1;
         }
     }
 
     /// It has said goodbye, or has come back.
     pub fn excuse(&mut self, node: NodeId) {
-        self.0.retain(|&lost| lost != node);
+        if let Some((order, profile)) = self.all.remove(&node) {
+            self.by_host.remove(&(profile.hostname.clone(), order, node));
+            self.by_cpu.remove(&(profile.resources.cpu, order, node));
+        }
     }
 
     /// A new node replaces one that was lost: one of its own host if there is any, and otherwise one with no more CPUs.
-    pub fn on_joined(&mut self, member: &Member, roster: &Roster) {
+    pub fn on_joined(&mut self, member: &Member) {
         let incarnation = member.peer.incarnation;
         self.excuse(incarnation.node);
         let Some(new) = member.profile.as_ref().filter(|it| incarnation.is_first() && !it.has_driver) else {
             return;
         };
-        let lost = || self.0.iter().filter_map(|&node| Some((node, roster.get(node)?.profile.as_ref()?)));
-        let replaced = lost().find(|(_, old)| old.hostname == new.hostname);
-        if let Some((node, _)) =
-            replaced.or_else(|| lost().find(|(_, old)| old.resources.cpu <= new.resources.cpu))
-        {
-            self.excuse(node);
-        }
-    }
-
-    pub fn on_forgotten(&mut self, roster: &Roster) {
-        self.0.retain(|&node| roster.get(node).is_some());
+        let from_host = self.by_host.range((new.hostname.clone(), 0, NodeId(0))..).next();
+        let of_host = from_host.filter(|(host, ..)| *host == new.hostname).map(|&(.., node)| node);
+        let no_larger = || {
+            let &(cpu, ..) = self.by_cpu.range(..(new.resources.cpu + 1, 0, NodeId(0))).next_back()?;
+            self.by_cpu.range((cpu, 0, NodeId(0))..).next().map(|&(.., node)| node)
+        };
+        of_host.or_else(no_larger).inspect(|&node| self.excuse(node));
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.0.contains(&node)
+        self.all.contains_key(&node)
     }
 }
 

@@ -25,10 +25,10 @@ use crate::policy::Allocator;
 use crate::timing::{CATCH_UP, HEAD_SILENCE};
 use crate::{
     Accounts, CapUse, ConnectionId, FromHead, Hello, Horizon, Incarnation, JobId, Map, Member, NodeId, Peer,
-    Remains, RosterRecord, RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
+    Relay, Remains, RosterRecord, RosterUpdate, Set, TermId, Time, ToHead, Usage, Verdict, Violation,
 };
 use bulletin::Bulletin;
-use feeds::{Feeds, Holding, Turn};
+use feeds::{Feeds, Group, Holding, Turn, Unrecognised};
 use liveness::{Contact, Liveness};
 use losses::Losses;
 
@@ -39,6 +39,9 @@ const STATUS_WITHIN: Duration = Duration::from_millis(1500);
 
 /// So many nodes a tick are told who is quiet. One that reaches the next head is enough.
 const WITNESSES_PER_TICK: usize = 16;
+
+/// A longer list of silent drivers is sent to each member only when it changes.
+const SILENT_DRIVERS_REPEATED: usize = 8;
 
 /// A member that can reach hardly any peer is not sent all their dead workers.
 const DEAD_OWNERS_PER_ACK: usize = 1024;
@@ -110,6 +113,8 @@ pub struct Head {
     routes: Map<NodeId, ConnectionId>,
     /// The members that this head has told to drain, and that have not said goodbye.
     drains: Set<NodeId>,
+    /// The nodes whose profiles some member has been denied, since they had yet to call.
+    withheld: Set<NodeId>,
     losses: Losses,
     remembrance: Duration,
     forget_at: Time,
@@ -119,6 +124,7 @@ pub struct Head {
     witnesses_wanted: usize,
     /// The drivers that were in their grace period at the last tick.
     silent_drivers: Vec<Incarnation>,
+    told_silent_drivers: Set<ConnectionId>,
     /// Whether a connection has closed, or the clock has ticked, since the last probes.
     may_probe: bool,
     effects: Vec<HeadEffect>,
@@ -151,6 +157,8 @@ impl Head {
             policy_digest: 0,
             routes: Map::default(),
             drains: Set::default(),
+            withheld: Set::default(),
+            told_silent_drivers: Set::default(),
             losses: Losses::default(),
             liveness,
             stage,
@@ -217,6 +225,7 @@ impl Head {
         self.answer_status(now);
         // What the admissions have changed is announced at the next poll.
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
+        let next_round = next_round.into_iter().chain(self.feeds.next_relay()).min();
         let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
         self.bulletin.save(&self.roster, effects);
         effects.append(&mut self.effects);
@@ -316,7 +325,9 @@ impl Head {
                 let vouched = unreachable.into_iter().filter(|&node| self.liveness.vouches_for(node, now));
                 let (vouched, gives_verdicts) = (vouched.collect(), self.liveness.gives_verdicts(now));
                 let is_overloaded = self.liveness.is_overload_lasting();
-                let silent_drivers = self.silent_drivers.clone();
+                let is_listed = self.silent_drivers.len() <= SILENT_DRIVERS_REPEATED
+                    || self.told_silent_drivers.insert(connection);
+                let silent_drivers = is_listed.then(|| self.silent_drivers.clone());
                 let ack = FromHead::Ack {
                     gives_verdicts,
                     is_overloaded,
@@ -328,6 +339,7 @@ impl Head {
                 self.send(connection, ack);
             }
             (ToHead::Applied, Some(_)) => self.feeds.on_applied(connection, now),
+            (ToHead::Relayed(id), Some(_)) => self.feeds.on_relayed(connection, id, now),
             (ToHead::Reached(member, stamp), Some(_)) => self.liveness.hear_probe(member, stamp),
             (ToHead::InTouch(stamp), Some(sender)) => self.liveness.hear_in_touch(sender, stamp),
             (ToHead::Fence(peer), Some(sender)) => {
@@ -398,16 +410,23 @@ impl Head {
         }
         let sender = me.peer.incarnation;
         let holding = match version {
-            None => self.merge_roster(&me, known, horizon),
+            None => {
+                self.feeds.on_roster(connection);
+                self.merge_roster(&me, known, horizon)
+            }
             Some(version) => match self.bulletin.position_of(version) {
                 Some(told) if self.roster.horizon().includes(&horizon) => {
                     let wanted = known.iter().map(|line| line.peer.incarnation.node).collect();
                     self.merge_lines(known);
                     Holding::Known { told, wanted }
                 }
-                _ => Holding::Unknown(Some(version)),
+                _ => Holding::Unknown(Some(Unrecognised { state: (version, horizon), hearsay: known })),
             },
         };
+        if self.withheld.remove(&sender.node) {
+            self.bulletin.post_again(sender.node);
+        }
+        self.told_silent_drivers.remove(&connection);
         self.liveness.hear_of(sender, unheard);
         if self.liveness.take_back(sender)
             && let Some(line) = self.roster.get(sender.node)
@@ -463,9 +482,64 @@ impl Head {
     /// Sends the updates whose turn has come. A member is admitted only then, which paces joins.
     fn feed(&mut self, speaks: bool, now: Time) {
         self.feeds.start_round(self.bulletin.changes().end(), now);
+        self.feeds.end_late_relays(now);
+        self.feed_directly(speaks, now);
+        // Peers would send nothing to a member that is dead without knowing it.
+        let is_alive = |connection| {
+            let incarnation = self.listeners[&connection];
+            let known = self.roster.get(incarnation.node);
+            !self.roster.is_past(incarnation)
+                && (self.roster.is_alive(incarnation)
+                    || known.is_none_or(|it| it.recency().number < incarnation.number))
+        };
+        for group in self.feeds.take_groups(self.bulletin.changes(), is_alive, now) {
+            self.relay(group, now);
+        }
+        self.feed_directly(speaks, now);
+    }
+
+    fn relay(&mut self, mut group: Group, now: Time) {
+        let arrivals = std::mem::take(&mut group.arrivals).into_iter();
+        // Each must find its own line in the update, though that may not have changed.
+        let welcomes: Vec<_> =
+            arrivals.map(|(to, member)| Member { profile: None, ..self.admit(member, to) }).collect();
+        let mut lines = self.bulletin.lines_since(group.told, &group.wanted, &self.roster);
+        lines.iter_mut().for_each(|line| self.withhold_profile(line));
+        let listed: Set<_> = lines.iter().map(|line| line.peer.incarnation.node).collect();
+        lines.extend(welcomes.into_iter().filter(|line| !listed.contains(&line.peer.incarnation.node)));
+        let (horizon, version) = (self.roster.horizon().clone(), self.bulletin.version());
+        let update = Arc::new(RosterUpdate { lines, horizon, version, term: self.term });
+        let id = self.feeds.begin_relay(&group, self.term, self.bulletin.changes(), now);
+        group.members().for_each(|to| self.send(to, FromHead::Expect(id)));
+
+        // In this order, most of the tree's links stay within a site and a subnet.
+        let place =
+            |&node: &NodeId| (self.roster.site_of(node), self.roster.get(node).map(|it| it.peer.address));
+        let [forwarders, leaves] = [&group.forwarders, &group.leaves].map(|connections| {
+            let mut nodes: Vec<_> = connections.iter().map(|it| self.listeners[it].node).collect();
+            nodes.sort_by_cached_key(place);
+            nodes
+        });
+        let relay = Relay { id, update, forwarders, leaves };
+        if let Some(sponsor) = group.sponsor {
+            return self.send(sponsor, FromHead::Sponsor(Box::new(relay)));
+        }
+        let connections: Map<_, _> = group.members().map(|it| (self.listeners[&it].node, it)).collect();
+        for (node, part) in relay.split() {
+            self.send(connections[&node], FromHead::Relay(Box::new(part)));
+        }
+    }
+
+    fn feed_directly(&mut self, speaks: bool, now: Time) {
         while let Some((connection, turn)) = self.feeds.next(self.bulletin.changes(), speaks, now) {
             let Turn::Update { told, wanted, arrival } = turn else {
-                self.send(connection, FromHead::RosterRequest);
+                match turn {
+                    Turn::Merge(lines) => self.merge_lines(lines),
+                    Turn::Term => {
+                        self.send(connection, FromHead::Term(self.term, self.roster.horizon().of(self.term)))
+                    }
+                    _ => self.send(connection, FromHead::RosterRequest),
+                }
                 continue;
             };
             let lacks_horizon = arrival.is_some() || self.bulletin.has_horizon_since(told);
@@ -484,11 +558,12 @@ impl Head {
         }
     }
 
-    /// Without its profile a node is given no work. Members ask for it with each heartbeat, and so have it once the node
-    /// has called. A driver's offers nothing, and is needed for its grace period.
-    fn withhold_profile(&self, line: &mut Member) {
-        if self.liveness.is_awaited(line.peer.incarnation.node) {
-            line.profile.take_if(|it| !it.is_only_driver());
+    /// Without its profile a node is given no work. Members are told it once the node has called.
+    /// A driver's offers nothing, and is needed for its grace period.
+    fn withhold_profile(&mut self, line: &mut Member) {
+        let node = line.peer.incarnation.node;
+        if self.liveness.is_awaited(node) && line.profile.take_if(|it| !it.is_only_driver()).is_some() {
+            self.withheld.insert(node);
         }
     }
 
@@ -508,7 +583,7 @@ impl Head {
         self.learn(member);
         self.liveness.note_welcome(sender, connection);
         if is_new && self.liveness.withholds_verdicts() {
-            self.liveness.review_quorum();
+            self.liveness.on_joined_in_minority();
         }
         self.note_route(sender, connection);
         self.roster.get(sender.node).expect("it has just been merged").clone()
@@ -522,7 +597,7 @@ impl Head {
                 self.roster.raise(&horizon);
                 let forgotten = self.roster.forget(|_| false);
                 self.drains.retain(|&node| self.roster.get(node).is_some());
-                self.losses.on_forgotten(&self.roster);
+                forgotten.iter().for_each(|&node| self.losses.excuse(node));
                 self.feeds.on_forgotten(&forgotten, self.bulletin.post_horizon(&forgotten));
             }
         }
@@ -588,7 +663,11 @@ impl Head {
                     Peer { incarnation: Incarnation { node, number: 0, term: self.term }, address: nowhere };
                 self.learn(Member { peer, profile: None, verdict: Some(Verdict::Silent) });
             }
-            if self.roster.get(node).is_some() {
+            // The answer would be the line that the member has, since the profile is withheld.
+            let is_futile = self.liveness.is_awaited(node)
+                && self.withheld.contains(&node)
+                && peer == self.roster.peer(node);
+            if self.roster.get(node).is_some() && !is_futile {
                 known.push(node);
             }
         }
@@ -616,7 +695,10 @@ impl Head {
             self.send(prober, request);
         }
         self.quiet = self.liveness.quiet();
-        self.silent_drivers = self.liveness.silent_drivers();
+        if std::mem::replace(&mut self.silent_drivers, self.liveness.silent_drivers()) != self.silent_drivers
+        {
+            self.told_silent_drivers.clear();
+        }
         self.witnesses_wanted = WITNESSES_PER_TICK;
         self.may_probe = true;
     }
@@ -636,13 +718,14 @@ impl Head {
             self.liveness.strike(node);
             self.allocator.on_gone(node);
             self.routes.remove(&node);
+            self.withheld.remove(&node);
         }
         if change.joined {
             self.liveness.enrol(peer);
         }
         let line = self.roster.get(node).expect("it has just been merged");
         if change.joined {
-            self.losses.on_joined(line, &self.roster);
+            self.losses.on_joined(line);
         }
         self.liveness.on_roster_line(line);
         self.allocator.on_roster_line(line);

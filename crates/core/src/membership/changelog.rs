@@ -39,6 +39,11 @@ impl Changelog {
         self.nodes.range(Position(position.0 + 1)..).map(|(_, &node)| node)
     }
 
+    /// How many changes there have been since, which is no fewer than the nodes that they concern.
+    pub fn count_since(&self, position: Position) -> usize {
+        ((self.end.0 - position.0) as usize).min(self.nodes.len())
+    }
+
     pub fn end(&self) -> Position {
         self.end
     }

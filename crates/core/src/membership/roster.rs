@@ -5,6 +5,7 @@
 //! since that happens only below the [`Horizon`], where whoever is not listed as alive is dead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use super::changelog::{Changelog, Position};
@@ -214,8 +215,10 @@ impl Roster {
         self.rejoined.since(Position::default()).next().is_some()
     }
 
-    pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {
-        self.unconfirmed.iter().copied()
+    /// All the live members that have no profile, beginning after this node.
+    pub fn unconfirmed_after(&self, last: NodeId) -> impl Iterator<Item = NodeId> {
+        let later = self.unconfirmed.range((Bound::Excluded(last), Bound::Unbounded));
+        later.chain(self.unconfirmed.range(..=last)).copied()
     }
 
     fn dead(&self) -> impl Iterator<Item = Incarnation> {

@@ -173,6 +173,10 @@ impl Node {
         match message {
             FromHead::Drain => self.runner.drain(&mut self.services),
             FromHead::Update(update) => self.on_roster_update(update),
+            FromHead::Term(term, number) => self.membership.take_term(term, number, &mut self.services.cx),
+            FromHead::Expect(id) => self.expect_relay(id),
+            FromHead::Relay(relay) => self.on_relay(relay),
+            FromHead::Sponsor(relay) => self.sponsor(*relay),
             FromHead::Advice(advice) => self.on_advice(advice),
             FromHead::Policy(accounts) => {
                 self.services.placement.policy.set_accounts(&accounts);
@@ -189,14 +193,14 @@ impl Node {
         }
     }
 
-    fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, term, .. }: RosterUpdate) {
+    pub(super) fn on_roster_update(&mut self, RosterUpdate { mut lines, horizon, term, .. }: RosterUpdate) {
         // If this node is dead, its workers go before they can be told of anybody else's death.
         let me = self.services.cx.me.node;
         lines.sort_by_key(|member| (member.peer.incarnation.node != me, member.peer.incarnation));
         lines.into_iter().for_each(|member| self.learn(member));
         self.returns.horizon.raise(&horizon);
         self.raise_horizon();
-        self.membership.take_term(term, &mut self.services.cx);
+        self.membership.take_term(term, self.services.cx.roster.horizon().of(term), &mut self.services.cx);
     }
 
     fn on_advice(&mut self, advice: Advice) {

@@ -49,6 +49,7 @@ impl Message {
         match self {
             Self::Define(template) => template.check_limits(),
             Self::Run(attempt) => attempt.check_limits(),
+            Self::Relay(relay) => relay.update.check_limits(),
             Self::Stream(crate::StreamMessage::Item(item)) => item.check_limits(),
             Self::Actor(message) => message.check_limits(),
             Self::Ended { outcome: Outcome::Returned { outputs, .. }, .. }
@@ -118,12 +119,18 @@ impl crate::ActorMessage {
     }
 }
 
+impl RosterUpdate {
+    fn check_limits(&self) -> Result<(), Violation> {
+        self.horizon.check_limits().and(self.lines.iter().try_for_each(Member::check_limits))
+    }
+}
+
 impl FromHead {
     pub fn check_limits(&self) -> Result<(), Violation> {
         match self {
-            Self::Update(RosterUpdate { lines, horizon, .. }) => {
-                horizon.check_limits().and(lines.iter().try_for_each(Member::check_limits))
-            }
+            Self::Update(update) => update.check_limits(),
+            Self::Relay(relay) | Self::Sponsor(relay) => relay.update.check_limits(),
+            Self::Term(_, number) => Horizon::check_number(Horizon::LIMIT, *number),
             Self::Advice(Advice::Allocation(update)) => {
                 check_shares(update.grants.iter().map(|(_, cpu)| cpu))
             }

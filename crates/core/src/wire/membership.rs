@@ -136,6 +136,44 @@ pub struct RosterUpdate {
     pub term: TermId,
 }
 
+/// No two relays have the same, even those of different heads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelayId {
+    pub term: TermId,
+    pub number: u64,
+}
+
+/// An update that the members of a large fleet pass to each other, so that the head sends it only once.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Relay {
+    pub id: RelayId,
+    pub update: Arc<RosterUpdate>,
+    /// The members that the receiver is to get it to. Only the forwarders may be asked to pass it on.
+    pub forwarders: Vec<NodeId>,
+    pub leaves: Vec<NodeId>,
+}
+
+impl Relay {
+    /// How many others each forwarder sends to.
+    pub(crate) const FAN_OUT: usize = 8;
+
+    /// Divides the members between a few of them. Neighbours in the lists stay together.
+    pub fn split(self) -> Vec<(NodeId, Self)> {
+        let part = |forwarders: &[_], leaves: &[_]| Self {
+            id: self.id,
+            update: self.update.clone(),
+            forwarders: forwarders.into(),
+            leaves: leaves.into(),
+        };
+        if self.forwarders.is_empty() {
+            return self.leaves.iter().map(|&leaf| (leaf, part(&[], &[]))).collect();
+        }
+        let groups = self.forwarders.chunks(self.forwarders.len().div_ceil(Self::FAN_OUT));
+        let mut leaves = self.leaves.chunks(self.leaves.len().div_ceil(groups.len()).max(1));
+        groups.map(|group| (group[0], part(&group[1..], leaves.next().unwrap_or_default()))).collect()
+    }
+}
+
 /// What a head saves for the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RosterRecord {
@@ -245,6 +283,8 @@ pub enum ToHead {
     },
     /// Answers `Update`.
     Applied,
+    /// Answers `Expect`, once that update has come.
+    Relayed(RelayId),
     /// The member has answered the sender's `Probe`.
     Reached(Incarnation, ProbeStamp),
     Leave,
@@ -271,6 +311,13 @@ pub enum FromHead {
     /// The next is sent only once this one is answered. The first after a `Hello` has the sender's own line, if the
     /// sender has a term.
     Update(RosterUpdate),
+    /// In a large fleet, this answers a `Hello` with no term in place of an `Update`. It has the first number that is not dead.
+    Term(TermId, u32),
+    /// The next update will come from a peer. If it is not answered soon, the head sends one itself.
+    Expect(RelayId),
+    Relay(Box<Relay>),
+    /// The receiver is to add its own roster to this update, and pass it on to members that have none.
+    Sponsor(Box<Relay>),
     /// The head cannot tell what the member knows. Answered by a `Hello` with its whole roster.
     RosterRequest,
     /// Answers a heartbeat.
@@ -283,8 +330,9 @@ pub enum FromHead {
         vouched: Vec<NodeId>,
         /// The workers that those `unreachable` peers have reported dead.
         dead_owners: Vec<OwnerId>,
-        /// The drivers that would have had their verdict by now, but for their grace period.
-        silent_drivers: Vec<Incarnation>,
+        /// The drivers that would have had their verdict by now, but for their grace period. `None` if there are
+        /// many, and they are the same as in the last answer on this connection.
+        silent_drivers: Option<Vec<Incarnation>>,
         /// For the next head: who has been silent, and how long. Only a few nodes are given it.
         quiet: Vec<(Incarnation, Duration)>,
     },

@@ -186,6 +186,7 @@ pub enum Message {
     /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,
     /// whose owner would otherwise be taken to have died with the old incarnation.
     Rejoined(Vec<Peer>),
+    Relay(Box<crate::Relay>),
     Ping,
     Pong,
     /// Measures the round trip to a node in some site. It is answered at once by `Echoed`.

@@ -19,7 +19,7 @@ const ACK: FromHead = FromHead::Ack {
     is_overloaded: false,
     vouched: Vec::new(),
     dead_owners: Vec::new(),
-    silent_drivers: Vec::new(),
+    silent_drivers: None,
     quiet: Vec::new(),
 };
 

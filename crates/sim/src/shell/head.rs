@@ -221,7 +221,7 @@ impl HeadServer {
                 }
                 HeadEffect::Send(id, message) => {
                     self.check_none_is_revived(&message)?;
-                    if let FromHead::Ack { silent_drivers, .. } = &message {
+                    if let FromHead::Ack { silent_drivers: Some(silent_drivers), .. } = &message {
                         for &driver in silent_drivers {
                             oracle.history.review_grace_period(driver, machines, env)?;
                         }

@@ -22,6 +22,42 @@ pub struct Costs {
     /// How many bytes a CPU sends or receives in a microsecond.
     pub cpu_bytes_per_us: u64,
     pub nodes_per_machine: u64,
+    /// Machines are in this many sites in turn. The head is in the first.
+    pub sites: u64,
+    /// Each way.
+    pub between_sites: Duration,
+    pub head: HeadCosts,
+}
+
+/// What the head's CPU is charged.
+#[derive(Clone, Copy, Debug)]
+pub struct HeadCosts {
+    pub message: Duration,
+    pub line: Duration,
+    /// For each entry of a table that its core visits.
+    pub visit: Duration,
+    pub handshake: Duration,
+    pub shortest_turn: Duration,
+}
+
+impl HeadCosts {
+    const NONE: Self = Self {
+        message: Duration::ZERO,
+        line: Duration::ZERO,
+        visit: Duration::ZERO,
+        handshake: Duration::ZERO,
+        shortest_turn: Duration::ZERO,
+    };
+
+    /// From `crates/head/examples/idle_members.rs`, where a message takes the loop 5 µs and the two network threads 15 µs
+    /// between them. It is charged as if the loop waited for those.
+    pub const MEASURED: Self = Self {
+        message: Duration::from_micros(12),
+        line: Duration::from_nanos(300),
+        visit: Duration::from_nanos(40),
+        handshake: Duration::from_micros(150),
+        shortest_turn: Duration::from_millis(1),
+    };
 }
 
 impl Costs {
@@ -32,7 +68,18 @@ impl Costs {
         link_bytes_per_us: u64::MAX,
         cpu_bytes_per_us: u64::MAX,
         nodes_per_machine: 1,
+        sites: 1,
+        between_sites: Duration::ZERO,
+        head: HeadCosts::NONE,
     };
+
+    pub fn site_of(&self, node: NodeId) -> u64 {
+        node.0 / self.nodes_per_machine % self.sites
+    }
+
+    pub fn distance(&self, one: NodeId, other: NodeId) -> Duration {
+        if self.site_of(one) == self.site_of(other) { Duration::ZERO } else { self.between_sites }
+    }
 }
 
 /// The state of the network, and the CPU that each node owes for it.
@@ -60,9 +107,15 @@ impl Network {
                 *self.cpu_owed.entry(node).or_default() += self.costs.handshake;
                 occupy(self.handshakes_done_at.entry(node).or_default(), now, self.costs.handshake)
             });
-            ends[0].max(ends[1])
+            // TCP, TLS and the greeting take a round trip each.
+            ends[0].max(ends[1]) + 6 * self.costs.distance(one, other)
         });
         *open_at - now
+    }
+
+    /// Later messages must not overtake a long one.
+    pub fn hold_up(&mut self, one: NodeId, other: NodeId, until: Time) {
+        self.open_at.insert((one.min(other), one.max(other)), until);
     }
 
     /// How long these bytes take to arrive.
@@ -78,7 +131,7 @@ impl Network {
         let sending = Duration::from_micros(bytes / self.costs.link_bytes_per_us);
         let sent = occupy(self.sent_at.entry(source).or_default(), now, sending);
         let received = occupy(self.received_at.entry(sink).or_default(), now, sending);
-        if bytes <= SMALL_BYTES { sending } else { sent.max(received) - now }
+        self.costs.distance(from, to) + if bytes <= SMALL_BYTES { sending } else { sent.max(received) - now }
     }
 
     /// The CPU that the node has spent on the network since it was last asked. Its next task is that much longer.

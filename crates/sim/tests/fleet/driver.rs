@@ -11,7 +11,7 @@ use tenure_core::{
 use crate::worker::{Program, Run, decode, encode};
 use crate::world::World;
 
-/// Its arguments are when it was submitted, and how long it takes.
+/// Its arguments are when it was submitted, how long it takes, and the size of its output.
 pub struct Errands;
 
 impl Program for Errands {
@@ -22,15 +22,17 @@ impl Program for Errands {
     }
 
     fn run(&mut self, args: &[u8]) -> Run {
-        let [micros, length_us] = decode(args);
+        let [micros, length_us, output_bytes] = decode(args);
         let length = Duration::from_micros(length_us);
-        Run { submitted: Some(Time { micros }), length, output_bytes: 8, requests: Vec::new() }
+        Run { submitted: Some(Time { micros }), length, output_bytes, requests: Vec::new() }
     }
 }
 
 pub struct Driver {
     pub node: NodeId,
     submitted: u64,
+    /// If it is given, the first task makes a value of this size, and all the others read that.
+    pub input_bytes: Option<u64>,
 }
 
 impl Driver {
@@ -47,7 +49,7 @@ impl Driver {
         });
         let template = Template::new(TemplateId(node.0.into()), FunctionId(node.0), job, "errand");
         world.request(node, Request::Define(Arc::new(template)));
-        Self { node, submitted: 0 }
+        Self { node, submitted: 0, input_bytes: None }
     }
 
     pub fn submit_up_to(
@@ -59,19 +61,29 @@ impl Driver {
     ) {
         for seq in (self.submitted..total).map(Seq) {
             let length = mean_length.mul_f64(0.5 + rng.f64());
-            let args = encode([world.now.micros, length.as_micros() as u64]).into();
+            let (owner, made) = (
+                OwnerId { node: self.node, process: ProcessId::DRIVER },
+                self.input_bytes.filter(|_| seq == Seq(0)),
+            );
+            let args = encode([world.now.micros, length.as_micros() as u64, made.unwrap_or(8)]).into();
             let (template, site) = (TemplateId(self.node.0.into()), SiteId::default());
             let call = Call {
                 seq: TaskSeq::of_first_output(seq),
                 template,
                 site,
                 args,
-                inputs: Vec::new(),
+                inputs: self
+                    .input_bytes
+                    .filter(|_| made.is_none())
+                    .map(|_| owner.result(Seq(0)))
+                    .into_iter()
+                    .collect(),
                 carried: Vec::new(),
             };
-            let result = OwnerId { node: self.node, process: ProcessId::DRIVER }.result(seq);
             world.request(self.node, Request::Submit(call, Caller::Other));
-            world.request(self.node, Request::Release(vec![result]));
+            if made.is_none() {
+                world.request(self.node, Request::Release(vec![owner.result(seq)]));
+            }
             self.submitted += 1;
         }
     }

@@ -5,9 +5,11 @@
 mod accounts;
 mod costs;
 mod driver;
+mod head;
 mod nights;
 mod references;
 mod shares;
+mod size;
 mod starts;
 mod transfers;
 mod worker;
@@ -146,9 +148,9 @@ impl Figures {
             mean_links_per_runner: of_runners.iter().sum::<usize>() as f64 / runners as f64,
             most_links_of_a_runner: of_runners.iter().copied().fold(0, usize::max),
             median_links_per_driver: of_drivers[DRIVERS / 2],
-            other_head_messages_per_node_s: per_node_s(steady.head_messages - steady.allocation_messages),
+            other_head_messages_per_node_s: per_node_s(steady.head.messages - steady.allocation_messages),
             allocation_messages_per_node_s: per_node_s(steady.allocation_messages),
-            roster_lines_per_pair: (early.roster_lines + steady.roster_lines) as f64 / nodes.pow(2) as f64,
+            roster_lines_per_pair: (early.head.lines + steady.head.lines) as f64 / nodes.pow(2) as f64,
         }
     }
 }

@@ -121,6 +121,7 @@ fn measure(case: Case) -> Figures {
         link_bytes_per_us: 500,
         cpu_bytes_per_us: 1000 / u64::from(case.slowdown),
         nodes_per_machine: 8 * u64::from(case.slowdown) / case.cpus,
+        ..Costs::NEGLIGIBLE
     };
     for index in 0..case.nodes as usize {
         world.start(case.cpus);
@@ -154,7 +155,7 @@ fn measure(case: Case) -> Figures {
         links: world.tally.links.len() as f64 / nodes,
         workers_started: world.tally.forks as f64 / nodes,
         moved_mib: (world.tally.moved_bytes >> 20) as f64 / nodes,
-        head_messages_per_node_s: world.tally.head_messages as f64 / (nodes + case.jobs as f64) / seconds,
+        head_messages_per_node_s: world.tally.head.messages as f64 / (nodes + case.jobs as f64) / seconds,
     }
 }
 

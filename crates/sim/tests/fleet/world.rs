@@ -2,31 +2,36 @@
 //!
 //! The simulator proper audits every result as it goes, which a fleet does not allow. To fit in memory, a node
 //! that submits no tasks is shown only the roster's lines for drivers, for itself, and for the sources of its
-//! inputs. The others are still counted.
+//! inputs. It still passes on the whole of a relayed update.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    Accounts, ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, Head, HeadConfig,
-    HeadEffect, HeadEvent, Incarnation, Input, Member, Message, Moment, Node, NodeConfig, NodeId, Origin,
-    OwnerId, Peer, ProcessId, Profile, Reply, Request, Resources, RosterUpdate, TermId, Time, ToHead,
-    TransferId, timing,
+    Accounts, ConnectionId, DiskOp, DownloadError, Effect, Event, Exit, Extent, FromHead, HeadEffect,
+    HeadEvent, Input, Member, Message, Moment, Node, NodeConfig, NodeId, OwnerId, Peer, ProcessId, Profile,
+    Relay, Reply, Request, Resources, RosterUpdate, Time, ToHead, TransferId,
 };
 
 use crate::costs::{Costs, Network};
+use crate::head::{HeadMachine, HeadWork};
 use crate::transfers::Transfers;
 use crate::worker::{Program, Worker};
 
 const STORE_BYTES: u64 = 64 << 30;
+const LINE_BYTES: u64 = 250;
 const DELAY: Duration = Duration::from_micros(250);
 
 enum Step {
     Node(NodeId, Event),
     Poll(NodeId),
-    Head(HeadEvent),
+    /// Each of these has the head's term, and is lost if that has ended.
+    Head(u32, HeadEvent),
+    FromHead(u32, NodeId, FromHead),
+    Connected(u32, NodeId),
     PollHead,
     /// A task has run for its length.
     Ran(OwnerId),
@@ -46,17 +51,20 @@ pub struct Tally {
     pub started: FxHashMap<NodeId, u64>,
     pub messages: u64,
     pub batches: u64,
-    /// Each pair of nodes that has spoken, the lesser first.
+    /// Each pair of nodes that has spoken of anything but the roster, the lesser first.
     pub links: FxHashSet<(NodeId, NodeId)>,
     pub forks: u64,
     pub moved_bytes: u64,
     /// Tasks that reached a worker only after it had run out, which leaves a real CPU idle for a round trip.
     pub late_assignments: u64,
-    pub head_messages: u64,
-    /// Those of them that report demand or give advice.
+    pub head: HeadWork,
+    /// The head's messages that report demand or give advice.
     pub allocation_messages: u64,
-    pub roster_lines: u64,
     pub verdicts: u64,
+    pub false_verdicts: u64,
+    pub joins: u64,
+    /// How often a node has given up on a head that was running.
+    pub redials: u64,
 }
 
 pub struct World<P> {
@@ -68,13 +76,18 @@ pub struct World<P> {
     pub workers: FxHashMap<OwnerId, Worker<P>>,
     /// While it is present, this node is polled after every event, and its turns are recorded.
     pub recording: Option<(NodeId, Vec<Turn>)>,
+    head: HeadMachine,
+    /// The term of the head that each node is connected to.
+    connected_to: Vec<u32>,
+    /// The version of the last update that each node was sent.
+    versions: Vec<tenure_core::RosterVersion>,
+    /// The whole of each relayed update.
+    relayed: BTreeMap<(u32, u64), Arc<RosterUpdate>>,
     /// Each with the time of its next poll. A node that was killed is `None`.
-    head: (Head, Time),
-    is_head_stopped: bool,
     cores: Vec<Option<(Node, Time)>>,
     has_driver: Vec<bool>,
-    /// Each node, with each source of inputs that it has been shown.
-    introduced: FxHashSet<(NodeId, NodeId)>,
+    /// Each node, with the other runners that it is shown.
+    introduced: FxHashMap<NodeId, FxHashSet<NodeId>>,
     /// The head did not send those, so it must not hear the answers.
     introductions_unanswered: FxHashMap<NodeId, u32>,
     transfers: Transfers,
@@ -84,26 +97,19 @@ pub struct World<P> {
 impl<P: Program> World<P> {
     pub fn new() -> Self {
         let (now, tally, cores, has_driver, workers, agenda) = Default::default();
-        let head = Head::new(
-            HeadConfig {
-                origin: Origin::Founder,
-                term: TermId(1),
-                host: [127, 0, 0, 1].into(),
-                remembrance: timing::REMEMBRANCE,
-            },
-            now,
-        );
         Self {
             now,
             tally,
             network: Network::new(Costs::NEGLIGIBLE),
             answered: FxHashSet::default(),
-            introduced: FxHashSet::default(),
+            introduced: FxHashMap::default(),
             introductions_unanswered: FxHashMap::default(),
             transfers: Transfers::default(),
             recording: None,
-            head: (head, now),
-            is_head_stopped: false,
+            head: HeadMachine::new(),
+            connected_to: Vec::new(),
+            relayed: BTreeMap::new(),
+            versions: Vec::new(),
             cores,
             has_driver,
             workers,
@@ -119,6 +125,7 @@ impl<P: Program> World<P> {
     /// Nodes are numbered from 0.
     pub fn start_with(&mut self, resources: Resources) -> NodeId {
         let (id, has_driver) = (NodeId(self.cores.len() as u64), resources == Resources::cpus(0));
+        let costs = self.network.costs;
         let profile = Profile {
             hostname: String::new(),
             pid: 0,
@@ -126,7 +133,7 @@ impl<P: Program> World<P> {
             started: Moment::default(),
             has_driver,
             platform: Default::default(),
-            site: Default::default(),
+            site: if costs.sites > 1 { costs.site_of(id).to_string().into() } else { Arc::default() },
             resources,
             store_bytes: STORE_BYTES,
         };
@@ -140,8 +147,31 @@ impl<P: Program> World<P> {
         };
         self.cores.push(Some((Node::new(config, self.now), self.now)));
         self.has_driver.push(has_driver);
-        self.after(DELAY, Step::Node(id, Event::HeadConnected));
+        self.connected_to.push(0);
+        self.versions.push(Default::default());
+        self.dial_head(id);
         id
+    }
+
+    fn dial_head(&mut self, node: NodeId) {
+        self.head.handshakes_done_at =
+            self.head.handshakes_done_at.max(self.now) + self.network.costs.head.handshake;
+        let takes =
+            self.head.handshakes_done_at - self.now + 6 * self.network.costs.distance(node, NodeId(0));
+        self.after(DELAY + takes, Step::Connected(self.head.term, node));
+    }
+
+    /// A new head starts, and every node calls it.
+    pub fn replace_head(&mut self, has_folder: bool) {
+        let folder = (!has_folder).then(|| std::mem::take(&mut self.head.folder));
+        self.head.replace(self.now);
+        self.head.folder.extend(folder.unwrap_or_default());
+        self.live_nodes().into_iter().for_each(|node| self.dial_head(node));
+        self.poll_head();
+    }
+
+    pub fn live_nodes(&self) -> Vec<NodeId> {
+        self.cores().map(|core| core.incarnation().node).collect()
     }
 
     /// It falls silent, so the head takes some seconds over its verdict.
@@ -151,13 +181,13 @@ impl<P: Program> World<P> {
     }
 
     pub fn set_accounts(&mut self, accounts: Accounts) {
-        self.head.0.set_accounts(accounts.into());
+        self.head.core.set_accounts(accounts.into());
         self.poll_head();
     }
 
     /// It falls silent for good.
     pub fn stop_head(&mut self) {
-        self.is_head_stopped = true;
+        self.head.is_stopped = true;
     }
 
     /// How many tasks of each driver are running, apart from those that have been told to yield.
@@ -225,15 +255,26 @@ impl<P: Program> World<P> {
                 Some(Some(node))
             }
             Step::Poll(node) => (self.cores[node.0 as usize].as_ref()?.1 == self.now).then_some(Some(node)),
-            Step::Head(_) | Step::PollHead if self.is_head_stopped => None,
-            Step::Head(event) => {
-                self.tally.head_messages += 1;
+            Step::Head(..) | Step::PollHead if self.head.is_stopped => None,
+            Step::Head(term, _) | Step::FromHead(term, ..) | Step::Connected(term, _)
+                if term != self.head.term =>
+            {
+                None
+            }
+            Step::Connected(term, node) => {
+                self.connected_to[node.0 as usize] = term;
+                self.take(Step::Node(node, Event::HeadConnected))
+            }
+            Step::FromHead(_, node, word) => self.take(Step::Node(node, Event::FromHead(word))),
+            Step::Head(_, event) => {
                 let is_demand = matches!(event, HeadEvent::Received(_, ToHead::Demand(_)));
                 self.tally.allocation_messages += u64::from(is_demand);
-                self.head.0.handle(self.now, event);
+                self.head.inbox.push(event);
                 Some(None)
             }
-            Step::PollHead => (self.head.1 == self.now).then_some(None),
+            Step::PollHead => {
+                (self.head.next_poll <= self.now || !self.head.inbox.is_empty()).then_some(None)
+            }
             Step::Ran(id) => match self.workers.get(&id)?.request_for_room() {
                 Some(request) => self.take(Step::Node(id.node, Event::Request(id.process, request))),
                 None => self.take(Step::Finish(id, None)),
@@ -268,16 +309,26 @@ impl<P: Program> World<P> {
     }
 
     fn poll_head(&mut self) {
-        let mut effects = Vec::new();
-        let next = self.head.0.poll(self.now, &mut effects).max(self.now);
-        if std::mem::replace(&mut self.head.1, next) != next {
-            self.after(next - self.now, Step::PollHead);
+        if self.now < self.head.busy_until {
+            return;
+        }
+        let (due, effects) =
+            (self.head.next_poll, self.head.turn(self.network.costs.head, &mut self.tally.head, self.now));
+        if self.head.next_poll != due {
+            self.after(self.head.next_poll - self.now, Step::PollHead);
+        }
+        if self.now < self.head.busy_until {
+            self.after(self.head.busy_until - self.now, Step::PollHead);
         }
         for effect in effects {
             match effect {
                 HeadEffect::Send(ConnectionId(to), word) => self.tell(NodeId(to), word),
                 HeadEffect::Save(lines) => {
-                    self.tally.verdicts += lines.iter().filter(|line| line.verdict.is_some()).count() as u64
+                    for dead in lines.iter().filter(|line| line.verdict.is_some()) {
+                        self.tally.verdicts += 1;
+                        self.tally.false_verdicts +=
+                            u64::from(self.cores[dead.peer.incarnation.node.0 as usize].is_some());
+                    }
                 }
                 HeadEffect::Replace(_) | HeadEffect::Probe(_) => {}
                 HeadEffect::Close(_, why) => panic!("the head refuses a correct message: {why}"),
@@ -286,28 +337,69 @@ impl<P: Program> World<P> {
     }
 
     fn tell(&mut self, node: NodeId, mut word: FromHead) {
-        self.tally.head_messages += 1;
         self.tally.allocation_messages += u64::from(matches!(word, FromHead::Advice(_)));
-        if let FromHead::Update(RosterUpdate { lines, .. }) = &mut word {
-            self.tally.roster_lines += lines.len() as u64;
-            let is_shown = |Member { peer, .. }: &Member| {
-                let of = peer.incarnation.node;
-                let submits = P::CALLS_TASKS || self.has_driver[node.0 as usize];
-                of == node || submits || self.has_driver[of.0 as usize]
-            };
-            *lines = lines.iter().filter(|line| is_shown(line)).cloned().collect();
+        match &mut word {
+            FromHead::Update(update) => *update = self.abridge(update, node),
+            FromHead::Relay(relay) => self.abridge_relay(relay, node),
+            FromHead::Sponsor(relay) => {
+                relay.clone().split().into_iter().for_each(|(to, _)| self.introduce(node, to));
+                // The sponsor's own roster is abridged, so the head's stands in for it.
+                let lines = self.head.folder.values().cloned().collect();
+                let whole = RosterUpdate { lines, horizon: relay.update.horizon.clone(), ..*relay.update };
+                self.relayed.insert((relay.id.term.0, relay.id.number), whole.into());
+            }
+            _ => {}
         }
-        self.after(DELAY, Step::Node(node, Event::FromHead(word)));
+        let delay = DELAY + (self.head.busy_until - self.now) + self.network.costs.distance(node, NodeId(0));
+        self.after(delay, Step::FromHead(self.head.term, node, word));
+    }
+
+    fn abridge(&mut self, update: &RosterUpdate, node: NodeId) -> RosterUpdate {
+        self.versions[node.0 as usize] = update.version;
+        let submits = P::CALLS_TASKS || self.has_driver[node.0 as usize];
+        let known = self.introduced.get(&node);
+        let is_shown = |Member { peer, .. }: &&Member| {
+            let of = peer.incarnation.node;
+            of == node
+                || submits
+                || self.has_driver[of.0 as usize]
+                || known.is_some_and(|it| it.contains(&of))
+        };
+        RosterUpdate {
+            lines: update.lines.iter().filter(is_shown).cloned().collect(),
+            horizon: update.horizon.clone(),
+            ..*update
+        }
+    }
+
+    fn abridge_relay(&mut self, relay: &mut Relay, node: NodeId) {
+        let whole =
+            self.relayed.entry((relay.id.term.0, relay.id.number)).or_insert(relay.update.clone()).clone();
+        relay.clone().split().into_iter().for_each(|(to, _)| self.introduce(node, to));
+        relay.update = self.abridge(&whole, node).into();
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
-            Effect::Send { from, to, messages } => {
+            Effect::Send { from, to, mut messages } => {
                 let (from, to) = (Peer { incarnation: from, address: self.address(node) }, to.incarnation);
-                self.tally.messages += messages.len() as u64;
-                self.tally.batches += 1;
+                let mut delay = DELAY
+                    + self.network.connect(node, to.node, self.now)
+                    + self.network.costs.distance(node, to.node);
+                for message in &mut messages {
+                    let Message::Relay(relay) = message else { continue };
+                    self.abridge_relay(relay, to.node);
+                    let bytes =
+                        LINE_BYTES * self.relayed[&(relay.id.term.0, relay.id.number)].lines.len() as u64;
+                    delay += self.network.transfer(node, to.node, bytes, self.now);
+                    self.network.hold_up(node, to.node, self.now + delay);
+                }
+                if !messages.iter().all(|it| matches!(it, Message::Relay(_))) {
+                    self.tally.messages += messages.len() as u64;
+                    self.tally.batches += 1;
+                    self.tally.links.insert((node.min(to.node), node.max(to.node)));
+                }
                 self.introduce_sources(to.node, &messages);
-                let delay = self.connect(node, to.node);
                 self.after(delay, Step::Node(to.node, Event::Received { from, to, messages }));
             }
             Effect::Download(download) => {
@@ -324,7 +416,14 @@ impl<P: Program> World<P> {
                 self.introductions_unanswered.entry(node).and_modify(|count| *count -= 1);
             }
             Effect::ToHead(word) => {
-                self.after(DELAY, Step::Head(HeadEvent::Received(ConnectionId(node.0), word)))
+                if let ToHead::Heartbeat { strangers, .. } = &word {
+                    self.introduced.entry(node).or_default().extend(strangers.iter().map(|(it, _)| *it));
+                }
+                let step = Step::Head(
+                    self.connected_to[node.0 as usize],
+                    HeadEvent::Received(ConnectionId(node.0), word),
+                );
+                self.after(DELAY + self.network.costs.distance(node, NodeId(0)), step)
             }
             Effect::Spawn(process, _) => {
                 self.tally.forks += 1;
@@ -353,7 +452,14 @@ impl<P: Program> World<P> {
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
             }
             Effect::SetYielding(process, yields) => self.worker(node, process).is_yielding = yields,
-            Effect::SeekHead | Effect::RedialHead if self.is_head_stopped => {}
+            Effect::SeekHead | Effect::RedialHead if self.head.is_stopped => {}
+            Effect::SeekHead if !self.network.costs.head.message.is_zero() => {}
+            Effect::RedialHead if self.connected_to[node.0 as usize] != self.head.term => {}
+            Effect::RedialHead if !self.network.costs.head.message.is_zero() => {
+                self.tally.redials += 1;
+                self.dial_head(node);
+            }
+            Effect::Joined(_) => self.tally.joins += 1,
             // Only an archived replica may go to disk.
             Effect::Disk(DiskOp::Spill { from, .. }) => {
                 let (core, _) = self.cores[node.0 as usize].as_ref().expect("it was polled");
@@ -364,7 +470,6 @@ impl<P: Program> World<P> {
             Effect::Reply(..)
             | Effect::Disk(DiskOp::Trim(_))
             | Effect::KillAllAt(_)
-            | Effect::Joined(_)
             | Effect::Forget(_)
             | Effect::Write(..)
             | Effect::Commit(_)
@@ -376,7 +481,7 @@ impl<P: Program> World<P> {
     /// How long something that one node sends the other now will take.
     fn connect(&mut self, one: NodeId, other: NodeId) -> Duration {
         self.tally.links.insert((one.min(other), one.max(other)));
-        DELAY + self.network.connect(one, other, self.now)
+        DELAY + self.network.connect(one, other, self.now) + self.network.costs.distance(one, other)
     }
 
     fn upload(&mut self, source: NodeId, upload: TransferId, extent: Option<Extent>) {
@@ -406,13 +511,13 @@ impl<P: Program> World<P> {
     }
 
     fn introduce(&mut self, node: NodeId, other: NodeId) {
-        if node != other && self.introduced.insert((node, other)) {
-            let peer = Peer {
-                incarnation: Incarnation { node: other, number: 0, term: TermId(1) },
-                address: self.address(other),
-            };
-            let lines = vec![Member { peer, profile: None, verdict: None }];
-            let news = FromHead::Update(RosterUpdate { lines, ..RosterUpdate::default() });
+        if node != other && self.introduced.entry(node).or_default().insert(other) {
+            let lines = vec![self.head.folder[&other].clone()];
+            let news = FromHead::Update(RosterUpdate {
+                lines,
+                version: self.versions[node.0 as usize],
+                ..RosterUpdate::default()
+            });
             *self.introductions_unanswered.entry(node).or_default() += 1;
             self.after(Duration::ZERO, Step::Node(node, Event::FromHead(news)));
         }

@@ -12,6 +12,8 @@ use crate::stepped::Stepped;
 pub struct Machine {
     core: Node,
     pub is_paused: bool,
+    pub is_deaf_to_peers: bool,
+    pub bytes_from_head: usize,
     connection: Option<ConnectionId>,
     /// The last incarnation that was admitted.
     pub joined: Option<Incarnation>,
@@ -86,6 +88,25 @@ impl Fleet {
         fleet
     }
 
+    pub fn add(&mut self, count: usize) {
+        let first = self.machines.len() as u32 + 1;
+        self.machines.extend((first..).take(count).map(|number| Machine::new(number, self.now)));
+    }
+
+    /// Whether every running node has been admitted, and takes exactly the others for alive.
+    pub fn agrees(&self) -> bool {
+        let running = || self.machines.iter().filter(|machine| !machine.is_paused);
+        let alive: std::collections::BTreeSet<_> =
+            running().map(|machine| machine.core.incarnation()).collect();
+        running().all(|Machine { core, joined, .. }| {
+            let peers = core.relays();
+            *joined == Some(core.incarnation())
+                && peers.len() == alive.len() - 1
+                && peers.iter().all(|it| alive.contains(&it.incarnation))
+                && core.runners().count() == peers.len()
+        })
+    }
+
     pub fn restart_head(&mut self, folder: Vec<RosterRecord>) {
         (0..self.machines.len()).for_each(|index| self.hang_up(index));
         (self.head, self.folder) = (head(Origin::Successor(folder.clone()), self.now), folder);
@@ -130,6 +151,15 @@ impl Fleet {
                     let bytes = postcard::to_stdvec(&message).unwrap().len();
                     self.to_head.send(connection, message, bytes);
                 }
+                Effect::Send { from, to, messages } => {
+                    let sink = (!0 - to.incarnation.node.0) as usize - 1;
+                    let from = Peer { incarnation: from, address: address(index as u32 + 1) };
+                    if !self.machines[sink].is_paused && !self.machines[sink].is_deaf_to_peers {
+                        self.machines[sink]
+                            .core
+                            .handle(self.now, Event::Received { from, to: to.incarnation, messages });
+                    }
+                }
                 _ => {}
             }
         }
@@ -147,6 +177,7 @@ impl Fleet {
                 HeadEffect::Replace(records) => self.folder = records,
                 HeadEffect::Send(connection, message) => {
                     let bytes = postcard::to_stdvec(&message).unwrap().len();
+                    self.machines[self.dialled[connection.0 as usize]].bytes_from_head += bytes;
                     self.from_head.send(connection, message, bytes);
                     let waiting = self.from_head.queues[&connection].iter();
                     let updates = waiting.filter(|(message, _)| matches!(message, FromHead::Update(_)));
@@ -181,6 +212,10 @@ impl Stepped for Fleet {
     }
 }
 
+fn address(number: u32) -> std::net::SocketAddr {
+    (Ipv4Addr::from_bits(number), 7411).into()
+}
+
 fn head(origin: Origin, now: Time) -> Head {
     let term = TermId(1 + now.micros as u32);
     Head::new(HeadConfig { origin, term, host: Ipv4Addr::LOCALHOST.into(), remembrance: REMEMBRANCE }, now)
@@ -202,12 +237,19 @@ impl Machine {
         let config = NodeConfig {
             // As long on the wire as a random one.
             id: NodeId(!0 - u64::from(number)),
-            address: (Ipv4Addr::from_bits(number), 7411).into(),
+            address: address(number),
             profile,
             recipe_budget_bytes: 1,
             neighbourhood: 1,
             steps_per_poll: tenure_core::work::STEPS_PER_POLL,
         };
-        Self { core: Node::new(config, now), is_paused: false, connection: None, joined: None }
+        Self {
+            core: Node::new(config, now),
+            is_paused: false,
+            is_deaf_to_peers: false,
+            bytes_from_head: 0,
+            connection: None,
+            joined: None,
+        }
     }
 }

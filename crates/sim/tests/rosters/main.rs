@@ -75,3 +75,42 @@ fn a_fleet_that_has_been_declared_dead_rejoins_within_30_s() {
     assert_eq!((rejoined(&fleet), fleet.verdicts), (dead, dead));
     assert_eq!(fleet.most_updates_waiting, 1);
 }
+
+#[test]
+fn many_verdicts_reach_every_member_within_10_s_though_relays_fail() {
+    let mut fleet = fleet();
+    fleet.machines.iter_mut().step_by(3).for_each(|machine| machine.is_paused = true);
+    fleet.machines.iter_mut().step_by(4).for_each(|machine| machine.is_deaf_to_peers = true);
+    fleet.pass(Duration::from_secs(10));
+    assert!(fleet.agrees());
+    assert_eq!(fleet.verdicts, fleet.machines.len().div_ceil(3));
+}
+
+#[test]
+fn every_roster_ends_up_right_whatever_interrupts_the_relays() {
+    for seed in 0..4 {
+        let (mut fleet, mut rng) = (Fleet::of(300), fastrand::Rng::with_seed(seed));
+        for _ in 0..12 {
+            match rng.u8(..5) {
+                0 => fleet.restart_head(fleet.folder[..rng.usize(..=fleet.folder.len())].to_vec()),
+                1 => fleet.machines.iter_mut().for_each(|it| it.is_paused = rng.u8(..4) == 0),
+                2 => fleet.machines.iter_mut().for_each(|it| it.is_deaf_to_peers = rng.u8(..8) == 0),
+                _ => fleet.add(rng.usize(1..60)),
+            }
+            fleet.pass(Duration::from_millis(1 << rng.u8(5..14)));
+        }
+        fleet.machines.iter_mut().for_each(|it| it.is_paused = false);
+        fleet.pass(Duration::from_secs(15));
+        assert!(fleet.agrees(), "seed {seed}");
+    }
+}
+
+#[test]
+fn new_members_get_their_rosters_from_a_peer_at_once() {
+    let mut fleet = fleet();
+    fleet.add(5);
+    fleet.pass(Duration::from_millis(250));
+    let newcomer = fleet.machines.last().unwrap();
+    assert!(newcomer.joined.is_some() && newcomer.bytes_from_head < 100, "{}", newcomer.bytes_from_head);
+    fleet.wait_until(Fleet::agrees);
+}

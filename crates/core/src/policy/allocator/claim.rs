@@ -33,8 +33,10 @@ pub(super) struct Claim {
     pub nodes: BTreeSet<NodeId>,
     /// The nodes on which it waits for other jobs' long tasks to end.
     pub awaited: BTreeSet<NodeId>,
-    /// Nodes that it has lost, and that may still have its workers and inputs.
+    /// Nodes that it has lost, and that may still have its workers and inputs. Some may have left the pool.
     pub past: BTreeSet<NodeId>,
+    /// The most that it has had at one time.
+    pub most_nodes: usize,
     pub drivers_site: Arc<str>,
 }
 
@@ -65,6 +67,7 @@ impl Claim {
             nodes,
             awaited,
             past,
+            most_nodes: 0,
             drivers_site: Arc::default(),
         }
     }

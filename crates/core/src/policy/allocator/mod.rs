@@ -50,6 +50,8 @@ const LEND_EVERY: Duration = Duration::from_millis(500);
 pub(crate) struct Allocator {
     runners: Map<NodeId, RunnerUsage>,
     claims: BTreeMap<ClaimId, Submitters>,
+    /// The claims on which each node has reported. Some may have ended since.
+    claims_by_submitter: Map<NodeId, BTreeSet<ClaimId>>,
     /// By tier and pool. Only those that have a claim.
     pools: BTreeMap<(Priority, NodePool), Partition>,
     /// If there are too many priorities, the tier that has all the lowest.
@@ -136,16 +138,18 @@ impl Allocator {
         self.quotas.on_gone(node);
         self.whereabouts.remove(node);
         self.set_excluded(node, Vec::new());
-        let mut changed = Vec::new();
-        for (claim, submitters) in &mut self.claims {
+        let mut concerned = self.claims_by_submitter.remove(&node).unwrap_or_default();
+        let of_job = self.claims.range(ClaimId { job: JobId::of_driver(node), pool: NodePool::Cpu }..);
+        concerned.extend(of_job.map(|(claim, _)| claim.clone()).take_while(|it| it.job.driver() == node));
+        for claim in concerned {
+            let Some(submitters) = self.claims.get_mut(&claim) else { continue };
             if claim.job.driver() == node {
                 submitters.clear();
             } else if submitters.remove(node).is_none() {
                 continue;
             }
-            changed.push(claim.clone());
+            self.on_submitters_changed(claim);
         }
-        changed.into_iter().for_each(|claim| self.on_submitters_changed(claim));
     }
 
     /// What the node was last told, unless that was none.
@@ -160,9 +164,9 @@ impl Allocator {
             runner.told_weights.clear();
             self.runners_to_update.insert(node);
         }
-        let claims =
-            self.claims.iter_mut().filter_map(|(claim, it)| it.forget_told(node).then(|| claim.clone()));
-        self.claims_to_update.extend(claims);
+        let claims = self.claims_by_submitter.get(&node).into_iter().flatten();
+        let claims = claims.filter(|claim| self.claims.get_mut(claim).is_some_and(|it| it.forget_told(node)));
+        self.claims_to_update.extend(claims.cloned());
     }
 
     pub fn on_heartbeat(&mut self, node: NodeId, usage: &Usage) {
@@ -187,6 +191,10 @@ impl Allocator {
         let (claim, mut previous) = (report.claim.clone(), std::mem::take(&mut report.previous));
         self.has_predecessor |= !previous.is_empty();
         self.claims.entry(claim.clone()).or_default().on_demand(from, report);
+        let reported = self.claims_by_submitter.entry(from).or_default();
+        if reported.insert(claim.clone()) {
+            reported.retain(|it| self.claims.contains_key(it));
+        }
         self.on_submitters_changed(claim.clone());
         // A task is cheapest on the node that submits it.
         previous.extend(self.runners.contains_key(&from).then_some(from));

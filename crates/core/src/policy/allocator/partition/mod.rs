@@ -28,6 +28,10 @@ const BESIDE_LONG_TASKS: u64 = UNIT / 16;
 const SLIVER: u64 = UNIT / 16;
 const SLIVERS_PER_GRANT: u64 = 8;
 
+/// A job remembers so many nodes for each that it has had at one time, or for each of a few. Otherwise every job would come to list every node.
+const PAST_NODES_PER_NODE: usize = 4;
+const FEW_NODES: usize = 16;
+
 type Takers = BinaryHeap<Reverse<(u128, JobId)>>;
 
 #[derive(Clone, Debug, Default)]
@@ -87,12 +91,12 @@ impl Partition {
         let Some(host) = self.hosts.get(&node) else { return };
         self.capacity -= host.capacity;
         host.grants.clone().into_iter().for_each(|grant| self.set(node, Grant::none(grant.job)));
-        let site = self.hosts.remove(&node).expect("it was just found").site;
+        let Host { site, awaited, .. } = self.hosts.remove(&node).expect("it was just found");
         self.by_site.entry(site).and_modify(|count| *count -= 1);
         self.by_site.retain(|_, count| *count > 0);
-        for (&job, claim) in &mut self.claims {
-            claim.past.remove(&node);
-            self.changed.extend(claim.awaited.take(&node).map(|node| (job, node)));
+        for job in awaited.into_keys() {
+            self.update_claim(job, |claim| _ = claim.awaited.remove(&node));
+            self.changed.insert((job, node));
         }
     }
 
@@ -462,6 +466,9 @@ impl Partition {
             Some(index) => {
                 host.grants.remove(index);
                 claim.nodes.remove(&node);
+                if claim.past.len() >= PAST_NODES_PER_NODE * claim.most_nodes.max(FEW_NODES) {
+                    claim.past.pop_first();
+                }
                 claim.past.insert(node);
             }
             None => {
@@ -469,6 +476,7 @@ impl Partition {
                 host.last_granted = self.grants_made;
                 host.grants.push(after);
                 claim.nodes.insert(node);
+                claim.most_nodes = claim.most_nodes.max(claim.nodes.len());
                 claim.past.remove(&node);
             }
         }

@@ -3,13 +3,19 @@
 //! A member has at most one update on its way. The next is composed only when it is sent, so it merges whatever has
 //! changed meanwhile. Large updates, such as a new member's, also share a window. Without that, a fleet that calls at
 //! once fills the head's link, nobody's update arrives before they give up, and all of them call again.
+//! In a large fleet they mostly go by [`relays`] instead.
+
+mod relays;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+pub(super) use relays::Group;
+use relays::Relays;
+
 use crate::membership::changelog::{Changelog, Position};
 use crate::timing::{HEAD_SILENCE, HEARTBEAT};
-use crate::{ConnectionId, Member, NodeId, RosterVersion, Set, Time};
+use crate::{ConnectionId, Horizon, Member, NodeId, RelayId, RosterVersion, Set, Time};
 
 /// News gathers for this long for each member, so that a thousand joins are not a million messages.
 const NEWS_PAUSE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -17,8 +23,8 @@ const NEWS_PAUSE_PER_MEMBER: Duration = Duration::from_micros(250);
 /// The pause grows no further than for this many members.
 const MEMBERS_COUNTED: usize = 2000;
 
-/// An update of up to this many lines waits for no other.
-const SMALL_LINES: usize = 32;
+/// An update of up to this many lines waits for no other. It is fewer the more members there are.
+const SMALL_LINES: std::ops::RangeInclusive<usize> = 8..=32;
 
 /// Larger ones wait while this many lines are unacknowledged: 1 to 4 MB.
 const WINDOW_LINES: usize = 32_768;
@@ -40,6 +46,9 @@ pub(super) struct Feeds {
     announce_at: Time,
     /// The versions that the head did not recognise, and has asked somebody for.
     requested: Set<RosterVersion>,
+    /// Those that it has been sent since, each with the horizon of the member that had it.
+    merged: Set<(RosterVersion, Horizon)>,
+    relays: Relays,
 }
 
 #[derive(Clone, Debug)]
@@ -49,6 +58,13 @@ struct Feed {
     arrival: Option<Member>,
     heard: Time,
     stage: Stage,
+    has_driver: bool,
+    /// Its `Hello` had a term, so it has been admitted once that has been answered.
+    is_member: bool,
+    /// The last update that was relayed did not reach it in time.
+    has_missed_relay: bool,
+    /// It has had no update since.
+    needs_direct_update: bool,
 }
 
 /// What the head knows of a member's roster.
@@ -57,7 +73,15 @@ pub(super) enum Holding {
     /// It has every change up to `told`, apart from the `wanted` lines.
     Known { told: Position, wanted: BTreeSet<NodeId> },
     /// It must send its whole roster, which may have verdicts that the head lacks.
-    Unknown(Option<RosterVersion>),
+    Unknown(Option<Unrecognised>),
+}
+
+/// What a `Hello` said of a roster that the head does not recognise.
+#[derive(Clone, Debug)]
+pub(super) struct Unrecognised {
+    pub state: (RosterVersion, Horizon),
+    /// What the member knows beyond that.
+    pub hearsay: Vec<Member>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,21 +89,52 @@ enum Stage {
     Idle,
     Queued,
     AwaitingAnswer,
+    /// It waits for the next relay to begin.
+    Gathered,
+    AwaitingRelay(RelayId, Position),
 }
 
 /// What a member is to be sent now.
 #[derive(Debug)]
 pub(super) enum Turn {
     RosterRequest,
-    Update { told: Position, wanted: BTreeSet<NodeId>, arrival: Option<Member> },
+    /// Nothing. The head has had the same roster from another member, and need only merge these lines.
+    Merge(Vec<Member>),
+    Term,
+    Update {
+        told: Position,
+        wanted: BTreeSet<NodeId>,
+        arrival: Option<Member>,
+    },
 }
 
 impl Feeds {
     pub fn open(&mut self, connection: ConnectionId, member: Member, holding: Holding, now: Time) {
         self.close(connection);
-        self.feeds
-            .insert(connection, Feed { holding, arrival: Some(member), heard: now, stage: Stage::Idle });
+        let is_member = member.peer.incarnation.has_term();
+        let has_driver = member.profile.as_ref().is_none_or(|it| it.has_driver);
+        let (arrival, stage, has_missed_relay, needs_direct_update) =
+            (Some(member), Stage::Idle, false, false);
+        let feed = Feed {
+            holding,
+            arrival,
+            heard: now,
+            stage,
+            has_driver,
+            is_member,
+            has_missed_relay,
+            needs_direct_update,
+        };
+        self.feeds.insert(connection, feed);
         self.runnable.insert(connection);
+    }
+
+    /// The member has sent its whole roster. Call it before [`Self::open`].
+    pub fn on_roster(&mut self, connection: ConnectionId) {
+        if let Some(Feed { holding: Holding::Unknown(Some(unrecognised)), .. }) = self.feeds.get(&connection)
+        {
+            self.merged.insert(unrecognised.state.clone());
+        }
     }
 
     pub fn close(&mut self, connection: ConnectionId) {
@@ -100,7 +155,7 @@ impl Feeds {
     pub fn on_applied(&mut self, connection: ConnectionId, now: Time) {
         if let Some(feed) = self.feeds.get_mut(&connection).filter(|feed| feed.stage == Stage::AwaitingAnswer)
         {
-            (feed.stage, feed.heard) = (Stage::Idle, now);
+            (feed.stage, feed.heard, feed.needs_direct_update) = (Stage::Idle, now, false);
             self.window.remove(&connection);
             self.runnable.insert(connection);
         }
@@ -116,6 +171,7 @@ impl Feeds {
     /// A member that was never told of these verdicts can no longer be brought up to date from the changelog.
     pub fn on_forgotten(&mut self, verdicts: &[NodeId], oldest: Position) {
         self.requested.clear();
+        self.merged.clear();
         for feed in self.feeds.values_mut() {
             if let Holding::Known { told, wanted } = &feed.holding
                 && (*told < oldest || verdicts.iter().any(|node| wanted.contains(node)))
@@ -158,9 +214,20 @@ impl Feeds {
     /// Unless it `speaks`, the head only asks for rosters.
     pub fn next(&mut self, changes: &Changelog, speaks: bool, now: Time) -> Option<(ConnectionId, Turn)> {
         let connection = self.next_small(changes, speaks).or_else(|| self.next_large(changes, now))?;
+        let is_large = self.is_large(changes);
         let feed = self.feeds.get_mut(&connection).expect("it has just been chosen");
         feed.stage = Stage::AwaitingAnswer;
+        let lacks_term = feed.lacks_term();
         let turn = match &mut feed.holding {
+            Holding::Unknown(Some(it)) if is_large && self.merged.contains(&it.state) => {
+                let hearsay = std::mem::take(&mut it.hearsay);
+                feed.holding = Holding::Known { told: Position::default(), wanted: BTreeSet::new() };
+                feed.stage = Stage::Idle;
+                self.window.remove(&connection);
+                self.runnable.insert(connection);
+                Turn::Merge(hearsay)
+            }
+            Holding::Known { .. } if is_large && lacks_term => Turn::Term,
             Holding::Unknown(_) => Turn::RosterRequest,
             Holding::Known { told, wanted } => {
                 Turn::Update { told: *told, wanted: std::mem::take(wanted), arrival: feed.arrival.take() }
@@ -171,25 +238,34 @@ impl Feeds {
 
     /// Queues the large ones that it comes across.
     fn next_small(&mut self, changes: &Changelog, speaks: bool) -> Option<ConnectionId> {
+        let is_large = self.is_large(changes);
+        let small_lines =
+            (WINDOW_LINES / self.feeds.len().max(1)).clamp(*SMALL_LINES.start(), *SMALL_LINES.end());
         while let Some(connection) = self.runnable.pop_first() {
             let Some(feed) = self.feeds.get_mut(&connection).filter(|feed| feed.stage == Stage::Idle) else {
                 continue;
             };
             let is_urgent = match &feed.holding {
                 // The head admits members after a second, and by then must have seen one roster of each version.
-                Holding::Unknown(version) => version.is_some_and(|version| self.requested.insert(version)),
+                Holding::Unknown(it) => it.as_ref().is_some_and(|it| self.requested.insert(it.state.0)),
                 Holding::Known { told, wanted } => {
                     if !speaks || (feed.arrival.is_none() && wanted.is_empty() && *told >= self.announced) {
                         continue;
                     }
-                    changes.since(*told).chain(wanted.iter().copied()).nth(SMALL_LINES).is_none()
+                    (is_large && feed.lacks_term())
+                        || changes.since(*told).chain(wanted.iter().copied()).nth(small_lines).is_none()
                 }
             };
             if is_urgent {
                 return Some(connection);
             }
-            feed.stage = Stage::Queued;
-            self.queue.push_back(connection);
+            if is_large && !feed.needs_direct_update && matches!(feed.holding, Holding::Known { .. }) {
+                feed.stage = Stage::Gathered;
+                self.relays.gathered.push(connection);
+            } else {
+                feed.stage = Stage::Queued;
+                self.queue.push_back(connection);
+            }
         }
         None
     }
@@ -209,13 +285,19 @@ impl Feeds {
             feed.stage = Stage::Idle;
             if now - feed.heard < QUIET_AFTER {
                 let lines = match &feed.holding {
-                    Holding::Known { told, wanted } => changes.since(*told).count() + wanted.len(),
-                    Holding::Unknown(_) => self.feeds.len().max(changes.since(Position::default()).count()),
+                    Holding::Known { told, wanted } => changes.count_since(*told) + wanted.len(),
+                    Holding::Unknown(_) => self.feeds.len().max(changes.count_since(Position::default())),
                 };
                 self.window.insert(connection, (lines, now));
                 return Some(connection);
             }
         }
         None
+    }
+}
+
+impl Feed {
+    fn lacks_term(&self) -> bool {
+        self.arrival.is_some() && !self.is_member
     }
 }
