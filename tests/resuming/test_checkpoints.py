@@ -222,6 +222,14 @@ BEHIND_A_HANDLE = {
     "task": ("tenure.remote(abs).remote(-n)", "square.remote, side"),
     "variable": ("[tenure.put(0), tenure.put(n)]", "lambda: square.remote(side[1])"),
     "nested": ("tenure.put([tenure.put(n)])", "lambda: square.remote(tenure.get(side)[0])"),
+    "repeated": (
+        "[two := tenure.put(2), three := tenure.put(3), two if n == 2 else three]",
+        "lambda: square.remote(side[2])",
+    ),
+    "repeated_holder": (
+        "[two := [tenure.put(2)], three := [tenure.put(3)], two if n == 2 else three]",
+        "lambda: square.remote(side[2][0])",
+    ),
     "batch": ("tenure.remote(abs).map([7] * 500 + [n])", "lambda: square.remote(side[500])"),
     "per_worker": ("tenure.per_worker(lambda: n)", "square.remote, side"),
     "checkpoint": ("tenure.checkpoint(f'side {n}', tenure.put, n)", "square.remote, side"),
@@ -262,6 +270,27 @@ def test_a_variable_that_was_changed_in_place_does_not_get_the_saved_result(nigh
         tenure.get(tenure.checkpoint("first", follow))
         sides[0] = int(env("SIDE"))
         print("area", tenure.get(tenure.checkpoint("area", follow)))
+    """)
+    night.succeed(SIDE="2")
+    later = night.start(SIDE="3")
+    later.exit_code()
+    assert "area 4" not in later.stdout
+
+
+@pytest.mark.xfail(reason="An actor's state is not compared.", strict=True)
+def test_an_actor_with_another_state_does_not_get_the_saved_result(night):
+    night.write("""
+        @tenure.remote
+        class Side:
+            def __init__(self, length):
+                self.length = length
+
+            def read(self):
+                return self.length
+
+        init()
+        side = Side.remote(int(env("SIDE")))
+        print("area", tenure.get(tenure.checkpoint("area", lambda: square.remote(side.read.remote()))))
     """)
     night.succeed(SIDE="2")
     later = night.start(SIDE="3")

@@ -60,9 +60,13 @@ class Digester:
         self.definitions: list[Any] = []
         """The job's own functions, classes and modules that it has met. They count only by their names."""
         self.generators: list[Any] = []
-        self.handles: list[Handle] = []
+        self.handles: list[Handle | str] = []
+        """In the order in which it has met them. A text says which ones it met again at that point."""
+        self._meetings = 0
         self._root, self._reads_generators = root, reads_generators
         self._known: dict[int, tuple[object, object]] = {}
+        self._meetings_in: dict[int, range] = {}
+        """By `id`, for each value that has handles, the numbers of its meetings with those."""
         self._resources = 0
 
     def digest(self, value: object) -> str:
@@ -80,13 +84,23 @@ class Digester:
     def _token(self, value: object) -> object:
         if (known := self._known.get(id(value))) is None:
             self._known[id(value)] = value, ()  # This stands for it inside itself.
-            resources, kind = self._resources, type(value)
+            resources, meetings, kind = self._resources, self._meetings, type(value)
             token = self._hash(self._parts(value))
             # A progress bar or a connection has times and ids that differ by launch, and mean nothing.
             if self._resources > resources and not _is_data(kind):
                 token = kind.__name__
             known = self._known[id(value)] = value, (token,)
+            if self._meetings > meetings:
+                self._meetings_in[id(value)] = range(meetings, self._meetings)
+        elif id(value) in self._meetings_in:
+            self._note_repeat(self._meetings_in[id(value)])
         return known[1]
+
+    def _note_repeat(self, meetings: range) -> None:
+        """All handles have the same token, so only this tells `[a, b, a]` from `[a, b, b]`."""
+        earlier = self.handles.pop() if isinstance(self.handles[-1], str) else ""
+        self.handles.append(checksum(f"{earlier} {meetings.start} {meetings.stop}".encode())[:16])
+        self._meetings += 1
 
     def _parts(self, value: Any) -> Iterable[object]:
         kind = type(value)
@@ -122,10 +136,9 @@ class Digester:
     def _note_handle(self, value: Any) -> None:
         if type(value) is ObjectRef and value._is_recipe():
             value = get(value)  # A task would be given the built object, which may be unreadable.
-        if type(value) is Recipe:
-            self.handles.append(value._call)
-        elif type(value) in (ObjectRef, Batch):
-            self.handles.append(value)
+        if type(value) in (ObjectRef, Batch, Recipe):
+            self.handles.append(value._call if type(value) is Recipe else value)
+            self._meetings += 1
 
     def _name_of(self, definition: Any) -> list[object]:
         is_module = issubclass(type(definition), ModuleType)

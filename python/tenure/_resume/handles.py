@@ -32,8 +32,8 @@ class Marks:
     def name(self, handle: Handle, mark: Mark) -> None:
         self._named[_key(handle)] = mark
 
-    def of(self, handles: Sequence[Handle]) -> Mark:
-        marks = [*map(self._of_one, handles)]
+    def of(self, handles: Sequence[Handle | str]) -> Mark:
+        marks = [it if isinstance(it, str) else self._of_one(it) for it in handles]
         if len(marks) == 1:
             return marks[0]
         is_known = all(isinstance(it, str) for it in marks)
@@ -78,7 +78,7 @@ def _digest_of(root: str, value: object) -> str:
     """It also covers the script's variables that a function in the value mentions, as a builder may."""
 
     def mark(handles: Sequence[Any]) -> str:
-        return _combine(*(_digest_of(root, get(it)) for it in handles))
+        return _combine(*(it if isinstance(it, str) else _digest_of(root, get(it)) for it in handles))
 
     digester = Digester(root)
     digest = digester.digest(value)

@@ -30,7 +30,7 @@ class Reading(NamedTuple):
 class Readings:
     """The latest reading of each variable, by its dotted name."""
 
-    def __init__(self, root: str, mark: Callable[[Sequence[Handle]], Mark]) -> None:
+    def __init__(self, root: str, mark: Callable[[Sequence[Handle | str]], Mark]) -> None:
         self._root, self._mark = root, mark
         self._latest: dict[str, tuple[object, Reading]] = {}
         """Each with its value, or a weak reference to that if it can have one."""
