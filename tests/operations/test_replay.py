@@ -110,6 +110,21 @@ CASES = {
         with pytest.raises(TypeError, match="one handle"):
             tenure.replay([result])
     """,
+    "generators_and_actors_are_refused": """
+        @tenure.remote
+        def paths():
+            yield from (np.full(100_000, it) for it in range(3))
+
+        @tenure.remote
+        class Book:
+            def size(self):
+                return 1
+
+        for handle in list(paths.remote())[1], Book.remote().size.remote():
+            tenure.get(handle)
+            with pytest.raises(LookupError, match="Cannot replay"):
+                tenure.replay(handle)
+    """,
     "breakpoint": """
         stop = tenure.remote(lambda: breakpoint())
         with pytest.raises(RuntimeError, match="tenure.replay"):

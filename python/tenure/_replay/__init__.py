@@ -5,7 +5,7 @@ from typing import TypeVar, cast
 
 from tenure._api.results import get, wait
 from tenure._native import ObjectRef, digest
-from tenure._replay.calls import Call, Inputs
+from tenure._replay.calls import Call, Inputs, StreamedError
 from tenure.exceptions import TaskError, TenureError
 
 T = TypeVar("T")
@@ -21,6 +21,7 @@ def replay(handle: ObjectRef[T], /) -> T:
 
     Raises:
         LookupError: This process did not submit the task, or no longer has the call or one of its inputs.
+            Nor can a generator or an actor's call be replayed.
     """
     if type(handle) is not ObjectRef:
         raise TypeError(f"replay() takes one handle, such as batch[7], not {handle!r}.")
@@ -28,6 +29,8 @@ def replay(handle: ObjectRef[T], /) -> T:
     call = (inputs := Inputs()).call_that_made(handle)
     try:
         value = call.run()
+    except StreamedError:
+        raise
     except Exception:
         if _digest_of_workers(handle) not in (None, TaskError):
             _warn(call, "raised here, and returned on its worker", inputs)

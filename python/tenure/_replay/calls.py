@@ -3,6 +3,7 @@
 import functools
 import itertools
 from collections.abc import Callable, Iterable
+from types import GeneratorType
 from typing import Any, NamedTuple, cast
 
 from tenure._api import session
@@ -13,6 +14,10 @@ from tenure._batches.harness import Harness
 from tenure._native import ObjectRef
 from tenure._per_worker.recipe import Recipe
 from tenure.exceptions import ObjectFreedError
+
+
+class StreamedError(LookupError):
+    """The record of a call does not say which of a generator's items is wanted."""
 
 
 class Call(NamedTuple):
@@ -28,6 +33,8 @@ class Call(NamedTuple):
 
     def run(self) -> object:
         value = self.function(*self.args, **self.kwargs)
+        if self.output is None and type(value) is GeneratorType:
+            raise StreamedError(f"Cannot replay: {self.name} is a generator. Call its function directly.")
         return (
             value
             if self.output is None
@@ -83,7 +90,7 @@ class Inputs:
             return self._call(args[1], harness.settings.start + item)
         if (own := submitted_functions.get(function)) is None:
             raise LookupError(
-                f"Cannot replay: this process no longer has the function that makes {handle!r}."
+                f"Cannot replay: an actor makes {handle!r}, or a function that this process no longer has."
             )
         if harness and harness.caller is running.run_part and item is not None:
             args, kwargs = one_item.arguments(item, self._fetch, harness.settings, *args[1:], **kwargs)
