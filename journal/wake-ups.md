@@ -54,11 +54,19 @@ Polling takes a CPU from any task that wants one. So a thread polls only if at m
 A node's loop also needs to have at most two tasks in hand. **So a lone call gains nothing from this on a busy machine, in a small container of a busy host, or across a slow network.**
 A loop of lone calls on an idle machine keeps four cores busy.
 
-We considered yielding the CPU in the loop instead of reading `/proc/loadavg`. A yield can give away a whole time slice, which would show in the slowest 1%, so that was not built.
+**A wrong guess.** The first version did not yield the CPU while it polled, since a yield can give away a whole time slice. On a quiet 32-core machine its median was 99 µs, but its slowest 1% took 870.
+Slow calls came in runs of about 1 ms each. That fits a woken thread being put on its waker's CPU, and waiting there until the polling ends. The loop now yields.
+On eight nodes, the calls of 3,000 that took over 0.4 ms fell from 14, 22, 28 and at least 45 to 4, 4, 7 and 12, and the median rose by 10 to 20 µs.
+With two nodes yielding gained nothing, and in three noisy runs of `bench.py` the slowest 1% was worse with it: 461 µs against 277.
+
+A reading of the load also lasts 5 ms now instead of 50, so that the end of a burst does not make a hundred calls sleep. That needs an idle machine, and was not timed.
 
 ## What is left
 
-- **The owner's loop** takes about 4.7 µs for an empty task, and the caller's thread about 5, of which a third is the check of its state. In a profile taken when the loop took 10 µs, accepting an
+On a quiet machine with 8 nodes of 4 CPUs, commit 0cb4632c ran 113,000 empty tasks a second for a goal of 250,000. The main job had 0.88 of its limit for a goal of 0.93,
+and 0.48 with steps of 0.2 ms for a goal of 0.60. That was before the longer lines and [the smaller entries](owner-memory.md).
+
+- **The owner's loop** takes about 4.7 µs for an empty task, and the caller's thread about 5, of which a third is the check of its state. Both must be under 4 µs for that goal, so sharding the owner would not be enough. In a profile taken when the loop took 10 µs, accepting an
   outcome was 26%, placing and sending 18%, sockets and decoding 17%, the allocator 10%, submitting 8% and reading 7%. No function had over 6%.
 - **mimalloc**, preloaded, seemed to save 8% in the owner and 15% in the node, which is within the noise. It also [keeps freed memory](memory-bounds.md), so it was not taken.
 - **New pages** cost a first run of the main job about 100 µs a task on four CPUs, and a second run almost nothing, since the store reuses them. Touching them as a node starts would only move that cost, and make an idle node hold the memory.

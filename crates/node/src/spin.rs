@@ -2,6 +2,8 @@
 //!
 //! A lone call passes through four threads, and waking each takes longer than its work does. Polling saves that, but
 //! uses a CPU. So it is done only while most of the CPUs are idle, and only while it lately has paid off.
+//!
+//! A polling thread must yield. The kernel often puts a thread that it has woken on its own CPU, expecting it to sleep.
 
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
@@ -9,7 +11,7 @@ use std::{fs, thread};
 
 /// It is a little over a round trip in which every thread sleeps.
 const LONGEST_SPIN: Duration = Duration::from_micros(500);
-const LOAD_IS_GOOD_FOR: Duration = Duration::from_millis(50);
+const LOAD_IS_GOOD_FOR: Duration = Duration::from_millis(5);
 
 /// A miss adds two to the back-off, and a hit takes one away. At the most, one wait in 64 is polled for.
 const MOST_BACK_OFF: u32 = 8;
@@ -29,7 +31,7 @@ impl SpinPolicy {
         let Some(deadline) = self.begin() else { return false };
         let mut has_come = false;
         while !has_come && Instant::now() < deadline {
-            std::hint::spin_loop();
+            thread::yield_now();
             has_come = is_ready();
         }
         self.end(has_come);
