@@ -226,7 +226,13 @@ impl Process {
             None => {
                 scene.history.on_started(task, self.life.expect("only an actor gets calls"), self.id);
                 self.load_arguments(task, &inputs, scene);
-                let takes_ms = if scene.rng.u8(..8) == 0 { scene.rng.u64(..1500) } else { 0 };
+                // Some calls end their actor often enough to use up any limited retries.
+                let is_fatal = scene.may_kill
+                    && task.first_output().seq.0 % 100 == 50
+                    && scene.history.calls[&task].runs.len() < 6;
+                let kill = |life| Request::Actor(ActorRequest::Kill(life, Killing::AllowingRestart));
+                self.requests.extend(self.life.filter(|_| is_fatal).map(kill));
+                let takes_ms = if is_fatal || scene.rng.u8(..8) == 0 { scene.rng.u64(..1500) } else { 0 };
                 self.call_ends = Some(scene.now + Duration::from_millis(takes_ms));
             }
             Some(end) if end > scene.now => return false,
