@@ -40,7 +40,11 @@ All are mended. Each of the first four made a call wait for over 10 s in the sim
 The check of 10 s was widened in two ways, which both follow waits that tasks have. A caller whose node has been declared dead counts as cut off from its driver. An answer
 that has been sent may wait for the silent owner of a handle inside it.
 
-PLANTED
+Twelve bugs were planted by hand, and the simulation finds eleven within the seeds that CI runs. One of those, a retry that is not counted, needed calls that keep ending
+their actor. It misses a line that sends again while later calls are still being handed back.
+
+A review found silent wrong answers, since a life is one long task. A refusal of the creator's state did not stand, and arguments kept the classes and globals of the first call
+that brought them. Both are mended.
 
 `tests/api/test_lacking.py` no longer expects actors to be refused. `test_typing.py` and `test_documents.py` know of the new names.
 
@@ -49,4 +53,5 @@ PLANTED
 - The differences in [coming from Ray](../docs/coming-from-ray.md#actors).
 - A drain waits for an actor, even one that could restart elsewhere.
 - `tenure tasks` does not list calls that are at their actors, and `stack` and `replay` do not take a call.
+- After each call, an actor checks only for a refusal and for a missed file. The rest of a task's final checks run once, after the constructor.
 - The simulation has no generator methods, and no actor that runs several calls at once.

@@ -245,3 +245,55 @@ def test_a_call_runs_code_that_its_driver_loaded_after_the_actor_began(tmp_path,
     (tmp_path / "latecomer.py").write_text("def answer():\n    return 42\n")
     monkeypatch.syspath_prepend(tmp_path)
     assert get(actor.call.remote(__import__("latecomer").answer)) == 42
+
+
+def test_an_argument_brings_its_classes_and_globals_as_they_are_at_the_call(cluster):
+    script = """
+        BUMP = 1
+        class Model:
+            scale = 1
+            def __call__(self):
+                return 10 * self.scale + BUMP
+        @ray.remote
+        class Pricer:
+            count = 0
+            def call(self, function):
+                type(self).count += 1
+                return function()
+            def reset(self):
+                global BUMP
+                BUMP = 0
+            def own(self):
+                return f"{BUMP},{self.count}"
+        pricer = Pricer.remote()
+        for BUMP in 1, 2:
+            Model.scale = BUMP
+            for function in Model(), ray.put(Model()), lambda: BUMP:
+                say(ray.get(pricer.call.remote(function)))
+        say(ray.get(pricer.own.remote()))
+    """
+    assert other_driver(cluster, script) == ["11", "11", "1", "22", "22", "2", "1,6"]
+
+
+def test_a_module_that_differs_fails_every_call_even_if_that_is_caught(cluster, tmp_path):
+    (tmp_path / "late.py").write_text("TABLE = {'a': 1}")
+    script = f"""
+        import sys
+        sys.path.insert(0, {str(tmp_path)!r})
+        import late
+        late.TABLE["a"] = 5
+        @ray.remote
+        class Reader:
+            def read(self, name):
+                try:
+                    return __import__(name).TABLE["a"]
+                except Exception:
+                    return "fallback"
+        reader = Reader.remote()
+        for _ in range(2):
+            try:
+                say(ray.get(reader.read.remote("late")))
+            except ray.exceptions.StateError:
+                say("refused")
+    """
+    assert other_driver(cluster, script) == ["refused"] * 2

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
+from tenure._actors import checks
 from tenure._native import ActorServer, IncomingCall
 from tenure._streams.methods import send_items_async
 
@@ -87,8 +88,9 @@ class _Calls:
             if inspect.iscoroutine(value):
                 value = await value
             if call.is_generator:
-                await send_items_async(value, call.item_sender(), self._on_a_thread)
+                await send_items_async(value, call.item_sender(), checks.confirm, self._on_a_thread)
                 value = None
+            checks.confirm()
             call.succeed(value)
         except BaseException as error:
             if turn not in self._cancelled or isinstance(error, SystemExit):

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, NoReturn
 
+from tenure._actors import checks
 from tenure._actors.handles import ActorHandle
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
@@ -67,10 +68,12 @@ class Actor:
         """Runs a call on this thread, as often as it is to be retried."""
         while not self.is_ending:
             try:
+                value = self.start(call)
                 if call.is_generator:
-                    send_items(self.start(call), call.item_sender())
-                    return call.succeed(None)
-                return call.succeed(self.start(call))
+                    send_items(value, call.item_sender(), checks.confirm)
+                    value = None
+                checks.confirm()
+                return call.succeed(value)
             except BaseException as error:
                 if not self.on_error(call, error):
                     return
@@ -125,6 +128,7 @@ def live(
 
     def build() -> ActorServer:
         actor.instance = cache.call(cls, args, kwargs)
+        checks.begin_serving()
         return ActorServer(actor.client, concurrency)
 
     with contextlib.suppress(ActorExit):

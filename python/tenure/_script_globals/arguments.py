@@ -244,7 +244,9 @@ def _methods_in(attributes: Mapping[str, Any]) -> Iterator[tuple[str, FunctionTy
 
 
 def _make_function(is_drivers: bool, code: Any, copy: namespaces.Namespace, *rest: Any) -> Any:
-    if current is not None and (is_drivers or current.is_loading_arguments):
+    # An actor's globals are not checked at its calls, so they may be older than an argument's.
+    is_serving = classes.running is not None and classes.running.is_serving
+    if current is not None and not is_serving and (is_drivers or current.is_loading_arguments):
         return cloudpickle._make_function(code, current.namespace, *rest)
     return classes.function_of_a_result(code, copy, *rest)
 

@@ -8,10 +8,11 @@ from tenure._native import ItemSender
 _END = object()
 
 
-def send_items(returned: Iterable[object], sender: ItemSender) -> None:
+def send_items(returned: Iterable[object], sender: ItemSender, confirm: Callable[[], None]) -> None:
     items = iter(returned)
     try:
         while sender.await_credit() and (item := next(items, _END)) is not _END:
+            confirm()
             sender.send(item)
     finally:
         sender.finish()
@@ -19,7 +20,10 @@ def send_items(returned: Iterable[object], sender: ItemSender) -> None:
 
 
 async def send_items_async(
-    returned: Any, sender: ItemSender, on_a_thread: Callable[[Callable[[], Any]], Awaitable[Any]]
+    returned: Any,
+    sender: ItemSender,
+    confirm: Callable[[], None],
+    on_a_thread: Callable[[Callable[[], Any]], Awaitable[Any]],
 ) -> None:
     """Whatever waits for the caller is given to `on_a_thread`, so that the actor's other calls go on."""
     items: Any = aiter(returned) if isinstance(returned, AsyncIterable) else _as_async(returned)
@@ -27,6 +31,7 @@ async def send_items_async(
         while sender.has_credit() or await on_a_thread(sender.await_credit):
             if (item := await anext(items, _END)) is _END:
                 break
+            confirm()
             sender.send(item)
     except Exception:  # After a cancellation, a thread may still be using the sender.
         await on_a_thread(sender.finish)

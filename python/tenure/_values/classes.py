@@ -103,6 +103,8 @@ class Task:
         self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
         """Gives their globals to the script's functions in the results that it reads."""
         self.has_started = False
+        self.is_serving = False
+        """It is an actor, so each of its calls may bring newer classes."""
         self.time = 0
         """Later than that of any class that it has loaded."""
 
@@ -635,7 +637,8 @@ def _may_replace(task: Task, cls: type, time: int, origin: str) -> bool:
         return False
     if task.of_the_function.get(cls, origin) != origin:
         return False  # The caller has set those back since, for the function was checked at the call.
-    return cls not in task.settled or (not task.has_started and time > task.settled[cls])
+    is_open = not task.has_started or (task.is_serving and cls not in task.of_the_function)
+    return cls not in task.settled or (is_open and time > task.settled[cls])
 
 
 def _delete_all_but(cls: type, sent: Attributes) -> None:
