@@ -44,7 +44,7 @@ Twelve bugs were planted by hand, and the simulation finds eleven within the see
 their actor. It misses a line that sends again while later calls are still being handed back.
 
 A review found silent wrong answers, since a life is one long task. A refusal of the creator's state did not stand, and arguments kept the classes and globals of the first call
-that brought them. Both are mended.
+that brought them. An actor's threads also lacked the options that libraries keep for each thread. All three are mended.
 
 `tests/api/test_lacking.py` no longer expects actors to be refused. `test_typing.py` and `test_documents.py` know of the new names.
 

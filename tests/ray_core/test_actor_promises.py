@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import contextlib
+import decimal
 import os
 import signal
 import subprocess
@@ -297,3 +298,10 @@ def test_a_module_that_differs_fails_every_call_even_if_that_is_caught(cluster, 
                 say("refused")
     """
     assert other_driver(cluster, script) == ["refused"] * 2
+
+
+def test_an_actors_threads_have_its_creators_options():
+    with decimal.localcontext(prec=3), np.errstate(divide="raise"):
+        actor = start(Log, max_concurrency=2)
+    look = actor.call.remote(lambda: (decimal.getcontext().prec, np.geterr()["divide"]))
+    assert get(look) == (3, "raise")

@@ -20,6 +20,7 @@ from tenure._actors.handles import ActorHandle
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
+from tenure._state.surroundings import options
 from tenure._streams.methods import send_items
 
 
@@ -155,8 +156,10 @@ def _serve_on_threads(actor: Actor, server: ActorServer, concurrency: int) -> No
     turns: SimpleQueue[int] = SimpleQueue()
     waiting: dict[int, IncomingCall] = {}
     idle, threads = threading.Semaphore(0), 0
+    constructors_options = options.read()
 
     def work() -> None:
+        options.write(options.for_this_thread(constructors_options, options.read()))
         while not actor.is_ending:
             if (call := waiting.pop(turns.get(), None)) is not None:
                 actor.run(call)
