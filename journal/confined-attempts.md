@@ -31,6 +31,10 @@ A `CLOCK_BOOTTIME` timer kills the fork server, whose lifelines kill the workers
 until the fork server has confirmed one that is early enough. A `timerfd` could be shared with the node, but cannot send a signal. A fork server that does not answer for 10 s is killed with its
 workers, which uses no retry. The cost of that round trip was not measured.
 
+On real machines that was not enough. A frozen process does not act on `SIGKILL` until it is thawed, so workers ran for 2 to 10 ms while the fork server exited, and any whose sleep had
+ended wrote its file. `SIGSTOP` cannot show that. Each worker now has a timer of its own, which a thread sets from a word in shared memory. That thread wakes whenever the node moves the timer.
+The price is that a worker which is stopped alone for 25 s, on a node that has work, is killed.
+
 ## The model
 
 `crates/model` now has cuts and stalls that outlast a lease. Its new properties are that no two attempts write one file at once, that every file is whole once the driver has its value, and that a confined worker gets no ordinary attempt.

@@ -7,6 +7,7 @@
 mod arena;
 mod calls;
 mod committer;
+mod deadline;
 mod descriptors;
 mod disk;
 mod filler;
@@ -22,6 +23,7 @@ mod write_back;
 
 pub use arena::Arena;
 pub use committer::Committer;
+pub use deadline::Deadline;
 pub use descriptors::{ForkGuard, reserve_standard_streams};
 pub use disk::{Loaded, classify};
 pub use filler::Filler;

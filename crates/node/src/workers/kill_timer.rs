@@ -16,6 +16,11 @@ impl Expiry {
         let Self::SinceBoot(time) = self else { return None };
         Some(time)
     }
+
+    /// A worker's own timer is a little later, so that on a machine that is running its death never looks like a crash.
+    pub fn for_workers(self) -> Option<Duration> {
+        Some(self.since_boot()? + Duration::from_millis(100))
+    }
 }
 
 #[derive(Default)]

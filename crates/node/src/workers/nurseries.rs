@@ -30,6 +30,10 @@ impl Nurseries {
         nursery
     }
 
+    pub fn expiry(&self) -> Expiry {
+        self.expiry
+    }
+
     pub fn set_expiry(&mut self, expiry: Expiry) {
         self.expiry = expiry;
         self.each().for_each(|nursery| nursery.expiry = expiry);

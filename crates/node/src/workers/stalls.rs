@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tenure_core::timing::{STALL_CHECK_EVERY, STALL_PATIENCE};
 use tenure_core::{Event, IdleWait, ProcessId};
+use tenure_store::Deadline;
 use tokio::sync::oneshot;
 
 use super::usage;
@@ -191,6 +192,9 @@ pub fn fingerprint(pids: impl IntoIterator<Item = u32>) -> Option<u64> {
     for pid in pids {
         for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()? {
             let path = thread.ok()?.path().join("schedstat");
+            if fs::read_to_string(path.with_file_name("comm")).ok()?.trim_end() == Deadline::THREAD {
+                continue;
+            }
             // Every thread has run once, so zero means that this kernel does not count.
             let times = fs::read_to_string(&path).ok().filter(|times| !times.starts_with("0 "))?;
             let mut hasher = DefaultHasher::new();

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{ActorReply, ActorRequest, Event, Exit, JobId, Printed, ProcessId, Reply, Request};
-use tenure_store::{Ring, Turnstile};
+use tenure_store::{Deadline, Ring, Turnstile};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -33,6 +33,7 @@ pub struct Worker {
     /// Signals through it cannot reach a later process with the same pid.
     pidfd: AsyncFd<OwnedFd>,
     turnstile: Turnstile,
+    pub own_timer: Deadline,
     channel: Channel,
     /// When it last ended a task, and the latest turn that it has been sent.
     last_done: Option<Instant>,
@@ -74,6 +75,7 @@ impl Worker {
             pid,
             pidfd: watch(pidfd, Interest::READABLE)?,
             turnstile: Turnstile::open(&turnstile)?,
+            own_timer: Deadline::map(&turnstile)?,
             channel: Channel::new(socket, Ring::map(&turnstile)?)?,
             last_done: None,
             last_turn: 0,

@@ -16,9 +16,9 @@ use rustix::io::{FdFlags, dup, fcntl_setfd};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tenure_core::{Job, OwnerId, Reply, Request, WorkerEnvironment};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
-use tenure_store::{Arena, ForkGuard, Ring, Turnstile};
+use tenure_store::{Arena, Deadline, ForkGuard, Ring, Turnstile};
 
-use super::kill_timer::KillTimer;
+use super::kill_timer::{self, KillTimer};
 use super::{Worker, lifeline, process};
 use crate::channel::Channel;
 use crate::client::Client;
@@ -129,6 +129,7 @@ impl Newborn {
         let WorkerKit { channel, arena, turnstile, pass } = self.kit.take().expect("it starts once");
         ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
+        kill_timer::follow(Deadline::map(&turnstile)?)?;
         let [_, spill] = arena.descriptors();
         let own_descriptors = [channel.as_raw_fd(), spill.as_raw_fd()];
         let channel = Channel::over_socket(channel, Ring::map(&turnstile)?);

@@ -1,13 +1,25 @@
 //! Has the kernel kill the fork server at a set time. Its workers' [lifelines](super::lifeline) then kill their groups.
 //!
 //! It works while every process of the node is stopped, and counts the time for which the machine was suspended.
-//! A forked worker does not inherit the timer.
+//! Each worker has a timer of its own as well, which follows its [`Deadline`].
 #![allow(unsafe_code)]
 
 use std::time::Duration;
-use std::{io, mem, ptr};
+use std::{io, mem, ptr, thread};
+
+use tenure_store::Deadline;
+
+/// Only a process itself can set its timer, and a task may never give the worker's own thread back.
+pub fn follow(deadline: Deadline) -> io::Result<()> {
+    let timer = KillTimer::new()?;
+    let serve = move || deadline.follow(|time| timer.set(time).expect("the timer and the time are valid"));
+    thread::Builder::new().name(Deadline::THREAD.into()).spawn(serve).map(drop)
+}
 
 pub struct KillTimer(libc::timer_t);
+
+// SAFETY: a timer's id means the same to every thread of its process.
+unsafe impl Send for KillTimer {}
 
 impl KillTimer {
     pub fn new() -> io::Result<Self> {

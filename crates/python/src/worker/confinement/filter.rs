@@ -28,6 +28,7 @@ const ALWAYS: &[&[c_long]] = &[
     &[SYS_sched_get_priority_min, SYS_sched_get_priority_max, SYS_getpriority, SYS_getcpu],
     // Clocks, and the process's own signals.
     &[SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_nanosleep, SYS_clock_nanosleep, SYS_times],
+    &[SYS_timer_settime],
     &[SYS_getitimer, SYS_setitimer, SYS_timerfd_create, SYS_timerfd_settime, SYS_restart_syscall, SYS_sigaltstack],
     &[SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigpending, SYS_rt_sigsuspend, SYS_rt_sigtimedwait],
     // Facts about the process and its machine, and its own settings.
