@@ -40,7 +40,7 @@ All are mended. Each of the first four made a call wait for over 10 s in the sim
 The check of 10 s was widened in two ways, which both follow waits that tasks have. A caller whose node has been declared dead counts as cut off from its driver. An answer
 that has been sent may wait for the silent owner of a handle inside it.
 
-Twelve bugs were planted by hand, and the simulation finds eleven within the seeds that CI runs. One of those, a retry that is not counted, needed calls that keep ending
+Twelve bugs were planted by hand, and the simulation found eleven within 150 seeds. One of those, a retry that is not counted, needed calls that keep ending
 their actor. It misses a line that sends again while later calls are still being handed back.
 
 A review found silent wrong answers, since a life is one long task. A refusal of the creator's state did not stand, and arguments kept the classes and globals of the first call
