@@ -55,6 +55,7 @@ CHANGES_OF_A_FRAME = [
     ("@FRAME.shape", "@FRAME['new'] = 1"),
     ("@FRAME.index.name", "@FRAME.index.name = 'row'"),
     ("@FRAME.attrs.get('day')", "@FRAME.attrs['day'] = 1"),
+    ("@FRAME.flags.allows_duplicate_labels", "@FRAME.flags.allows_duplicate_labels = False"),
 ]
 
 CHANGES_OF_SURROUNDINGS = [

@@ -168,7 +168,7 @@ def _parts_of_index(index: Any) -> list[object]:
 
 def _parts_of_frame(frame: Any) -> list[object]:
     """By column, since a pickle and many methods regroup a frame's blocks."""
-    parts = [frame.attrs, *_parts_of_index(frame.index)]
+    parts = [frame.attrs, frame.flags.allows_duplicate_labels, *_parts_of_index(frame.index)]
     if frame.ndim == 1:
         return [*parts, frame.name, *_parts_of_column(frame)]
     parts += _parts_of_index(frame.columns)
