@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-/// So many take about 600 MB.
+/// So many take about 500 MB.
 const LEAST_LIMIT: usize = 1_000_000;
 /// A job of long chains needs many unfinished tasks for each CPU that it keeps busy.
 const LIMIT_PER_CPU: usize = 256;
