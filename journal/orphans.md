@@ -33,8 +33,8 @@ Such a rebuild is now confined too. A task that has finished confined once can d
 - A driver keeps the name of each attempt that was lost, until its job ends.
 - An orphan's descendants stay under the driver's lease until they end, so a driver's silence of 25 s restarts them. An endless chain below an orphan is remembered for as long as it runs.
 - The proof holds for 13 levels, like that of the leases. A deeper orphan does not know the ancestors between the first and the nearest twelve.
-- One guess is left. If a confined attempt has lost, and its submitter dies before either its runner or the driver hears that, its children are freed.
-  They then run alone, after the winner's, as a rebuild's would.
+- One guess was left. If a confined attempt had lost, and its submitter died before either its runner or the driver heard that, its children were freed.
+  [The review](review-of-orphans-and-backups.md#the-last-guess) closed it.
 
 ## A first attempt that waits, after its confined twin has failed (R112)
 

@@ -61,6 +61,8 @@ struct Rival {
     has_children: bool,
     /// It raised, and its task was retried. So its descendants may reopen files that the retry's have finished.
     is_repeated: bool,
+    /// It is confined, and another attempt has won. It is revoked at once, or its orphans would be freed if this node died.
+    has_lost: bool,
     state: State,
     loss: Option<Loss>,
     revocation: Revocation,
@@ -134,6 +136,7 @@ impl Placement {
                 driver: job.driver(),
                 has_children: false,
                 is_repeated: false,
+                has_lost: false,
                 state: State::Outstanding,
                 loss: None,
                 revocation: Revocation::Due(Time::default()),
@@ -318,6 +321,24 @@ impl Placement {
         }
     }
 
+    /// Another attempt's outputs are being accepted, so this confined one has been made void or given up.
+    pub fn on_confined_lost(&mut self, key: Key, cx: &mut Context) {
+        if let Some(rival @ Rival { state: State::GivenUp(_) | State::Void { .. }, .. }) =
+            self.rivals.all.get_mut(&key)
+        {
+            rival.has_lost = true;
+            self.revoke(key, cx);
+        }
+    }
+
+    /// Whether a confined attempt of the task has lost, and word of that would die with this node.
+    pub fn has_unrevoked_loser(&self, task: TaskId, cx: &Context) -> bool {
+        self.rivals
+            .all
+            .range(of_task(task))
+            .any(|(_, it)| it.has_lost && it.driver != cx.me.node && it.revocation != Revocation::Confirmed)
+    }
+
     /// Passes that order on to the task's confined attempts.
     pub fn cancel_unconfinable_descendants(&self, task: TaskId, cx: &mut Context) {
         for (&(_, attempt), &runner) in self.rivals.confined.range(of_task(task)) {
@@ -378,10 +399,11 @@ impl Placement {
         leases: &Leases,
         cx: &mut Context,
     ) {
-        if let Some(rival @ Rival { state: State::GivenUp(_), .. }) =
+        if let Some(rival @ Rival { state: State::GivenUp(_) | State::Void { .. }, .. }) =
             self.rivals.all.get_mut(&(task, attempt))
         {
             rival.revocation = Revocation::Confirmed;
+            self.rivals.changed.extend(rival.has_lost.then_some(task));
             self.review_rival((task, attempt), self.terms(task, cx.me.node, leases, cx).level, cx);
         }
     }
@@ -545,6 +567,9 @@ impl Placement {
     /// Removes the rival if it is over. Its [level](Terms::level) is at least `level`.
     fn review_rival(&mut self, key: Key, level: u32, cx: &mut Context) {
         let rival = self.rivals.all[&key];
+        if rival.has_lost {
+            self.revoke(key, cx);
+        }
         let is_over =
             self.has_lease_ended(rival, cx) || rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level));
         match rival.state {

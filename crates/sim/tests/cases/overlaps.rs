@@ -275,3 +275,32 @@ fn an_orphan_is_given_up_though_the_node_that_gave_its_ancestor_up_has_died() {
         .at(FAULT_AT + 40.0, crash(6, Manner::Silent))
         .check(|report| saw(report, "task: run again", 2..=2));
 }
+
+/// Node 6 submits a task whose first attempt wins at 8.2 s. Its confined attempt leaves a child that writes at about 12.3 s.
+fn with_a_confined_loser() -> Script {
+    let child = submit(task_on(3, [Step::WriteFile], value(SMALL, &[])), &[], &[]);
+    let parent = Task { steps: [sleep(7.0), child, sleep(0.2)].into(), ..task([]) };
+    job(task_on(6, [submit(parent, &[], &[]), get(0)], value(SMALL, &[])), [pause(1, 3)])
+}
+
+#[test]
+fn a_confined_losers_child_never_writes_though_the_node_that_saw_it_lose_has_died() {
+    for (dies_at, cuts) in [(9.0, vec![]), (8.5, cut_off(&[2], 3))] {
+        let mut script = with_a_confined_loser().at(dies_at, crash(6, Manner::Silent));
+        let driver = script.0.nodes[0].driver.as_mut().unwrap();
+        *driver = [&driver[..], &[sleep(100.0)]].concat().into();
+        cuts.into_iter().fold(script, |script, cut| script.at(7.8, cut)).check(|report| {
+            saw(report, "task: run again", 1..=1);
+            saw(report, "error", ..1);
+        });
+    }
+}
+
+#[test]
+fn a_winner_waits_for_the_driver_to_hear_of_the_loser_and_not_for_the_loser() {
+    with_a_confined_loser().check(|report| ends_after_the_fault(report, 4.0..5.0));
+    for silence in [vec![pause(0, 10)], cut_off(&[0], 10)] {
+        let script = silence.into_iter().fold(with_a_confined_loser(), |script, fault| script.at(7.8, fault));
+        script.check(|report| ends_after_the_fault(report, 13.8..16.0));
+    }
+}

@@ -162,6 +162,7 @@ pub(in crate::owner) fn on_secured(
 pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let Some(Phase::Securing { runner, attempt, .. }) = state.tasks.phase(seq) else { return };
     let is_rebuild = state.tasks.run(seq).is_rebuild;
+    state.tasks.run(seq).awaits_revocations = false;
     let exception = state.tasks.run(seq).raised.take().map(|_| state.results.owner.task(seq).exception().seq);
     for result in state.tasks.task(seq).outputs(seq).chain(exception) {
         let Some(entry) = state.results.get_mut(result) else { continue };

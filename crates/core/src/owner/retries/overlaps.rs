@@ -6,6 +6,7 @@
 //! Invariant: when an ordinary attempt is sent, no earlier one's outcome can count any more.
 
 use super::rule::{self, Admission, Reason};
+use crate::owner::copies::securing;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, Run, Task, followers, repeats, starting};
 use crate::policy::lanes::Ended;
@@ -55,10 +56,16 @@ pub(in crate::owner) fn hold_back(state: &mut OwnerState, seq: TaskSeq, services
     true
 }
 
-/// Starts a task that was held back, if it need no longer be.
+/// Starts a task that was held back, or lets its outputs become ready, if its rivals no longer prevent that.
 pub(in crate::owner) fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
     let Some(phase) = state.tasks.phase(seq) else { return };
-    if state.tasks.run(seq).held_back_in == Some(phase) && !hold_back(state, seq, services) {
+    if let Phase::Securing { attempt, .. } = phase {
+        let (id, run) = (state.results.owner.task(seq), state.tasks.run(seq));
+        if run.awaits_revocations && !services.placement.has_unrevoked_loser(id, &services.cx) {
+            run.awaits_revocations = false;
+            securing::on_secured(state, seq, attempt, Ok(()), services);
+        }
+    } else if state.tasks.run(seq).held_back_in == Some(phase) && !hold_back(state, seq, services) {
         starting::restart(state, seq, Reason::Admitted);
     } else {
         end_if_needless(state, seq, services);
@@ -129,7 +136,21 @@ pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, serv
     for &(node, attempt) in attempts.iter().filter(|(_, it)| confined.contains(it)) {
         placement.let_end_by(due, node, (task, attempt), cx.now);
     }
-    confined.clear();
+    for attempt in confined.drain(..).filter(|&it| it != winner.id) {
+        placement.on_confined_lost((task, attempt), cx);
+    }
+}
+
+/// Returns whether the winner's outputs must wait until the driver knows which confined attempts have lost. If they were read
+/// first and this node then died, a loser's children would be freed, and could rewrite the files of a finished task.
+pub(in crate::owner) fn await_revocations(
+    state: &mut OwnerState,
+    winner: Ended,
+    services: &Services,
+) -> bool {
+    let must_wait = services.placement.has_unrevoked_loser(winner.task, &services.cx);
+    state.tasks.run(winner.task.seq).awaits_revocations = must_wait;
+    must_wait
 }
 
 /// If the run has failed, a confined attempt that is still out is killed. An ordinary one may finish, since it may be in the

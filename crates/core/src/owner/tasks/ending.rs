@@ -202,7 +202,8 @@ pub(in crate::owner) fn accept(
     if must_keep || is_doubted || outputs.iter().all(|output| output.stored_bytes() == 0) {
         state.deferred.on_self_sufficient(attempt);
     }
-    let mut pending = u32::from(ended.awaits_leader);
+    let mut pending =
+        u32::from(ended.awaits_leader) + u32::from(overlaps::await_revocations(state, ended, services));
     for (index, output) in outputs.iter().enumerate() {
         let result = seq.output(index);
         if is_news(state, seq, result, runner, (output, reach), services) {

@@ -142,6 +142,8 @@ pub(super) struct Run {
     pub is_unconfinable: bool,
     /// That one raised or crashed by itself, and was not ended by its confinement.
     pub has_failed_confined: bool,
+    /// One of them has lost, and the outputs that are being secured wait for the driver to hear of that.
+    pub awaits_revocations: bool,
     /// While it stays in this phase, it waits for its earlier attempts.
     pub held_back_in: Option<Phase>,
     /// If it fails, the driver need not be warned that nobody read the failure.
@@ -524,6 +526,7 @@ impl Tasks {
             confined: Vec::new(),
             is_unconfinable: false,
             has_failed_confined: false,
+            awaits_revocations: false,
             held_back_in: None,
             is_acknowledged: false,
             is_shelved: false,
