@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tenure_core::timing::HICCUP;
+use tenure_core::timing::{HICCUP, LEASE};
 use tenure_core::{NodeId, Outcome, OwnerId, Time};
 
 use super::{Call, Oracle};
@@ -44,6 +44,7 @@ pub(super) struct Run {
     /// One of its reads failed for a reason that may pass.
     pub met_passing_failure: bool,
     pub is_confined: bool,
+    pub is_backup: bool,
     /// It has returned or raised...
     pub has_finished: bool,
     /// ...and that has reached its owner's node.
@@ -83,9 +84,23 @@ impl Attempts {
 }
 
 impl Oracle {
+    /// Whether this worker's attempt is a backup that has raced, or one that a backup beat at least a lease ago.
+    pub(super) fn may_have_lost_race(
+        &self,
+        call: &Call,
+        worker: OwnerId,
+        machines: &Machines,
+        env: &Env,
+    ) -> bool {
+        let attempts = call.attempts.borrow();
+        let mut backups = attempts.runs.iter().filter(|run| run.is_backup);
+        backups.any(|it| it.worker == worker || (it.was_heard && env.now() - it.heard_at >= LEASE))
+            && self.has_raced(call, worker, machines, env)
+    }
+
     /// Whether another attempt of the task overlapped this worker's, as far as the task's owner could tell. A retry or
     /// a rebuild only follows the earlier runs.
-    pub(super) fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
+    fn has_raced(&self, call: &Call, worker: OwnerId, machines: &Machines, env: &Env) -> bool {
         let (Attempts { runs, end_heard, sent, .. }, now) = (&*call.attempts.borrow(), env.now());
         let own = runs.iter().rposition(|run| run.worker == worker);
         let began = own.map_or(now, |own| runs[own].began);

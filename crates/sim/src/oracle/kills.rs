@@ -94,7 +94,8 @@ impl Oracle {
             (
                 Exemption::LostRace,
                 tasks.clone().any(|call| {
-                    call.task.backup != BackupRule::Never && self.has_raced(call, worker, machines, env)
+                    call.task.backup != BackupRule::Never
+                        && self.may_have_lost_race(call, worker, machines, env)
                 }),
             ),
             (

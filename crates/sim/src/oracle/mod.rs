@@ -30,8 +30,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cancellation, Cause, Checksum, Cover, Digest, Ending, Got, JobId, Message, NodeId,
-    Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
+    AttemptId, Blob, Cancellation, Cause, Checksum, Confinement, Cover, Digest, Ending, Got, JobId, Message,
+    NodeId, Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
 };
 
 use self::attempts::{Attempts, Run, Sent};
@@ -316,7 +316,13 @@ impl Oracle {
         }
     }
 
-    pub fn started(&mut self, task: TaskId, worker: OwnerId, is_confined: bool, env: &mut Env) -> Rc<Call> {
+    pub fn started(
+        &mut self,
+        task: TaskId,
+        worker: OwnerId,
+        confinement: Option<Confinement>,
+        env: &mut Env,
+    ) -> Rc<Call> {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
         let run = Run {
@@ -325,12 +331,13 @@ impl Oracle {
             ended: None,
             has_failed: false,
             met_passing_failure: false,
-            is_confined,
+            is_confined: confinement.is_some(),
+            is_backup: confinement.is_some_and(|it| !it.may_create_files),
             has_finished: false,
             was_heard: false,
             heard_at: Time::default(),
         };
-        env.coverage.add("task: run confined", is_confined.into());
+        env.coverage.add("task: run confined", run.is_confined.into());
         call.attempts.borrow_mut().runs.push(run);
         env.coverage.add("task: run again", (call.runs.get() > 1).into());
         self.update(task, |fate| {

@@ -21,7 +21,7 @@ impl Oracle {
         // A backup attempt that stays on its owner's node is seen only now.
         let is_local_backup = is_repeat
             && call.task.backup != BackupRule::Never
-            && runs.iter().any(|run| run.worker.node == call.id.owner.node)
+            && runs.iter().any(|run| run.is_backup && run.worker.node == call.id.owner.node)
             && runs[..runs.len() - 1].iter().any(|run| run.ended.unwrap_or(env.now()) - run.began >= HICCUP);
         self.history.has_had_mishap |= may_fail_in_passing || is_local_backup;
         let is_calm = !self.history.has_had_mishap && self.history.with_full_disks.is_empty();

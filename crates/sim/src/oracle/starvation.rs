@@ -382,6 +382,7 @@ impl Oracle {
             let is_failing =
                 |it: &Machine| env.troubles.end_of(|trouble| trouble == Trouble::DiskFailing(it.id)) > since;
             self.call(input).is_some_and(|maker| self.has_differed(maker))
+                && machines.running().any(|it| has_it(&it))
                 && machines.running().filter(has_it).all(is_failing)
         };
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);

@@ -120,7 +120,7 @@ impl Worker {
     ) -> Checked<Thread> {
         let task = assignment.task;
         client.is_in_task = true;
-        let call = scene.oracle.started(task, client.id, assignment.confinement.is_some(), scene.env);
+        let call = scene.oracle.started(task, client.id, assignment.confinement, scene.env);
         scene.oracle.check_runs_once(&call, scene.env)?;
         scene.oracle.check_runs_alone(&call, client.id, scene.env)?;
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();

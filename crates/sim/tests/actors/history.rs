@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_core::{
-    ActorEnd, ActorId, ActorMessage, ActorName, AttemptId, Blob, CallEnd, Cause, Failure, JobId, Message,
-    NodeId, Outcome, OwnerId, ResultId, TaskId, Time,
+    ActorEnd, ActorId, ActorMessage, ActorName, AttemptId, Blob, CallEnd, Cause, Failure, Incarnation, JobId,
+    Message, NodeId, Outcome, OwnerId, ResultId, TaskId, Time,
 };
 
 const FAILS_WITHIN: Duration = Duration::from_secs(10);
@@ -20,8 +20,9 @@ pub struct History {
     pub unanswered: BTreeMap<TaskId, Time>,
     /// The drivers that the head has declared dead at some time.
     pub condemned: BTreeSet<NodeId>,
-    /// All the nodes that it has declared dead, apart from drivers. They never reach their drivers again.
-    pub expelled: BTreeSet<NodeId>,
+    pub verdicts: BTreeMap<Incarnation, Time>,
+    /// The processes that other nodes had at their verdicts. They never reach their drivers again.
+    pub expelled: BTreeSet<OwnerId>,
     pub seen: BTreeMap<&'static str, u64>,
     attempts: BTreeMap<(NodeId, AttemptId), TaskId>,
     /// The calls whose hosts have sent an answer with a handle inside, and the node of that handle's owner.

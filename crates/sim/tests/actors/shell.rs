@@ -280,9 +280,18 @@ impl World {
                 let has_driver = |node: &NodeId| {
                     self.machines.get(node).is_some_and(|it| it.processes.contains_key(&ProcessId::DRIVER))
                 };
-                let dead = lines.iter().filter(|it| it.verdict.is_some()).map(|it| it.peer.incarnation.node);
-                self.history.expelled.extend(dead.clone().filter(|it| !has_driver(it)));
-                self.history.condemned.extend(dead.filter(has_driver));
+                let dead = lines.iter().filter(|it| it.verdict.is_some()).map(|it| it.peer.incarnation);
+                for incarnation in dead {
+                    let (node, at) =
+                        (incarnation.node, *self.history.verdicts.entry(incarnation).or_insert(self.now));
+                    if has_driver(&node) {
+                        self.history.condemned.insert(node);
+                    } else if let Some(machine) = self.machines.get(&node).filter(|_| at == self.now) {
+                        self.history
+                            .expelled
+                            .extend(machine.processes.keys().map(|&process| OwnerId { node, process }));
+                    }
+                }
             }
             HeadEffect::Probe(Peer { incarnation, .. })
                 if self.crashed.get(&incarnation.node) == Some(&true) =>

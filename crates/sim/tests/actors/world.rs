@@ -145,14 +145,20 @@ impl World {
             let other = if owner == driver { driver } else { caller.node };
             let is_out_of_reach = |other| {
                 self.crashed.contains_key(&other)
-                    || (other != caller.node && self.history.expelled.contains(&caller.node))
+                    || (other != caller.node && self.history.expelled.contains(&caller))
                     || self
                         .troubles
                         .iter()
                         .any(|(it, during)| during.end > since && it.parts(caller.node, other))
             };
             // No result is ready until the owners of the handles inside have listed its own.
-            is_out_of_reach(other) || lender.is_some_and(is_out_of_reach)
+            let is_known_dead = |node| {
+                let mut verdicts = self.history.verdicts.iter().filter(|(it, _)| it.node == node);
+                self.crashed.contains_key(&node)
+                    && verdicts.next_back().is_some_and(|(_, &at)| at < since)
+                    && !is_out_of_reach(HEAD)
+            };
+            is_out_of_reach(other) || lender.is_some_and(|it| is_out_of_reach(it) && !is_known_dead(it))
         });
     }
 

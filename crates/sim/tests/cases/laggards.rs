@@ -266,9 +266,11 @@ fn repeats_only_confined(report: &Report) {
 
 #[test]
 fn by_default_a_slow_cpu_or_link_does_not_set_the_finish_time() {
-    let cases =
-        [(Part::Cpu, 30, 7.5), (Part::Cpu, 100, 7.5), (Part::Cpu, 300, 7.5), (Part::Link, 10_000, 12.0)];
-    for ((part, factor, limit), reach) in cases.into_iter().flat_map(|case| [(case, 1), (case, 2)]) {
+    let cpus =
+        [30, 100, 300].into_iter().flat_map(|factor| [1, 2].map(|reach| (Part::Cpu, factor, reach, 7.5)));
+    // A stencil has a second more than with `backup=True`, since by default only a wait of 3.5 s is hedged.
+    let links = [(Part::Link, 10_000, 1, 6.5), (Part::Link, 10_000, 2, 9.5)];
+    for (part, factor, reach, limit) in cpus.chain(links) {
         let script = Script::new(NODES, rounds(12, reach, &by_default([sleep(0.1)])));
         script.at(0.5, slow(1, part, factor)).check(|report| {
             took_under(limit, report);
