@@ -55,4 +55,14 @@ The ranges are those of two or three runs of `breadth.py`.
 
 `Executor.submit` is now about as quick as at c2763174, and still takes two to three times as long as the standard pool's. Its profile is flat, over three threads of the driver.
 
+## What is left
+
+One whole run of `breadth.py` gave a geometric mean of 7.6 over 97 cases, with other work on tasks and state included. Ten of those cases are new. tenure was slower in seven, of which four concern large modules. These are the other three.
+
+| Case | Ratio | What stands in the way |
+|---|---|---|
+| `put` of 200 MB | 0.61, and 2.2 and 6.5 in earlier runs, in which only Ray's time was very different | Copying with three threads (the branch `parallel-copy`) took it from 20 to 23 ms to 16 to 20, for twice the CPU time, so it was left out. The checksum is taken in order by one thread, and is probably the limit. |
+| `put` of 50,000 dicts | 0.73 | Each key is looked up so that shared objects stay shared. With LTO the pickle alone took 7.0 ms, against 9.1 without. |
+| `get` of a 200 MB array | 0.80, and about 3 in earlier runs | It copies nothing, and takes one round trip to the node. It was not profiled. |
+
 No test was removed.
