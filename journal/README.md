@@ -111,6 +111,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [accounts](accounts.md) | Priorities, shares and caps, pre-emption that loses no work, and chains that starved within a job. |
 | [many-drivers](many-drivers.md) | Short tasks keep to the workers that they have, and a backlog queues on a few nodes. |
 | [slow-imports](slow-imports.md) | Time a worker's imports, and preload on request. Forking each job's workers after its imports would gain little. |
+| [sites](sites.md) | Keeping jobs and their data within a data centre, and what 80 ms costs. |
+| [ten-thousand-nodes](ten-thousand-nodes.md) | Relayed roster updates, the head's CPU, and 10,000 nodes in the simulator. |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
 | [quiet-nodes](quiet-nodes.md) | A node with little to do sleeps between heartbeats, and gets small shared inputs through one neighbour. |
 

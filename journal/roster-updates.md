@@ -34,5 +34,5 @@ keep that going. We did not repeat the run on real machines, where the head's de
 | Numbered versions | The numbers would have to be saved, and a folder restored from a backup would give one number two meanings. |
 | A fixed rate of joins | It is too slow for a fast network, or too fast for a slow one. The window finds the rate. |
 
-**What is still quadratic.** Every member keeps the whole roster, so when all of them change, each must be told of each: about 30 bytes a pair.
+**What is still quadratic.** Every member keeps the whole roster, so when all of them change, each must be told of each: about 30 bytes a pair. Members now [relay that](ten-thousand-nodes.md).
 The first message to a peer still lists every member that has ever rejoined.

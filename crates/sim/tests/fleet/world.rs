@@ -447,6 +447,14 @@ impl<P: Program> World<P> {
                 let claimed = self.workers.remove(&OwnerId { node, process }).expect("it lives").claimed();
                 self.after(DELAY, Step::Node(node, Event::Exited { process, exit: Exit::Code(0), claimed }));
             }
+            // A node kills the workers of attempts that were given up, which only a fault brings about.
+            Effect::Kill(process) if self.cores.iter().any(Option::is_none) => {
+                let claimed = self.workers.remove(&OwnerId { node, process }).map_or(0, |it| it.claimed());
+                self.after(
+                    DELAY,
+                    Step::Node(node, Event::Exited { process, exit: Exit::Signal(9), claimed }),
+                );
+            }
             Effect::Revoke { process, turn } => {
                 let claimed = self.worker(node, process).revoke(turn);
                 self.after(Duration::ZERO, Step::Node(node, Event::Revoked { process, claimed }));
