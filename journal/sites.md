@@ -21,10 +21,12 @@ a popular input crossed between them many times, and a value and its replica cou
 | Scenarios | No delay | 80 ms, with `--site` | 80 ms, without |
 |---|---|---|---|
 | 200, with packets of 60,000 bytes | 26.6 s | 30.8 s | 30.8 s |
-| 400, later, when the machine was quieter | 27.6 s | 39.1 s, and 38.7 s beside two simulations on the same cores | not run |
+| 400 | 27.6 s | 38.7 s and 39.1 s | not run |
+| 400 again, a minute later | 44.3 s | 41.3 s | not run |
 
-So the distance cost 42% and 15% of a job of half a minute, against a target of 10%. A job that fills all three sites gained nothing from `--site` in the one comparison.
-A trace of a shorter job showed that the cost is mostly at its start and end. A distant worker's first task takes 1.15 s against 0.3, probably because it asks its driver for code one
+**The target of 10% has not been shown.** The pairs range from 7% faster to 42% slower, since other work shared the cores, so it needs a quiet machine.
+A job that fills all three sites gained nothing from `--site` in the one comparison.
+A trace of a shorter job showed CPUs idle for about 3 s in all, at its start and end. A distant worker's first task takes 1.15 s against 0.3, probably because it asks its driver for code one
 question at a time. The desks and the last step each lose about a second to new connections and TCP's slow start. Longer jobs were not measured.
 
 The kernel had no `netem`, so a process carries the packets between TUN devices. With packets of 60,000 bytes, a first transfer of 32 MiB took 4.9 s. With 9,000 it took 1.1 s.
