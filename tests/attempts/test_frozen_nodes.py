@@ -2,7 +2,10 @@
 
 import ctypes
 import os
+import signal
+import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 from cluster import wait_until
@@ -48,4 +51,37 @@ def test_worker_that_thaws_before_its_fork_server_spoils_no_file(cluster, tmp_pa
         time.sleep(1 + GLANCE_S)
     finally:
         ptrace(DETACH, int(fork_server))
+    assert file.read_text() == winner
+
+
+@pytest.mark.xfail(strict=True, reason="a subprocess is killed only once the fork server has exited")
+def test_subprocess_that_thaws_first_spoils_no_file(cluster, tmp_path, only_own_module_checked):
+    starts, file = tmp_path / "starts", tmp_path / "file"
+    script = "echo $0 $1 $2 >> starts; until [ $(wc -l < starts) = 2 ]; do sleep 0.02; done; printf $0 > file"
+
+    @tenure.remote(resources={"shell": 1})
+    def write():
+        words = [os.environ["ACCEPTANCE_NODE"], str(os.getppid()), str(os.getpgrp())]
+        subprocess.run(["sh", "-c", script, *words], cwd=tmp_path, check=True)
+        return words[0]
+
+    nodes = {node.name: node for node in cluster.add_nodes(2, resources={"shell": 1})}
+    cluster.start()
+    result = write.remote()
+    wait_until(lambda: starts.exists() and starts.read_text().endswith("\n"), 60, "the first shell")
+    name, fork_server, group = starts.read_text().split()
+    nodes[name].pause()
+    # A frozen worker cannot exit either. If it did, the kernel would hang up its stopped group.
+    held = [int(fork_server), int(group)]
+    if any(ptrace(SEIZE, it, TRACE_EXIT) for it in held):
+        pytest.skip("needs ptrace")
+    try:
+        winner = tenure.get(result, timeout=90)
+        with suppress(ProcessLookupError):
+            os.killpg(int(group), signal.SIGCONT)
+        time.sleep(3 + GLANCE_S)
+    finally:
+        for it in held:
+            ptrace(DETACH, it)
+        nodes[name].resume()
     assert file.read_text() == winner
