@@ -34,6 +34,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
 | [features-on-machines](features-on-machines.md) | Leases, checkpoints, history, accounts and batches on real machines under faults. |
+| [actors-and-streams-on-machines](actors-and-streams-on-machines.md) | Actors, generators, orphans and sites on real machines under faults, and what a frozen node can spoil. |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [review-of-leases-and-checked-copies](review-of-leases-and-checked-copies.md) | The same for leases and checked copies, and what new programs found. |
 | [review-of-the-shortcuts](review-of-the-shortcuts.md) | A search for wrong answers in the caches and native shortcuts, actors, generators and checkpoints. |

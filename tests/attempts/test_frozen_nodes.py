@@ -85,3 +85,24 @@ def test_subprocess_that_thaws_first_spoils_no_file(cluster, tmp_path, only_own_
             ptrace(DETACH, it)
         nodes[name].resume()
     assert file.read_text() == winner
+
+
+@pytest.mark.xfail(strict=True, reason="a confined attempt's exception does not count")
+def test_error_of_a_task_that_only_computes_waits_for_no_lease(cluster, tmp_path, only_own_module_checked):
+    starts, finish = tmp_path / "starts", tmp_path / "finish"
+
+    @tenure.remote(resources={"sums": 1})
+    def divide():
+        with open(starts, "a") as log:
+            log.write(os.environ["ACCEPTANCE_NODE"] + "\n")
+        while not finish.exists():
+            time.sleep(0.02)
+        return 1 / 0
+
+    nodes = {node.name: node for node in cluster.add_nodes(2, resources={"sums": 1})}
+    cluster.start()
+    result = divide.remote()
+    wait_until(lambda: starts.exists() and starts.read_text().endswith("\n"), 60, "the task")
+    nodes[starts.read_text().split()[0]].pause()
+    finish.touch()
+    assert tenure.wait([result], timeout=12)[0]
