@@ -2,16 +2,20 @@
 
 ## Where the issues stand
 
+Unless it says otherwise, a figure here is from one run on four busy cores. [The figures](../docs/performance.md) has those from a quiet machine.
+
 | Issue | Landed | Left |
 |---|---|---|
-| 56, state | The checked rule. Checks on copies of the script's objects. Open pools follow changes. [One table](state-settled.md) settles the cases, and the 11 limits were shown on Ray and loky. | Twelve rows still answer wrongly. Two are regressions: a narrower R41, and a small process id in a function's attribute. **`python/tenure` has 30,400 lines, or 25,800 without the new features' packages, for a goal of 16,000.** Two attempts to delete both made it longer. |
-| 57, faults | All five rules. [Leases](leases.md), [the filter and the timer](confined-attempts.md). | A child that outlives its parent can still rewrite a file after a cut of 50 s. Ten of 12,000 new seeds fail. Some steps are unbounded: the guarantees list five kinds, and leases add three. R112 and R18 are narrowed. K13 and R24 became limits. The model's search was not repeated after its mend. |
-| 58, structure | Every Python module is in a package. Three seams. | **The packages import each other in cycles**, by about 25 imports. The `WorkerKey` seam. The folders in `owner/`. CI takes over 20 minutes, and has not run on 2 cores. |
-| 59, overnight | [Checkpoints](checkpoints.md) on folders and S3 (MinIO from conda-forge), `submit`, `wait`, `logs -f`, and the history. | The bound of 3% is unproven. A million names took 24.7 s, and 32.2 s under load. A resume cannot compare the value behind a plain handle. |
-| 60, sharing | [Accounts](accounts.md), both kinds of pre-emption, caps, `kill`, and the views. | The batch lost 9.6% beside urgent requests, for a goal of 5%. `cpu.weight` is not built. Seeds 265 and 1096 fail with `--accounts`. |
-| 61, pricing | [`f.map`](batches.md), `per_worker`, the QuantLib example, errors with their call, `tasks`, `stack`, and [environments](environments.md). | **`tenure.replay`.** The bound of 1.2 for the QuantLib book is unproven. Reading 100 million results took 2.3 GB. joblib does not use batches. `Executor.map` is 5% slower than the standard pool for calls of 1 ms, and twice as slow with `chunksize=1000`. |
+| 57, faults | [Orphans have leases](orphans.md). [The failing seeds](seeds-and-exemptions.md) are mended, one of them a hang. Seven more [steps are bounded](bounded-steps.md). Each worker has a kill timer. | **After a control group is frozen past a lease, a task's subprocess can rewrite a finished file.** Three kinds of step are unbounded. R18, R14 and R5 keep their rows. |
+| 58, structure | `WorkerKey`. | **The Python packages import each other in cycles**, by 33 imports. The folders in `owner/`. CI takes over 20 minutes, and has not run on 2 cores. `python/tenure` has 34,300 lines. |
+| 59, overnight | [The values behind handles are compared](replay.md#handles-among-a-checkpoints-inputs). | The bound of 3% is unproven. A change in place, an unreadable object and an actor's state are not compared. |
+| 60, sharing | The batch loses 2.5 to 4.1% beside urgent work. The earlier 9.6% was the benchmark's error. Pre-emption by control groups. | Version 2 of control groups has not been run. |
+| 61, pricing | [`replay`](replay.md). [A batch's items are kept apart](items-apart.md). Reading 100 million results takes 1.4 GB, and the earlier 2.3 counted pages twice. | The bound of 1.2 for the QuantLib book is unproven. `replay` lacks a large argument that was passed by value, if the task failed or returned a number. |
+| 62, speed | [The check of state](cost-of-the-check.md), [the task's path](wake-ups.md), [pickles](quick-pickles.md), [the cost of a fault](cost-of-a-fault.md) and [stragglers](stragglers.md). Against Ray, 7.6 times over 97 cases. | The main job with a kill (0.88 for 0.93) and with short steps (0.48 for 0.60). Empty tasks (113,000 for 250,000). The slowest 1% of calls. Seven cases are slower than Ray. `constant` gains nothing measurable. |
+| 63, scale | [Lost machines](lost-machines.md), [146 bytes a result](owner-memory.md), [sites](sites.md), and a simulated fleet of 10,000 nodes at 500,000 tasks a second. | Nested tasks under one root take twice their limit, and the handover is not built. The main job under steady losses reaches 0.86. Three sites cost a short job 15 to 42%. **Losing a site opens connections as nodes times jobs**, and each node still holds the whole roster. The run on 4,000 real processes. |
+| 64, actors | [Actors](actors.md), [generators](generators.md), and [GPUs and options](resource-options.md). | No real GPU was to be had. Streams are 12 to 15 times as fast as Ray's, for a goal of 20. Ray was timed on one node only. An actor's arguments have two wrong answers. A job that is cut off can still call its actor after another has taken the name. |
 
-Issues 62 to 65 are not begun.
+Work on speed began once the overlaps and seeds that were then known had been mended. The frozen group was found after that.
 
 ## Stored formats
 
@@ -20,40 +24,29 @@ Issues 62 to 65 are not begun.
 | Saved runs | 1 | 744e3bb9, with submissions from c5339ff2 and batches from 808cb08b |
 | History | 1 | 8c6fe9b5 |
 
-## Figures
+## Costs that are kept
 
-The main job, empty tasks and latency are in [the figures](../docs/performance.md). That comparison is with c2763174, and does not separate the changes from each other.
-Each feature's figures are on its own page. They come from four cores of a busy machine, so repeat them on a quiet one with `acceptance/accounts.py`, `batches.py`, `overnight.py` and `operators.py`.
-
-The rows that answer wrongly went from 44 to 15. That is not all mending: parts of Q3, Q4, Q9, W106, W182, W155, R176, W9, K13 and R24 became stated limits.
-
-## Regressions that are kept
-
-- A lone call is 9% slower than at c2763174. `Executor.submit` takes 129 to 351 µs of its caller's time, and took 71 to 124.
-- A task that writes waits up to 25 s for a silent node.
-- With `backup=True`, or when a parent's retry does not write the same files, a killed attempt can leave a file short.
-- A task never ends if its confined attempt raises while its first polls for ever (R112).
-- Several rare programs that were right now raise with a remedy. [checked-copies](checked-copies.md) lists them.
+- A task that writes waits up to 25 s for a silent node, and so does one whose confined attempt raises.
+- A worker that is stopped alone for 25 s, on a node that has work, is killed.
+- Backups are confined, and on by default for a slow node, so a task's appends can repeat there.
+- `remote` waits once a driver has a million unfinished tasks.
+- Tiny items of a batch are two or three times slower with a mutable fixed argument.
+- Without the kernel's list of written pages, a job beside 50,000 objects takes 2.6 to 3.7 times its limit unless they are `constant`. With it, [one race](cost-of-the-check.md) with a native thread can hide a write from a call.
 
 ## What was checked
 
-- [On real machines](features-on-machines.md), the first version of leases left 8 wrong files of 10,783. After the mend, the schedule that had given 6 gave none of 3,000.
-  Power loss and pauses of over 25 s ran only before the final mend. The other features gave no wrong answer and no loss there.
-- [A review](review-of-leases-and-checked-copies.md) of the replaced tests found three regressions and three silent errors in `f.map`. The regressions are mended.
-  `f.map` now raises for the usual forms of the three, but it checks only samples, so the parts' sizes can still decide a value.
-- A second reader checked the last replaced tests, by reading. Three tests are weaker, and are not mended. `two_attempts_within_reach` no longer has its node return before the verdict.
-  In `a_pause_leaves_no_half…[retries]` nothing raises any more. R112's `[polls]` case is no longer strict. That reader also found that fc554c4c can stop a sound task that sleeps, after a pause.
-  The oracle's exemptions `has_lost` and `is_needless` are looser than the design. `BothCopiesLost` and `a_withheld_output_is_not_used…` are still as loose as [the earlier review](review-of-replaced-tests.md) found them.
-- The routing of `per_worker` is not in the simulator. In one trial with it, 7 of 600 seeds failed for waits of 5 to 21 s, and were not traced.
-- The filter has never been compiled for aarch64.
-- Two dashboard tests failed once because a head and a browser driver vanished as they started. A whole run of CI was being stopped at that moment. The cause is not known.
-- Ray's first run for the limits tried to find its own address by a route to a public one. That failed inside its private network namespace, and the runner now turns it off.
-- Not run since the core changed: the model checks, the fuzzers, the soak, the audit, and most of `check/`.
+- [On real machines](actors-and-streams-on-machines.md), by somebody who wrote none of it.
+- [The speed shortcuts](review-of-the-shortcuts.md) gave no wrong answer. That review found five in actors, and two in checkpoints.
+- [The changed fault tests](review-of-orphans-and-backups.md) had six rules that were too loose, which are tightened. Nobody else has read the changed tests of state and values, or the two corrected benchmarks.
+- Actors and generators have simulations of their own, and are not in the main one. Nor are sites, or the routing of `per_worker`.
+- No change was timed against its own parent on a quiet machine. The bound of 2% on what protection from losses costs is not measured.
+- Not run since the protocol changed: most model checks, the planted bugs, the fuzzers, the soak, the audit, and most of `check/`.
 
 ## Next
 
-1. The ten seeds of [leases](leases.md#new-seeds-that-fail), overlaps first. Then the loose exemptions, the model's search, and the unbounded steps. No work on speed begins before that.
-2. Make `f.map` exact for items that share an object, and have a checkpoint refuse a plain handle whose value it cannot compare.
-3. `tenure.replay`. An owner gives up the recipe of a task that failed or whose result is under 1 KiB, which are the ones that people would replay. So it first needs a bounded way to keep those, within promise 3.
-4. The cycles between the Python packages, with a test, and `WorkerKey`, which actors need.
-5. The snapshot goes with every function, and has every module of the job. That is the first cost to remove in the work on speed.
+1. The frozen subprocess. A socket's timeout can signal a whole group, as [the page on real machines](actors-and-streams-on-machines.md) says.
+2. The wrong answers in actors' arguments.
+3. The connections after a site's loss, and then the run on 4,000 real processes.
+4. The cycles between the Python packages, with a test, while nobody else is editing them.
+5. The owner's loop and the caller's thread, which each take about 5 µs a task, and the store's page faults.
+6. The checks and figures of the release.
