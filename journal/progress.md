@@ -35,7 +35,8 @@ Work on speed began once the overlaps and seeds that were then known had been me
 
 ## What was checked
 
-- [On real machines](actors-and-streams-on-machines.md), by somebody who wrote none of it.
+- [On real machines](actors-and-streams-on-machines.md), by somebody who wrote none of it. After the workers' timers, 5 of 12,532 files were wrong, all by subprocesses after a freeze.
+- Ten chaos runs passed on ea6acfc9, with seeds 70601 to 70610, and so did the 40 further fault scenarios, with seed 70511.
 - [The speed shortcuts](review-of-the-shortcuts.md) gave no wrong answer. That review found five in actors, and two in checkpoints.
 - [The changed fault tests](review-of-orphans-and-backups.md) had six rules that were too loose, which are tightened. Nobody else has read the changed tests of state and values, or the two corrected benchmarks.
 - Actors and generators have simulations of their own, and are not in the main one. Nor are sites, or the routing of `per_worker`.
