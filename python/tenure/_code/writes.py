@@ -74,15 +74,15 @@ def _real_path(path: Any, dir_fd: int | None, event: str) -> str:
     return ""
 
 
-def count_of_calls(whose: str = "self") -> int:
-    """How often this process, or with "thread-self" this thread, has written. Unknown, it always grows."""
+def io_count(whose: str, counter: bytes) -> int:
+    """One of the kernel's counts for "self" or "thread-self". If it cannot be read, it always grows."""
     with contextlib.suppress(OSError), open(f"/proc/{whose}/io", "rb", 0) as counters:
         return next(
-            int(line.split()[1]) for line in counters.read(4096).splitlines() if line.startswith(b"syscw")
+            int(line.split()[1]) for line in counters.read(4096).splitlines() if line.startswith(counter)
         )
     return time.monotonic_ns()
 
 
 def write_activity() -> object:
     """A value that stays equal for as long as this process writes to no file and runs no subprocess."""
-    return count_of_calls(), resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+    return io_count("self", b"syscw"), resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt

@@ -69,8 +69,8 @@ class _Meter:
 
 
 def _counts() -> tuple[int, int]:
-    """Blocks alone may be a file's metadata, and calls alone may go to a pipe."""
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock, writes.count_of_calls("thread-self")
+    """Blocks alone may be a file's metadata, and bytes alone may go to a pipe."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_oublock, writes.io_count("thread-self", b"wchar")
 
 
 class Observer:
