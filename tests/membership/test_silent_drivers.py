@@ -130,11 +130,17 @@ def test_only_the_results_of_a_node_that_died_during_the_stall_are_rebuilt(clust
     assert trace.count("make") - (RESULTS + 1) in (made_there - 1, made_there)
 
 
+def stop(driver):
+    """Its threads can still answer a read for a moment after the signal is sent."""
+    driver.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, driver.process.pid, os.WSTOPPED | os.WNOWAIT)
+
+
 def test_a_driver_that_is_killed_in_its_grace_period_is_cleaned_up_at_once(cluster, driver):
     cluster.connect()
     driver.wait_for_output("is its name")
     curve = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
-    driver.process.send_signal(signal.SIGSTOP)
+    stop(driver)
     with pytest.raises(OwnerLostError):
         tenure.get(curve, timeout=OWNER_LOST_LIMIT_S)
     driver.process.kill()
@@ -153,7 +159,7 @@ def test_other_jobs_are_told_in_time_and_can_read_once_the_driver_is_back(cluste
     driver.wait_for_output("is its name")
     name = bytes.fromhex(driver.stdout.split()[0])
     curve = pickle.loads(name)
-    driver.process.send_signal(signal.SIGSTOP)
+    stop(driver)
     deadline = time.monotonic() + OWNER_LOST_LIMIT_S
     for handle in [digest_of.remote(curve), read.remote([curve]), curve]:
         with pytest.raises(OwnerLostError):
