@@ -110,7 +110,7 @@ class Bench:
     def generators(self, items):
         """One generator, each item of which is read as it arrives."""
         counter = self.started(0)
-        sources = {"task": self.rt.remote(**self.pins[0])(count_to), "actor": counter.count_to}
+        sources = {"task": self.rt.remote(count_to).options(**self.pins[0]), "actor": counter.count_to}
         figures = {}
         for name, source in sources.items():
             check([self.get(ref) for ref in source.remote(100)], list(range(100)))
@@ -136,6 +136,7 @@ def main():
     isolate()
     with contextlib.redirect_stdout(sys.stderr), Cluster(runtime) as cluster:  # Ray prints warnings.
         if options.local:
+            os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # Ray then looks for no route out.
             rt = importlib.import_module(runtime)
             rt.init(num_cpus=8, object_store_memory=512 * MIB, include_dashboard=False)
             bench = Bench(rt, [{}, {}])
