@@ -177,4 +177,4 @@ def only_own_module_checked(request, declarations):
     Collecting the whole suite imports dozens of helper modules. Each call would check them all, and each
     function's pickle would carry their digests.
     """
-    tenure.local(*(it for it in tenure._state.modules.job_modules() if it != request.module.__name__))
+    tenure.local(*(it for it in tenure._inspection.modules.job_modules() if it != request.module.__name__))

@@ -3,7 +3,7 @@
 import pytest
 
 from tenure import _native
-from tenure._state.digests import footprints
+from tenure._inspection.digests import footprints
 
 pytestmark = pytest.mark.by_version
 

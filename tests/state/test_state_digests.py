@@ -13,8 +13,8 @@ import weakref
 import pytest
 
 from tenure import _native
-from tenure._state import digests
-from tenure._state.digests import contents, slow_checks
+from tenure._inspection import digests
+from tenure._inspection.digests import contents, slow_checks
 
 pytestmark = pytest.mark.by_version
 

@@ -19,7 +19,7 @@ import random
 import sys
 import types
 
-from tenure._state import digests
+from tenure._inspection import digests
 
 MODULES = ("fuzzed_a", "fuzzed_b", "fuzzed_c")
 SCOPE = digests.Scope(lambda name: name in (*MODULES, "fuzzed_classes"))

@@ -142,11 +142,11 @@ def declarations(request):
     _current = Remedy() if request.node.name.endswith(UNDECLARED) else remedy
     _made_edits.clear(), outputs.clear()
     awaited[:] = remedy.names if request.node.name.endswith(UNDECLARED) else ()
-    before = tenure._state.declarations.called
+    before = tenure._inspection.declarations.called
     tenure.send(*_current.send), tenure.local(*_current.local)
     yield
-    tenure._state.declarations.called = before
-    tenure._state.declarations.gather({})
+    tenure._inspection.declarations.called = before
+    tenure._inspection.declarations.gather({})
     tenure._state.caller._set_ups.clear()
     tenure._state.caller._later_globals.__init__()
 

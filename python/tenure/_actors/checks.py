@@ -2,7 +2,7 @@
 
 from tenure._code.unsent import missing
 from tenure._functions import loaded
-from tenure._state import refusal
+from tenure._inspection import refusal
 from tenure._values import classes
 
 

@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, TypeVar
 from tenure._actors import interface, names, serving
 from tenure._actors.handles import ActorHandle
 from tenure._api.options import Options, check_name, whole_number
-from tenure._api.remote import RemoteFunction, _Function
+from tenure._api.remote import TaskFunction, _Function
 from tenure._batches.harness import Harness
+from tenure._inspection import history
 from tenure._interpreter import unsupported
-from tenure._state import history
 from tenure.exceptions import ActorAlreadyExistsError
 
 T = TypeVar("T")
@@ -106,7 +106,7 @@ class ActorClass(Generic[T]):
         description, is_async = interface.describe(cls, options.max_task_retries), _is_async(cls)
         concurrency = options.max_concurrency or (_ASYNC_CONCURRENCY if is_async else 1)
         harness = Harness(serving.live, (description, options.name, concurrency, is_async))
-        life: Any = RemoteFunction(function, options.of_life()).remote(harness, *args, **kwargs)
+        life: Any = TaskFunction(function, options.of_life()).remote(harness, *args, **kwargs)
         new: ActorHandle[T] = ActorHandle(life, description)
         holder = new if options.name is None else names.settle(options.name, options.namespace, new)
         if holder is None or (holder is not new and not options.get_if_exists):

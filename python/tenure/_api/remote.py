@@ -1,7 +1,7 @@
-"""`remote`, and the functions that it makes.
+"""Functions that run as tasks. `_decorator` has the public class, which adds what is built on tasks.
 
 A function is pickled at its first call, and each set of options makes one template of it. It is pickled
-again when the caller has changed what it was pickled with (`_script_globals.watch`, `_state`). A worker
+again when the caller has changed what it was pickled with (`_values.watch`, `_state`). A worker
 also does that for each task that calls it, or a child would get the globals that an earlier task on that
 worker had.
 """
@@ -9,46 +9,38 @@ worker had.
 import builtins
 import functools
 import inspect
+import itertools
 import math
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import (
-    TYPE_CHECKING,
     Any,
     Generic,
-    Literal,
     NamedTuple,
     NoReturn,
-    Protocol,
-    TypeAlias,
+    Self,
     TypeVar,
-    Unpack,
-    overload,
+    cast,
 )
 
 from cloudpickle import cloudpickle
 
 from tenure._api import session as _session
-from tenure._api.options import STREAMING, ActorOptions, GroupedOptions, Options, TaskOptions
+from tenure._api.options import STREAMING, GroupedOptions, Options
 from tenure._code import sender
 from tenure._functions import loaded
 from tenure._functions.sending import Sending, numbers
-from tenure._interpreter import expiry, lazy_annotations, unsupported
-from tenure._native import Client, Code, ObjectRef, Template
-from tenure._script_globals import anchors, keys, puts
-from tenure._script_globals.watch import Watch
-from tenure._state import caller, history, references
-from tenure._values import classes, reach
+from tenure._inspection import history, reach
+from tenure._interpreter import expiry, lazy_annotations
+from tenure._native import Client, Code, Template
+from tenure._script_globals import anchors, puts
+from tenure._state import caller
+from tenure._values import classes, references
 from tenure._values.digests import Uncompared
+from tenure._values.watch import Watch
 
-if TYPE_CHECKING:
-    from tenure._actors import ActorClass
-    from tenure._batches import Batch
-    from tenure._streams import ObjectRefGenerator
-
-R = TypeVar("R")
 Handles_co = TypeVar("Handles_co", covariant=True)
 
 # A program that gives every call its own name must not fill memory with templates.
@@ -95,7 +87,7 @@ class _Function:
         self.expires = False
         """Whether its pickle is good only until the running task ends."""
         self._is_in_use = False
-        self._users: dict[int, weakref.ref[RemoteFunction[Any]]] = {}
+        self._users: dict[int, weakref.ref[TaskFunction[Any]]] = {}
         """Those that have a template with handles."""
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -173,7 +165,7 @@ class _Function:
         if (known := self._pickled) is not None and known.code.has_handles:
             expiry.expire_soon(self)
 
-    def note_user(self, user: "RemoteFunction[Any]") -> None:
+    def note_user(self, user: "TaskFunction[Any]") -> None:
         """It has taken a template. If that has handles, the program may drop them and never call again."""
         if (known := self._pickled) is None or known.code.has_handles:
             self._users[id(user)], self._is_in_use = weakref.ref(user), True
@@ -232,6 +224,11 @@ def check_signature(
         raise TypeError(f"{name}{signature} cannot be called like this: {error}") from None
 
 
+def _check_keys(sending: Sending, arguments: Iterable[object]) -> None:
+    if sending.keys or (caller.reader.keys and sending.has_state):
+        caller.check_keys(sending.keys, arguments)
+
+
 def _with_group(options: Options, sending: Sending) -> Options:
     if not (group := sending.group):
         return options
@@ -247,8 +244,8 @@ def _has_state(value: object, seen: set[int]) -> bool:
     if id(value) in seen:
         return False
     seen.add(id(value))
-    if type(value) is RemoteFunction:
-        return _has_state(value._function.function, seen)
+    if issubclass(type(value), TaskFunction):
+        return _has_state(cast("TaskFunction[Any]", value)._function.function, seen)
     if type(value) is not FunctionType:
         return True
     if references.place_of_decorated(value):
@@ -269,7 +266,7 @@ def _is_kept_by_a_worker(template: Template) -> bool:
     return template.is_stored and loaded.is_worker
 
 
-class RemoteFunction(Generic[Handles_co]):
+class TaskFunction(Generic[Handles_co]):
     """A function that runs as a task. The type parameter is what `remote` returns."""
 
     _template: tuple[Template, Sending] | None = None
@@ -277,6 +274,24 @@ class RemoteFunction(Generic[Handles_co]):
     def __init__(self, function: _Function, options: Options) -> None:
         self._function = function
         self._options = options
+
+    @classmethod
+    def _wrap(cls, function: object, options: Options) -> Self:
+        if reach.is_remote(type(function)):
+            raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
+        if not callable(function):
+            raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
+        if inspect.iscoroutinefunction(function):
+            raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
+        history.note_task(function)
+        wrapper = cls(_Function(function, int.from_bytes(os.urandom(8))), options)
+        for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
+            if hasattr(function, attribute):
+                setattr(wrapper, attribute, getattr(function, attribute))
+        return wrapper
+
+    def _with_options(self, **options: object) -> Self:
+        return type(self)(self._function, self._options.updated(options))
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Handles_co:
         """Submits a task, and returns at once with a handle for each of its results.
@@ -301,8 +316,7 @@ class RemoteFunction(Generic[Handles_co]):
         return self._check_and_submit(client, args, kwargs)
 
     def _suits(self, sending: Sending, arguments: tuple[object, ...]) -> bool:
-        if sending.keys or (caller.reader.keys and sending.has_state):
-            keys.check(sending.keys, arguments)
+        _check_keys(sending, arguments)
         return not puts.by_handle or self._function.has_variables_for(arguments, sending)
 
     def _check_and_submit(self, client: Client, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Handles_co:
@@ -329,25 +343,6 @@ class RemoteFunction(Generic[Handles_co]):
                     known[1].note_full_check()
         return handles
 
-    def map(
-        self: "RemoteFunction[ObjectRef[R]]",
-        /,
-        *iterables: Iterable[Any],
-        chunksize: int | None = None,
-        **fixed: Any,
-    ) -> "Batch[R]":
-        """Calls the function for each item, many in each task, and returns without waiting for any.
-
-        Iterables go by position, as for the built-in `map`, and arguments that all items share by keyword.
-        Handles among either arrive as their values, and so do the items of another batch. `chunksize` is
-        how many items each task runs. By default the runtime chooses that.
-        """
-        from tenure._batches import submit_map  # That package is built on this one.
-
-        if self._function.settle(self._options).num_returns == STREAMING:
-            raise TypeError(f"map() takes no generator. Have {self._function.name} return a list.")
-        return submit_map(self, iterables, fixed, chunksize)
-
     def _freeze(self, client: Client, arguments: list[object], items: list[Any]) -> Iterator[Frozen]:
         """Checks the caller's state once, for many calls. The last that it yields is good for them all.
 
@@ -364,116 +359,19 @@ class RemoteFunction(Generic[Handles_co]):
             function.note_user(self)
             if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
                 continue
-            if sending.keys or (caller.reader.keys and sending.has_state):
-                keys.check(sending.keys, (*arguments, *items))
+            _check_keys(sending, itertools.chain(arguments, items))
             yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
             if not puts.by_handle or function.has_variables_for(tuple(arguments), sending):
                 if sending.is_current(new_from):
                     return
                 new_from = min(new_from, next(numbers))
 
-    @overload
-    def options(self, **options: Unpack[TaskOptions]) -> "RemoteFunction[Handles_co]": ...
-    @overload
-    def options(
-        self, *, num_returns: int | Literal["streaming"] | None, **options: Unpack[TaskOptions]
-    ) -> "RemoteFunction[Any]": ...
-    def options(self, **options: object) -> "RemoteFunction[Any]":
-        """The same function with some options changed. This one is left as it is."""
-        return RemoteFunction(self._function, self._options.updated(options))
-
     def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
         name = self._function.name
         raise TypeError(f"A remote function cannot be called directly. Use {name}.remote(...).")
-
-    if not TYPE_CHECKING:
-
-        def bind(self, /, *args, **kwargs):
-            raise NotImplementedError(unsupported.GRAPHS)
 
     def __getstate__(self) -> dict[str, object]:
         return {name: value for name, value in vars(self).items() if name != "_template"}
 
     def __repr__(self) -> str:
         return f"<remote function {self._function.name}>"
-
-
-_Streamed: TypeAlias = "RemoteFunction[ObjectRefGenerator[R]]"
-
-
-class _Decorator(Protocol):
-    @overload
-    def __call__(self, function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
-    @overload
-    def __call__(self, cls: type[R], /) -> "ActorClass[R]": ...  # type: ignore[overload-overlap]
-    @overload
-    def __call__(self, function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
-
-
-@overload
-def remote(function: Callable[..., Iterator[R]], /) -> "_Streamed[R]": ...  # type: ignore[overload-overlap]
-@overload
-def remote(cls: type[R], /) -> "ActorClass[R]": ...  # type: ignore[overload-overlap]
-@overload
-def remote(function: Callable[..., R], /) -> RemoteFunction[ObjectRef[R]]: ...
-@overload
-def remote(**options: Unpack[TaskOptions]) -> _Decorator: ...
-@overload
-def remote(
-    *, num_returns: int | Literal["streaming"] | None, **options: Unpack[TaskOptions]
-) -> Callable[[Callable[..., object]], RemoteFunction[Any]]: ...
-@overload
-def remote(**options: Unpack[ActorOptions]) -> "Callable[[type[R]], ActorClass[R]]": ...
-def remote(function: Callable[..., object] | None = None, /, **options: object) -> object:
-    """Makes a remote function of any picklable callable: `remote(f)`, or `remote(**options)(f)`.
-
-    Of a class it makes an actor's class, whose options are in `docs/actors.md`.
-
-    Options:
-        num_returns: How many results the task has (1). With 0, `remote` returns `None`.
-            A function that yields is `"streaming"`, and `remote` returns an `ObjectRefGenerator`.
-        backpressure: A generator waits while it is this many items ahead of its reader.
-        num_cpus: The CPUs that it takes while it runs (1). Fractions and 0 are allowed.
-        num_gpus: The GPUs that it takes (0): whole ones, or a fraction of one. It sees no others.
-        memory: The bytes of memory to set aside for it.
-        resources: How much it takes of other resources that nodes offer, by name.
-        name: What to call it in errors and output.
-        max_retries: How often it may run again after its worker dies under it (3). -1 is no limit.
-        retry_exceptions: `True` or a list of classes, for exceptions to use those retries too.
-        scheduling_strategy: `"SPREAD"` deals its calls out over the nodes, and a
-            `NodeAffinitySchedulingStrategy` names one.
-        verify: Whether a rebuilt result must equal the one that was handed out (`True`).
-        keep: With `True` each result has a second copy before it is ready. With `False` you vouch that a
-            rebuild gives the same value. By default, results that might be rebuilt differently are kept.
-        backup: By default a confined second attempt races one that is late on a slow node, and one that
-            hangs is started again. With `True` the race may start on any node. `False` turns both off.
-        timeout: The seconds that it may run for, after which its worker is killed. That uses a retry.
-        max_calls: A worker exits after this many calls of it. 0 is no limit, the default without `num_gpus`.
-        runtime_env: `{"env_vars": {...}}`, for it and the tasks that it submits.
-    """
-    from tenure._actors import classes as actors  # That package is built on this one.
-
-    def wrap(target: object) -> object:
-        if inspect.isclass(target) and target.__module__ != "builtins":
-            return actors.wrap(target, options)
-        return _wrap(target, Options().updated(options))
-
-    if function is not None:
-        return wrap(function)
-    (Options().updated if options.keys().isdisjoint(actors.OWN_OPTIONS) else actors.check_options)(options)
-    return wrap
-
-
-def _wrap(function: object, options: Options) -> RemoteFunction[Any]:
-    if reach.is_remote(type(function)):
-        raise TypeError(f"{function!r} is already remote. Use its .options(...) to change how it runs.")
-    if not callable(function):
-        raise TypeError(f"remote() takes a function, or options by keyword, not {function!r}.")
-    if inspect.iscoroutinefunction(function):
-        raise TypeError(f"{function!r} is `async def`. Wrap it in a function that calls asyncio.run.")
-    history.note_task(function)
-    wrapper: RemoteFunction[Any] = RemoteFunction(_Function(function, int.from_bytes(os.urandom(8))), options)
-    for attribute in ("__module__", "__name__", "__qualname__", "__doc__"):
-        if hasattr(function, attribute):
-            setattr(wrapper, attribute, getattr(function, attribute))
-    return wrapper

@@ -5,7 +5,7 @@ import logging
 import os
 import sys
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from tenure import _state
 from tenure._api import job_outcome, runs, task_output
@@ -13,11 +13,12 @@ from tenure._api.options import Options, check_amount, check_name, check_resourc
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
 from tenure._code.runtime_env import RuntimeEnv, setup_hook
-from tenure._connectors import joblib_hook
 from tenure._environments import lock as environment_lock
+from tenure._inspection import declarations
 from tenure._interpreter import main_module, unsupported
 from tenure._native import Client
 from tenure._state import surroundings
+from tenure._state.surroundings.preloading import variables_at_imports
 
 _HARMLESS_RAY_OPTIONS = {
     "dashboard_host",
@@ -31,6 +32,10 @@ current: Client | None = None
 
 job_namespace: str | None = None
 """That of the job's named actors. With `None`, no other job sees them."""
+
+after_init: list[Callable[[], None]] = []
+before_exit: list[Callable[[], None]] = []
+"""What the connectors do at those times."""
 
 _notices: task_output.Notices | None = None  # Only a driver has it.
 _lock = threading.RLock()
@@ -110,7 +115,7 @@ def init(
                 "ignore_reinit_error=True."
             )
         check_threads()
-        _state.declarations.check(check)
+        declarations.check(check)
         address = _resolve(address)
         if address is not None and (num_cpus, num_gpus, resources) != (None, None, None):
             raise ValueError(
@@ -147,7 +152,7 @@ def init(
             setup=setup.encode(),
             environment=lock,
         )
-        sender.current = sender.Sender(driver, env, installed)
+        sender.current = sender.Sender(driver, env, installed, {"import_variables": variables_at_imports})
         current, _notices = driver, task_output.Notices(driver)
         try:
             if hook is not None:
@@ -156,7 +161,8 @@ def init(
         except BaseException:
             shutdown()
             raise
-    joblib_hook.introduce()
+    for step in after_init:
+        step()
 
 
 def shutdown() -> None:
@@ -191,9 +197,9 @@ def _shut_down_at_exit() -> None:
 
 
 def finish_executors() -> None:
-    """The last step before this process leaves. Their module is imported only by programs that have any."""
-    if (executors := sys.modules.get("tenure._connectors.executor")) is not None:
-        executors.finish_calls()
+    """The last step before this process leaves."""
+    for step in before_exit:
+        step()
 
 
 def is_initialized() -> bool:

@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterator
 from typing import Any, Literal, SupportsIndex, TypeVar, overload
 
 from tenure._api.composite import Composite
-from tenure._api.remote import RemoteFunction, remote
+from tenure._api.options import Options
+from tenure._api.remote import TaskFunction
 from tenure._api.results import get
 from tenure._batches import reduction
 from tenure._batches.harness import Harness
@@ -20,7 +21,7 @@ T = TypeVar("T")
 
 # It is never called. A task of one of this package's own functions would not be given its caller's state,
 # which it needs in order to load the values.
-_item: RemoteFunction[Any] = remote(operator.getitem)
+_item: TaskFunction[Any] = TaskFunction._wrap(operator.getitem, Options())
 
 
 class Batch(Composite[list[T]]):
@@ -53,7 +54,7 @@ class Batch(Composite[list[T]]):
             raise IndexError(f"A batch of {self._length} items has no item {at}.")
         at %= self._length
         part = bisect.bisect_right(self._starts, at) - 1
-        task = _item.options(name=f"{self._name}[]", verify=self._is_verified)
+        task = _item._with_options(name=f"{self._name}[]", verify=self._is_verified)
         handle: ObjectRef[T] = task.remote(Harness(pick, at - self._starts[part]), self._part(part))
         return handle
 
@@ -73,17 +74,17 @@ class Batch(Composite[list[T]]):
         for handle, size in zip(self._parts, self._sizes(), strict=True):
             yield from self._values_of(handle, size, return_exceptions)
 
-    def reduce(self, function: Callable[[T, T], T] | RemoteFunction[Any], /) -> ObjectRef[T]:
+    def reduce(self, function: Callable[[T, T], T] | TaskFunction[Any], /) -> ObjectRef[T]:
         """Combines the values in pairs, on the nodes, and returns a handle at once.
 
         The function must be associative, and need not be commutative. The order in which it is applied
         depends only on the batch's length, so a sum of floats is the same in every run.
         """
-        task = function if isinstance(function, RemoteFunction) else remote(function)
+        task = function if isinstance(function, TaskFunction) else TaskFunction._wrap(function, Options())
         if not self._length:
             raise ValueError("An empty batch cannot be reduced.")
         is_verified = self._is_verified and task._options.verify
-        task = task.options(name=f"{self._name}.reduce", num_returns=1, verify=is_verified)
+        task = task._with_options(name=f"{self._name}.reduce", num_returns=1, verify=is_verified)
         return reduction.submit_tree(task, self._starts, self._parts)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -110,7 +111,7 @@ class Batch(Composite[list[T]]):
         start, stop, *_ = *self._starts[number : number + 2], self._length
         if items == range(start, stop):
             return self._part(number)
-        task = _item.options(name=f"{self._name}[:]", verify=self._is_verified)
+        task = _item._with_options(name=f"{self._name}[:]", verify=self._is_verified)
         part: ObjectRef[Part] = task.remote(
             Harness(cut, slice(items.start - start, items.stop - start)), self._part(number)
         )

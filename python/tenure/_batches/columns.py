@@ -14,10 +14,11 @@ from tenure._batches import copies
 from tenure._batches.batch import Batch
 from tenure._batches.plan import Source
 from tenure._functions import loaded
+from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
-from tenure._values import builtin_values, pickling, reach
+from tenure._values import builtin_values, pickling
 from tenure._values.stand_ins import Loads
 from tenure.exceptions import StateError
 

@@ -13,10 +13,11 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from tenure._batches.parts import Failure
+from tenure._inspection import reach
 from tenure._native import Sharing, unpickle
 from tenure._script_globals import anchors
-from tenure._script_globals.watch import _has_hooks, _shows_its_parts
-from tenure._values import pickling, private_memory, reach
+from tenure._values import pickling, private_memory
+from tenure._values.watch import _has_hooks, _shows_its_parts
 
 
 class Kind(enum.IntEnum):

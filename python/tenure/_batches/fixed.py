@@ -10,9 +10,10 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from tenure._inspection import reach
 from tenure._native import Parts
-from tenure._script_globals.watch import Watch
-from tenure._values import private_memory, reach
+from tenure._values import private_memory
+from tenure._values.watch import Watch
 
 _layout_of = operator.attrgetter("shape", "strides", "dtype")
 _CONTAINERS = dict, frozenset, list, set, slice, tuple

@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 
 from tenure._api import session
 from tenure._api.options import Options, whole_number
-from tenure._api.remote import RemoteFunction
+from tenure._api.remote import TaskFunction
 from tenure._batches import columns, completing, sizes
 from tenure._batches.batch import Batch
 from tenure._batches.harness import Harness
@@ -21,7 +21,7 @@ _paces = WeakKeyDictionary[object, sizes.Pace]()
 
 
 def submit_map(
-    function: RemoteFunction[Any],
+    function: TaskFunction[Any],
     iterables: Sequence[Iterable[Any]],
     keywords: dict[str, Any],
     chunksize: int | None,
@@ -34,7 +34,7 @@ def submit_map(
     columns.check_apart(originals, keywords)
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
     name = f"{function._options.name or function._function.name}.map"
-    function = function.options(name=name)
+    function = function._with_options(name=name)
     # A task's batch must be cut alike in each of its runs, since the task may return it.
     pace = sizes.Pace() if loaded.is_worker else _paces.setdefault(function._function, sizes.Pace())
     starts = _starts(table, length, chunksize, pace)

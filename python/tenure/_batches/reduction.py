@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from tenure._api import session
-from tenure._api.remote import RemoteFunction
+from tenure._api.remote import TaskFunction
 from tenure._batches import copies
 from tenure._batches.harness import Harness
 from tenure._batches.parts import Part, checked
@@ -26,7 +26,7 @@ _FAN_IN = 16
 
 
 def submit_tree(
-    function: RemoteFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
+    function: TaskFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
 ) -> ObjectRef[Any]:
     client = session.client()
     *_, frozen = function._freeze(client, [], [])

@@ -43,8 +43,8 @@ class _Setback(NamedTuple):
 
 
 class Guard:
-    def __init__(self, client: Client, job_key: str) -> None:
-        self._client, self._job_key = client, job_key
+    def __init__(self, client: Client, job_key: str, pack_error: Callable[[OSError], bytes]) -> None:
+        self._client, self._job_key, self._pack_error = client, job_key, pack_error
         self._copies: list[Unpacked] = []
         self._working_dir: str | None = None
         self._write_activity: object = None
@@ -153,7 +153,12 @@ class Guard:
                 return self._check(task_was_running, opened)
             except OSError as error:
                 self._give_up(error)
-        return _Setback(_report(str(self._failure)), is_node_at_fault=True)
+        return _Setback(self._report(str(self._failure)), is_node_at_fault=True)
+
+    def _report(self, text: str) -> bytes:
+        """Prints what happened, and returns it as the summary of an exception."""
+        print(f"tenure: {text}", file=sys.stderr)
+        return self._pack_error(OSError(text))
 
     def _check(self, task_was_running: bool, opened: set[str] | None) -> _Setback | None:
         if opened is not None and all(copy.is_unchanged(opened) for copy in self._copies):
@@ -161,7 +166,7 @@ class Guard:
         is_suspect = writes.write_activity() != self._write_activity
         changed = self._repair()
         if changed and task_was_running:
-            return _Setback(_report(_describe_change(changed[0])), is_suspect)
+            return _Setback(self._report(_describe_change(changed[0])), is_suspect)
         if changed:
             importlib.invalidate_caches()
             if self._working_dir is not None and not _has_cwd():
@@ -195,14 +200,6 @@ def _describe_change(name: str) -> str:
         "leave it out with .gitignore or runtime_env['excludes']. Native code or a subprocess may change a "
         "file in working_dir if the task first calls open(path, 'a').close()."
     )
-
-
-def _report(text: str) -> bytes:
-    """Prints what happened, and returns it as the summary of an exception."""
-    print(f"tenure: {text}", file=sys.stderr)
-    from tenure._values import task_errors  # It is slow to import, and drivers import this module too.
-
-    return task_errors.pack(OSError(text))[0]
 
 
 def _with_retries(action: Callable[[], T]) -> T:

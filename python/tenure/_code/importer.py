@@ -10,7 +10,7 @@ import itertools
 import json
 import os
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -32,7 +32,11 @@ class _Place(NamedTuple):
 
 
 class Importer:
-    def __init__(self, client: Client, guard: Guard, differences: Differences) -> None:
+    def __init__(
+        self, client: Client, guard: Guard, differences: Differences, check_stub: Callable[[str], None]
+    ) -> None:
+        """`check_stub` raises unless tasks may import the real module in place of the driver's stub."""
+        self._check_stub = check_stub
         self._client = client
         self._guard = guard
         self._differences = differences
@@ -120,7 +124,7 @@ class Importer:
         if (spec := self._find_in_parcels(name, path, target)) is not None:  # `runtime_env` has it.
             return spec
         if source.why_not_sent == MADE_BY_HAND:
-            _refuse_unless_local(top)
+            self._check_stub(top)
             return None
         stem = name.replace(".", "/")
         checksum = source.checksums.get(f"{stem}/__init__.py", source.checksums.get(f"{stem}.py"))
@@ -264,15 +268,3 @@ def _point_at_original(spec: ModuleSpec, place: _Place) -> None:
         _, slash, within = os.path.relpath(origin, place.import_path).partition("/")
         if os.path.exists(original := place.original + slash + within):
             spec.origin = original
-
-
-def _refuse_unless_local(module: str) -> None:
-    """A node's own module of that name may be an old one, or the library that the program has a stub of."""
-    from tenure._state import declarations, refusal  # That package needs this one.
-
-    if not declarations.is_local(module):
-        refusal.refuse(
-            f"The driver's module {module} was not sent: {MADE_BY_HAND} Give it one. If it is a stub, and "
-            f'tasks are to import the real one, add tenure.local("{module}").',
-            [module],
-        )

@@ -8,6 +8,7 @@ import logging
 import os
 import re
 import sys
+from collections.abc import Callable
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
@@ -81,14 +82,16 @@ class Setup(NamedTuple):
         added = worker_environment.settable(self.env_vars | tasks_own, gpus)
         return {**os.environ, **{name: expand(value) for name, value in added.items()}}
 
-    def apply(self, client: Client) -> FolderWatch:
+    def apply(
+        self, client: Client, pack_error: Callable[[OSError], bytes], check_stub: Callable[[str], None]
+    ) -> FolderWatch:
         """Prepares a worker, and returns the watch on its files."""
         imports.stop_recording()
         sys.argv[:] = self.command_line or sys.argv
         parcels.load_unpacker()
         differences = packages.Differences(client, self.packages_checksum)
-        guard = Guard(client, self.job_key)
-        importer = Importer(client, guard, differences)
+        guard = Guard(client, self.job_key, pack_error)
+        importer = Importer(client, guard, differences, check_stub)
         sent = [importer.add_py_module(parcel) for parcel in self.py_modules]
         if self.working_dir is not None:
             sent.insert(0, guard.enter_working_dir(self.working_dir))

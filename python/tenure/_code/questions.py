@@ -16,6 +16,9 @@ from tenure._native import Client, file_checksum, note_doubt
 
 PREFIX = "question/"
 
+Subjects = dict[str, Callable[..., object]]
+"""The function that answers each."""
+
 _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {"has_data", "has_imported", "import_variables", "is_on_path"}
@@ -36,9 +39,9 @@ def key_of(subject: str, *arguments: object) -> str:
     return PREFIX + json.dumps([os.urandom(8).hex(), subject, arguments])
 
 
-def answer(key: str, is_output: Callable[..., bool]) -> bytes:
-    """The driver's side."""
-    subjects: dict[str, Callable[..., object]] = {
+def answer(key: str, others: Subjects) -> bytes:
+    """The driver's side. `others` are the subjects that other modules know about."""
+    subjects: Subjects = {
         "listing": lambda folder, pattern: list(islice(_data_in(folder, pattern), _MOST_NAMES)),
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(_is_data, paths)),
@@ -46,21 +49,14 @@ def answer(key: str, is_output: Callable[..., bool]) -> bytes:
         "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
         "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
-        "import_variables": _import_variables,
         "size": os.path.getsize,
         "content": content_of,
-        "is_output": is_output,
+        **others,
     }
     with contextlib.suppress(Exception):
         _, subject, arguments = json.loads(key.removeprefix(PREFIX))
         return json.dumps(subjects[subject](*arguments)).encode()
     return b"null"
-
-
-def _import_variables(*arguments: Any) -> object:
-    from tenure._state.surroundings import preloading  # That package needs this one.
-
-    return preloading.variables_at_imports(*arguments)
 
 
 def _is_data(path: str) -> bool:

@@ -54,11 +54,14 @@ current: "Sender | None" = None
 class Sender:
     """Keep it out of reference cycles, or its client holds the store open after `shutdown`."""
 
-    def __init__(self, client: Client, env: RuntimeEnv, installed: packages.Inventory) -> None:
+    def __init__(
+        self, client: Client, env: RuntimeEnv, installed: packages.Inventory, subjects: questions.Subjects
+    ) -> None:
         self._client = client
         self._until_stopped = Signs()
         """Functions keep this, where a reference to the sender would keep the store open."""
         self._outputs = outputs.Outputs()
+        self._subjects = {**subjects, "is_output": self._outputs.has}
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
@@ -257,7 +260,7 @@ class Sender:
     def _serve(self) -> None:
         while (key := self._client.next_wanted()) is not None:
             if key.startswith(questions.PREFIX):
-                self._client.offer(key, questions.answer(key, self._outputs.has))
+                self._client.offer(key, questions.answer(key, self._subjects))
             elif key.startswith(outputs.PREFIX):
                 self._outputs.note(key)
             elif key.startswith(pins.LISTED_PREFIX):

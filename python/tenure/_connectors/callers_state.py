@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from tenure import _state
 from tenure._code import sender
+from tenure._inspection import declarations
 from tenure._state import surroundings
 from tenure._state.surroundings import inherited, moment
 from tenure._state.surroundings.options import without_defaults
@@ -58,7 +59,7 @@ def settings_of(around: surroundings.Surroundings, options: dict[str, object]) -
     return {
         # A pool's own variables include those that libraries set as they are imported, which is no change.
         **{f"os.environ.{name.decode(errors='replace')}": it for name, it in of_a_task.now.variables.items()},
-        **{OPTIONS + name: it for name, it in chosen.items() if not _state.declarations.is_local(name)},
+        **{OPTIONS + name: it for name, it in chosen.items() if not declarations.is_local(name)},
         "the working directory": around.now.place,
         "sys.argv": around.now.command_line,
         "a library's values": (around.values, tables, around.registered),

@@ -20,10 +20,10 @@ from dask.utils import key_split
 
 from tenure._api import results, session
 from tenure._api.options import TaskOptions
-from tenure._api.remote import remote
 from tenure._connectors import dask_operations, executor, pool_worker
 from tenure._connectors.pool import Pool, Variants, as_raised, variants_of
 from tenure._connectors.script.parcels import State
+from tenure._decorator import remote
 from tenure._native import Completions, ObjectRef
 from tenure._values.writable import guarded, loader, writable
 from tenure.exceptions import TaskError, TenureError

@@ -24,11 +24,11 @@ from typing import Any, ParamSpec, TypeVar, Unpack
 from tenure._api import futures as _futures
 from tenure._api import session
 from tenure._api.options import TaskOptions
-from tenure._api.remote import remote
 from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Pool, as_raised, count_cpus, variants_of
 from tenure._connectors.script.parcels import State
+from tenure._decorator import remote
 from tenure._native import ObjectRef, pickle_built_in
 from tenure._values import task_errors
 from tenure.exceptions import (
@@ -431,3 +431,5 @@ with contextlib.suppress(RuntimeError):  # The main thread has ended already.
     threading._register_atexit(_on_end_of_main_thread)  # type: ignore[attr-defined]
 os.register_at_fork(after_in_child=_executors.clear)
 os.register_at_fork(after_in_child=lost_calls.forget)
+
+session.before_exit.append(finish_calls)

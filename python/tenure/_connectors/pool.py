@@ -25,13 +25,13 @@ from tenure import _native, _state
 from tenure._api import session, waiting
 from tenure._api.cluster import cluster_resources
 from tenure._api.options import Options
-from tenure._api.remote import RemoteFunction
 from tenure._api.results import put
 from tenure._connectors import backlog, callers_state
 from tenure._connectors.pool_worker import ExitError, Inheritance, Start
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
+from tenure._decorator import RemoteFunction
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
 from tenure._state import surroundings

@@ -19,9 +19,10 @@ from tenure._code import pins
 from tenure._connectors import callers_state
 from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
+from tenure._inspection import modules, reach, refusal
 from tenure._script_globals import namespaces
 from tenure._state.surroundings import Kind, Surroundings, generators, imports
-from tenure._values import classes, wrappers
+from tenure._values import classes
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
 _T = TypeVar("_T")
@@ -114,7 +115,7 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
         _become_a_child_process()
         pins.follow_driver(session.client())
         if is_only_worker():
-            _state.refusal.report_here()
+            refusal.report_here()
             worker.current.is_only_worker = True
         # loky runs the initializer before it imports anything. Dask first runs the top of the script.
         _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
@@ -133,7 +134,7 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
 def _forget_last_graph() -> None:
     """After a refusal, a fresh worker runs the task."""
     if has_job_modules() or _settings() != _as_started:
-        _state.refusal.refuse("An earlier graph has changed this worker.")
+        refusal.refuse("An earlier graph has changed this worker.")
     random.seed()
     if (numpy := sys.modules.get("numpy.random")) is not None:
         numpy.set_bit_generator(numpy.MT19937())
@@ -151,7 +152,7 @@ def has_job_modules() -> bool:
 
 @functools.lru_cache(maxsize=1)
 def _has_job_modules(_module_count: int) -> bool:
-    return bool(_state.modules.job_modules())
+    return bool(modules.job_modules())
 
 
 def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> None:
@@ -245,7 +246,7 @@ class _ReturnPickler(_ResultPickler):
     """Sends the script's named functions back as references, which only the pool's own process can load."""
 
     def reducer_override(self, obj: Any) -> Any:
-        is_function = isinstance(obj, FunctionType | wrappers.Cached)
+        is_function = isinstance(obj, FunctionType | reach.Cached)
         is_named = is_function and "<" not in getattr(obj, "__qualname__", "<")
         if is_named and (key := self._keys.get(id(obj))) is not None:
             return caller.find_function, (key,)

@@ -20,8 +20,8 @@ from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
 from tenure._state import copied_parts, leftovers, surroundings
-from tenure._state.surroundings import Surroundings, torch_generator
-from tenure._values import classes
+from tenure._state.surroundings import Surroundings
+from tenure._values import classes, torch_generator
 from tenure.exceptions import RuntimeEnvSetupError
 
 

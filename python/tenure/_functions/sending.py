@@ -18,18 +18,19 @@ from cloudpickle import cloudpickle
 from tenure import _state
 from tenure._code import sender
 from tenure._functions import loaded
+from tenure._inspection import declarations, modules, reach
+from tenure._inspection.digests import caches
 from tenure._interpreter import expiry, lazy_annotations, singletons
 from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
 from tenure._native import ObjectRef, Parts, Signs
-from tenure._script_globals import anchors, cached_results, keys, namespaces, puts, slices
+from tenure._script_globals import anchors, keys, namespaces, puts, slices
 from tenure._script_globals.arguments import callers_namespace, purpose
-from tenure._script_globals.watch import Watch
-from tenure._state import caller, copied_parts, parts, references, subclasses, surroundings
-from tenure._state.digests import caches
+from tenure._state import caller, copied_parts, parts, subclasses, surroundings
+from tenure._values import cached_results, references, script_reducers, stand_ins, wrappers
 from tenure._values import classes as _classes
-from tenure._values import reach, script_reducers, stand_ins, wrappers
 from tenure._values.pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._values.stand_ins import Loads
+from tenure._values.watch import Watch
 from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
@@ -60,7 +61,7 @@ class _TaskPickler(FunctionPickler):
         if id(obj) in self.slices:
             return self.slices[id(obj)]
         kind: Any = type(obj)
-        if kind is wrappers.Cached:
+        if kind is reach.Cached:
             caches.watch_clearings(obj)
             self.cached += [obj] * wrappers.is_wrapper(obj)
         elif kind.__name__ == "ndarray" and kind.__module__ == "numpy":
@@ -298,7 +299,7 @@ def _refuse_process_id(function: FunctionType) -> None:
     for attribute, it in vars(function).copy().items():
         if type(it) is int and it == os.getpid() and _classes.running is None:
             name = f"__main__.{function.__name__.strip('<>')}.{attribute}"
-            if name not in _state.declarations.sent_names():
+            if name not in declarations.sent_names():
                 raise StateError._about(
                     f"{name} is {it}, the driver's process id, which a task would take for its own. Call "
                     f'os.getpid() each time. If tasks are to have that number, add tenure.send("{name}").',
@@ -328,7 +329,7 @@ def _globals_reset_beside(childs_code: set[CodeType]) -> Iterable[str]:
 
 def _objects_of_modules(
     pickler: _TaskPickler, snapshot: _state.Snapshot
-) -> tuple[list[tuple[object, Loads]], dict[_state.modules.Place, list[object]]]:
+) -> tuple[list[tuple[object, Loads]], dict[modules.Place, list[object]]]:
     """Those that it has met: some with the step that loads the worker's own, and the rest as copies."""
     met: list[object] = [*pickler.script_functions]
     if snapshot.facts.began:

@@ -16,9 +16,9 @@ from weakref import WeakKeyDictionary
 
 from tenure._api import session
 from tenure._functions import loaded
+from tenure._inspection import refusal
 from tenure._native import ObjectRef, checksum, digest_pickle
 from tenure._per_worker.recipe import Call, Recipe
-from tenure._state import refusal
 from tenure._state.surroundings import moment, quantlib
 from tenure._values import pickling
 

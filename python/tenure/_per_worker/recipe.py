@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from tenure._api import session
-from tenure._api.remote import RemoteFunction, check_signature
+from tenure._api.remote import TaskFunction, check_signature
 from tenure._api.results import put
 from tenure._native import ObjectRef
 from tenure._script_globals import puts
@@ -40,7 +40,7 @@ def per_worker(builder: Callable[..., T], /, *args: Any, **kwargs: Any) -> Objec
     The object is never pickled, and a task must leave it unchanged. Handles among the arguments arrive as
     their values. Workers drop the object once the handle is freed.
     """
-    if isinstance(builder, RemoteFunction) or not callable(builder) or inspect.iscoroutinefunction(builder):
+    if isinstance(builder, TaskFunction) or not callable(builder) or inspect.iscoroutinefunction(builder):
         raise TypeError(f"per_worker() takes an ordinary function or a class, not {builder!r}.")
     name = getattr(builder, "__name__", type(builder).__name__)
     check_signature(builder, name, args, kwargs)

@@ -19,12 +19,12 @@ from pathlib import PurePath
 from types import FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any
 
-from tenure._api.remote import RemoteFunction
 from tenure._api.results import get
 from tenure._batches.batch import Batch
+from tenure._decorator import RemoteFunction
+from tenure._inspection import modules
 from tenure._native import ObjectRef, checksum
 from tenure._per_worker.recipe import Recipe
-from tenure._state import modules
 
 Handle = ObjectRef[Any] | Batch[Any]
 Mark = str | ObjectRef[str]

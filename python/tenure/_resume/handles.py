@@ -10,9 +10,9 @@ import threading
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
-from tenure._api.remote import RemoteFunction, remote
 from tenure._api.results import get
 from tenure._batches.batch import Batch
+from tenure._decorator import RemoteFunction, remote
 from tenure._native import ObjectRef
 from tenure._resume.digests import Digester, Handle, Mark
 from tenure._resume.variables import Readings, Variables

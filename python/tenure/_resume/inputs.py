@@ -13,11 +13,12 @@ from types import MappingProxyType
 from typing import Any, NamedTuple
 
 from tenure import _state
+from tenure._inspection import declarations, modules
 from tenure._native import ObjectRef, checksum
 from tenure._resume.digests import Digester, Mark
 from tenure._resume.handles import Marks
 from tenure._resume.variables import Readings, Variables
-from tenure._state import declarations, modules, surroundings
+from tenure._state import surroundings
 from tenure._state.surroundings import library_values
 
 Digests = dict[str, str]

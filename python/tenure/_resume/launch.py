@@ -7,10 +7,10 @@ from collections.abc import Callable, Container, Mapping, Sequence
 from typing import Any
 
 from tenure._api import runs
-from tenure._api.remote import remote
 from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._decorator import remote
 from tenure._native import Client, ObjectRef
 from tenure._resume import draws, handles, manifest, values
 from tenure._resume.digests import Handle, Mark

@@ -8,7 +8,7 @@ import functools
 import threading
 from typing import Any
 
-from tenure._api.remote import remote
+from tenure._decorator import remote
 from tenure._native import ObjectRef
 from tenure._resume import values
 from tenure._resume.index import File

@@ -13,7 +13,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from tenure._api.remote import RemoteFunction, remote
+from tenure._decorator import RemoteFunction, remote
 from tenure._interpreter.main_module import script_globals
 from tenure._native import Client, ObjectRef
 from tenure._resume import values

@@ -13,9 +13,9 @@ from collections.abc import Callable, Iterable, Sequence
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure._api.remote import RemoteFunction
+from tenure._decorator import RemoteFunction
+from tenure._inspection import declarations, modules
 from tenure._resume.digests import Digester, Handle, Mark, is_own
-from tenure._state import declarations, modules
 
 _ABSENT = object()
 

@@ -1,13 +1,11 @@
 """A task's copy of the script's globals. **A copy that would mislead the task raises `StateError`.**
 
 - `namespaces`: where a process has those globals.
-- `watch` and `checksums`: whether the caller has changed one since its function was sent.
 - `arguments` and `anchors`: the code in a call's arguments shares the task's globals, and their objects.
 - `puts` and `versions`: a `put` value whose code mentions a variable that the script has changed since.
 - `result_globals`: the code in another task's result, which has that task's globals.
 - `keys`: an argument that is also a key of a global, and would not be found there.
 - `slices`: arrays that share memory.
-- `cached_results`: a result that the script has changed inside the cache of one of its functions.
 
 In an error, and in `tenure.local`, the script's variable `RATE` is called `__main__.RATE`.
 """

@@ -15,9 +15,9 @@ import weakref
 from collections.abc import Callable, Collection, Container, Hashable
 
 from tenure import _native
+from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._script_globals import namespaces
-from tenure._values import reach
 from tenure._values.pickling import failure_to_pickle
 from tenure._values.stand_ins import Loads
 

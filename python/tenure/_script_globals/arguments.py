@@ -20,11 +20,11 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import reach
 from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import anchors, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
-from tenure._state import references
-from tenure._values import classes, outlines, packed_classes, private_memory, quoted, reach, stand_ins
+from tenure._values import classes, outlines, packed_classes, private_memory, quoted, references, stand_ins
 from tenure._values.pickling import Pickled, ValuePickler, dump_value
 
 purpose = ContextVar[anchors.Globals | Callable[[Any], None] | None]("purpose", default=None)

@@ -4,12 +4,12 @@ An object that equals only itself arrives as a copy, which the task would not fi
 """
 
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, NoReturn
 
+from tenure._inspection import declarations
+from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in, objects_in
 from tenure._native import ObjectRef
-from tenure._state import caller, declarations
-from tenure._values.reach import Objects, is_jobs, keys_of_tables_in, objects_in
 from tenure.exceptions import StateError
 
 _HOOKS = "__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__"
@@ -42,19 +42,23 @@ def _keys_in(objects: Objects) -> set[int]:
     return {id(it) for it in members if type(it) in kinds}
 
 
-def check(of_the_script: Mapping[int, str], arguments: Iterable[object]) -> None:
+def check(
+    of_the_script: Mapping[int, str],
+    of_modules: Set[int],
+    variable_with: Callable[[object, Objects], str | None],
+    arguments: Iterable[object],
+) -> None:
+    """The keys are given by `id`. `variable_with` names the module's variable that has one."""
     objects = objects_in(arguments)
     if _in_puts and (handles := {hash(it) for it in objects.values() if type(it) is ObjectRef}):
-        for key in (_in_puts.keys() & of_the_script.keys()) | (_in_puts.keys() & caller.reader.keys.keys()):
+        for key in (_in_puts.keys() & of_the_script.keys()) | (_in_puts.keys() & of_modules):
             if (known := _in_puts.get(key)) is not None and not handles.isdisjoint(known.handles):
                 objects[key] = known()
     for key in filter(of_the_script.__contains__, objects):
         if not declarations.is_local(name := f"__main__.{of_the_script[key]}"):
             _refuse(objects[key], name)
-    for key in objects.keys() & caller.reader.keys.keys():
-        if is_found_only_by_identity(type(it := objects[key])) and (
-            found := caller.variable_with_key(it, objects)
-        ):
+    for key in objects.keys() & of_modules:
+        if is_found_only_by_identity(type(it := objects[key])) and (found := variable_with(it, objects)):
             _refuse(it, found)
 
 

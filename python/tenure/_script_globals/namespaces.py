@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import reach, refusal
 from tenure._interpreter import singletons
 from tenure._interpreter.main_module import script_globals
-from tenure._state import references, refusal
-from tenure._values import classes, reach
+from tenure._values import classes, references
 from tenure._values.stand_ins import Loads
 
 Namespace = dict[str, Any]

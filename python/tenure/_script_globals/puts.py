@@ -18,15 +18,15 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import declarations, reach
+from tenure._inspection.reach import objects_in
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._interpreter.main_module import script_globals
 from tenure._native import ObjectRef
 from tenure._script_globals import anchors, arguments, keys, namespaces, versions
 from tenure._script_globals.versions import Version
-from tenure._state import declarations
 from tenure._values import classes as _classes
-from tenure._values import pickling, reach
-from tenure._values.reach import objects_in
+from tenure._values import pickling
 from tenure.exceptions import StateError
 
 Given = frozenset[str | type]

@@ -13,11 +13,11 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import declarations, reach, refusal
 from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
 from tenure._script_globals.namespaces import Namespace, fingerprint_of, is_code
-from tenure._script_globals.watch import Watch
-from tenure._state import declarations, refusal
-from tenure._values import classes, reach
+from tenure._values import classes
+from tenure._values.watch import Watch
 
 _OWN = "__tenure_globals__"
 _ABSENT = object()

@@ -6,9 +6,9 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from tenure._state import digests
-from tenure._values.mapped_files import bounds_of
-from tenure._values.reach import objects_in
+from tenure._inspection import digests
+from tenure._inspection.mapped_files import bounds_of
+from tenure._inspection.reach import objects_in
 
 _FEW = 32
 """Among more views of one array, only neighbours are compared."""

@@ -8,7 +8,7 @@ from typing import Any
 
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef
-from tenure._script_globals.watch import Watch
+from tenure._values.watch import Watch
 
 _FIRST_ENTRIES = 100
 _DATA = object()

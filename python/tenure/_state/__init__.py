@@ -1,27 +1,18 @@
 """A task has its caller's state, or it raises `StateError`. See docs/state.md for the rule.
 
-A caller takes a `snapshot` of the job's `modules` at each call. It has their `digests`, the `set_ups`, and
-the values that are `sent`, as the `declarations` and the `history` of assignments say. A worker repeats the
-`imports`, puts the `received` values in place, and makes the `proof`, which may end in a `refusal`.
+A `caller` takes a `snapshot` of the job's modules at each call, from what `_inspection` reads. It has their
+digests, the `set_ups`, and the values that are `sent`. A worker repeats the `imports`, puts the `received`
+values in place, and makes the `proof`, which may end in a refusal.
 `surroundings` does the same for what lies outside the modules.
 
 **A guess may cause an error or an import. It never decides a value**, since the comparison comes after it.
 """
 
+from tenure._inspection.declarations import constant, local, send
 from tenure._native import Parts, Signs
 from tenure._script_globals import namespaces
-from tenure._state import (
-    copied_parts,
-    declarations,
-    leftovers,
-    modules,
-    references,
-    refusal,
-    subclasses,
-    surroundings,
-)
+from tenure._state import copied_parts, leftovers, subclasses, surroundings
 from tenure._state.caller import current, end_task, forget, setup
-from tenure._state.declarations import constant, local, send
 from tenure._state.imports import watch
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
@@ -73,16 +64,12 @@ __all__ = [
     "confirm",
     "constant",
     "current",
-    "declarations",
     "end_task",
     "enter",
     "finish_loading_function",
     "forget",
     "local",
-    "modules",
     "outcome_of",
-    "references",
-    "refusal",
     "send",
     "setup",
     "signs_of_rest",

@@ -4,9 +4,9 @@ import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.mapped_files import bounds_of
 from tenure._native import checksum
-from tenure._state.digests.libraries import Memory
-from tenure._values.mapped_files import bounds_of
 
 
 class View(NamedTuple):

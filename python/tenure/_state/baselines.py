@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from tenure._code import sender
 from tenure._code.unsent import places
+from tenure._inspection.digests import ModuleDigest
 from tenure._native import checksum
-from tenure._state.digests import ModuleDigest
 
 Digests = dict[str, ModuleDigest]
 

@@ -3,14 +3,17 @@
 import os
 import sys
 import threading
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable, Mapping
 from types import ModuleType
 from typing import Any, ParamSpec, TypeVar
 
+from tenure._inspection import declarations, digests, history, modules
 from tenure._interpreter import expiry
 from tenure._native import Parts, Signs, checksum
-from tenure._state import copies, declarations, digests, history, modules, proof, references, sent, set_ups
+from tenure._script_globals import keys
+from tenure._state import copies, proof, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
+from tenure._values import references
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -135,6 +138,11 @@ class _Taken:
 
 _taken: _Taken | None = None
 reader, _sender = digests.Reader(), sent.Sender()
+
+
+def check_keys(of_the_script: Mapping[int, str], arguments: Iterable[object]) -> None:
+    """Raises if an argument is a key of a variable, and its copy would not be found there."""
+    keys.check(of_the_script, reader.keys.keys(), variable_with_key, arguments)
 
 
 def variable_with_key(key: object, other_than: Container[int]) -> str | None:

@@ -7,9 +7,9 @@ they have in common goes in one more pickle, to which theirs refer.
 import collections
 from collections.abc import Iterable, Mapping
 
+from tenure._inspection.digests import ModuleDigest, Variable
+from tenure._inspection.modules import Place
 from tenure._state import copies, filling
-from tenure._state.digests import ModuleDigest, Variable
-from tenure._state.modules import Place
 
 
 def groups(places: Iterable[Place], digests: Mapping[str, ModuleDigest]) -> list[list[Place]]:

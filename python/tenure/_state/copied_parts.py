@@ -7,10 +7,10 @@ the copy, which in one process would have changed the module, its result does no
 import sys
 import weakref
 
+from tenure._inspection import refusal
+from tenure._inspection.modules import Place
 from tenure._native import Signs
-from tenure._script_globals.watch import Watch
-from tenure._state import refusal
-from tenure._state.modules import Place
+from tenure._values.watch import Watch
 
 
 class Copied:

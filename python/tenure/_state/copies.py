@@ -14,12 +14,12 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import history
+from tenure._inspection.modules import Place
 from tenure._interpreter import singletons
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import namespaces, slices
-from tenure._state import history, references
-from tenure._state.modules import Place
-from tenure._values import pickling, wrappers
+from tenure._values import pickling, references, wrappers
 from tenure._values.stand_ins import Loads
 
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}

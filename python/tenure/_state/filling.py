@@ -6,10 +6,11 @@ import sys
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
-from tenure._state import history, modules, references
-from tenure._state.digests.layouts import Layout, layout_of
-from tenure._state.digests.scope import Exemptions, namespace_of
-from tenure._state.modules import Place
+from tenure._inspection import history, modules
+from tenure._inspection.digests.layouts import Layout, layout_of
+from tenure._inspection.digests.scope import Exemptions, namespace_of
+from tenure._inspection.modules import Place
+from tenure._values import references
 
 _MAPPINGS = (dict, collections.OrderedDict, collections.defaultdict)
 _SEQUENCES = (list, bytearray, collections.deque)

@@ -7,8 +7,9 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import ModuleType
 from typing import Any, TypeVar
 
+from tenure._inspection import history, modules, refusal
 from tenure._native import NativeFiles
-from tenure._state import history, modules, refusal, surroundings
+from tenure._state import surroundings
 from tenure._state.proof import worker
 
 _F = TypeVar("_F", bound=Callable[..., Any])

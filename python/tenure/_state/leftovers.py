@@ -9,13 +9,15 @@ worker.
 import sys
 from collections.abc import Iterator
 
+from tenure._inspection import declarations, digests, modules, refusal
+from tenure._inspection.history import LAST
+from tenure._inspection.modules import Place
 from tenure._native import Signs
-from tenure._script_globals.watch import Watch
-from tenure._state import declarations, digests, modules, parts, references, refusal
-from tenure._state.history import LAST
-from tenure._state.modules import Place
+from tenure._state import parts
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
+from tenure._values import references
+from tenure._values.watch import Watch
 
 _watches: dict[Place, tuple[object, Watch]] = {}
 last_function: object = None

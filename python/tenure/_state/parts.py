@@ -11,15 +11,17 @@ from collections.abc import Callable, Container, Iterator
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
 
+from tenure._inspection import history, refusal
+from tenure._inspection.digests import definitions, digest_of
+from tenure._inspection.digests.contents import Contents, hold_nothing
+from tenure._inspection.modules import Place
 from tenure._interpreter.bytecode import names_in
-from tenure._state import array_views, caller, history, references, refusal
-from tenure._state.digests import definitions, digest_of
-from tenure._state.digests.contents import Contents, hold_nothing
-from tenure._state.modules import Place
+from tenure._state import array_views, caller
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 from tenure._state.surroundings import library_variables
 from tenure._state.surroundings.script_assignments import MUTATORS
+from tenure._values import references
 from tenure.exceptions import StateError
 
 Step = tuple[Callable[..., object], *tuple[Any, ...]]

@@ -10,15 +10,19 @@ import sys
 import threading
 from types import TracebackType
 
-from tenure._native import Parts, Signs
+from tenure._inspection import declarations, digests, history, modules, refusal
+from tenure._native import Client, Parts, Signs
 from tenure._script_globals import namespaces
-from tenure._state import declarations, digests, history, modules, received, refusal
+from tenure._state import received
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
 from tenure._state.surroundings import file_guard
 
 
 class Worker:
+    client: Client
+    """It is set as the worker starts."""
+
     def __init__(self) -> None:
         self.snapshot: Snapshot | None = None
         """That of the latest task. A driver has none."""
@@ -43,6 +47,7 @@ class Worker:
         if snapshot is self.snapshot:
             return
         is_first, self.snapshot, self._is_compared = self.snapshot is None, snapshot, False
+        refusal.has_begun_a_task = True
         modules.check_modules(snapshot.facts.began)
         declarations.inherit(snapshot.facts.declared)
         history.time = max(history.time, *snapshot.facts.began.values(), 0)
@@ -171,9 +176,7 @@ class Worker:
 
     def _begin(self, snapshot: Snapshot) -> None:
         if handles := snapshot.handles:
-            from tenure._api import session  # That module needs this one.
-
-            session.client().note_group_handles(handles)
+            self.client.note_group_handles(handles)
         if not snapshot.set_ups:
             self.receiver.replace(snapshot.values)
             return
@@ -246,7 +249,8 @@ class Worker:
         authors = {
             it: each[-1].author for it, each in snapshot.values.items() if each[-1].author in sys.modules
         }
-        refusal.note(found, refusal.Circumstances(snapshot, failures | self.receiver.failures, authors))
+        sent = snapshot.facts.declared.send
+        refusal.note(found, refusal.Circumstances(sent, failures | self.receiver.failures, authors))
         for name in self._missing(list(self._proven)):
             why = self._failed_imports.get(name, "it was not found")
             refusal.note_failed_import(name, why)

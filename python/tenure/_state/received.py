@@ -10,10 +10,12 @@ import sys
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from tenure._state import copies, digests, filling, history, modules, references
-from tenure._state.history import LAST
-from tenure._state.modules import ABSENT, Place
+from tenure._inspection import digests, history, modules
+from tenure._inspection.history import LAST
+from tenure._inspection.modules import ABSENT, Place
+from tenure._state import copies, filling
 from tenure._state.sent import Values, Version
+from tenure._values import references
 
 _STALE = "stale"
 

@@ -7,11 +7,13 @@ from enum import Enum
 from types import FunctionType, ModuleType
 from typing import NamedTuple
 
+from tenure._inspection import declarations, digests, history, modules
+from tenure._inspection.history import LAST
+from tenure._inspection.modules import ABSENT, Place
 from tenure._native import Signs
-from tenure._script_globals.watch import Watch
-from tenure._state import common_parts, copies, declarations, digests, filling, history, modules, references
-from tenure._state.history import LAST
-from tenure._state.modules import ABSENT, Place
+from tenure._state import common_parts, copies, filling
+from tenure._values import references
+from tenure._values.watch import Watch
 
 
 class Version(NamedTuple):

@@ -4,11 +4,13 @@ import sys
 from types import FunctionType
 from typing import Any, NamedTuple
 
+from tenure._inspection import history, modules
+from tenure._inspection.modules import Place
 from tenure._native import Signs, checksum
-from tenure._script_globals.watch import Watch
-from tenure._state import copies, history, modules, references, surroundings
-from tenure._state.modules import Place
+from tenure._state import copies, surroundings
 from tenure._state.sent import Values
+from tenure._values import references
+from tenure._values.watch import Watch
 
 
 class SetUp(NamedTuple):

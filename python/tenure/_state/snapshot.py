@@ -7,10 +7,11 @@ import weakref
 import zlib
 from typing import Any, NamedTuple
 
+from tenure._inspection import digests
+from tenure._inspection.declarations import Declared
 from tenure._native import ObjectRef, checksum
-from tenure._state import baselines, digests
+from tenure._state import baselines
 from tenure._state.copies import Copy
-from tenure._state.declarations import Declared
 from tenure._state.sent import Values
 from tenure._state.set_ups import SetUp
 

@@ -8,9 +8,9 @@ import sys
 from collections.abc import Iterable
 from types import CodeType, FunctionType
 
+from tenure._inspection import modules
 from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum
-from tenure._state import modules
 
 _NAME = "__subclasses__"
 

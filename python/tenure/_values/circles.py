@@ -9,7 +9,8 @@ import copyreg
 from types import FunctionType
 from typing import Any
 
-from tenure._values import derived, early_keys, reach
+from tenure._inspection import reach
+from tenure._values import derived, early_keys
 from tenure.exceptions import StateError
 
 _SHORT_LOOK_LEVELS, _SHORT_LOOK_PARTS = 6, 100

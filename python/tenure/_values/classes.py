@@ -30,9 +30,9 @@ from weakref import WeakSet
 from cloudpickle import cloudpickle
 
 from tenure import _native
+from tenure._inspection.reach import is_job_module
 from tenure._interpreter import lazy_annotations
 from tenure._values import early_keys, hooks
-from tenure._values.reach import is_job_module
 
 Attributes = dict[str, Any]
 

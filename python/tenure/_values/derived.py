@@ -19,9 +19,9 @@ from types import MemberDescriptorType
 from typing import Any, NamedTuple
 
 from tenure import _native
-from tenure._state import declarations, digests, modules
+from tenure._inspection import declarations, digests, modules
+from tenure._inspection.reach import PICKLING_METHODS, is_jobs, package_of
 from tenure._values.builtin_values import VIEWS
-from tenure._values.reach import PICKLING_METHODS, is_jobs, package_of
 from tenure.exceptions import StateError
 
 _FILLERS: dict[type, tuple[str, ...]] = {

@@ -20,7 +20,8 @@ from weakref import WeakKeyDictionary
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._values import canonical, derived, outlines, packed_classes, reach, trust
+from tenure._inspection import reach
+from tenure._values import canonical, derived, outlines, packed_classes, trust
 from tenure._values import classes as _classes
 from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 

@@ -15,8 +15,9 @@ from collections.abc import Container, Iterator
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
+from tenure._inspection import reach, refusal
+from tenure._inspection.declarations import is_local
 from tenure._interpreter.bytecode import imports_in
-from tenure._values import reach
 from tenure.exceptions import StateError
 
 Hook = tuple[type, str]
@@ -79,9 +80,7 @@ def module_among(objects: reach.Objects, with_jobs: bool) -> str | None:
 
 def repeat(cls: type, copies: Container[type]) -> None:
     """The class, its bases and its metaclass are whole. The caller is to restore the class's attributes."""
-    # Those modules need this one.
-    from tenure._script_globals.watch import Watch
-    from tenure._state.declarations import is_local
+    from tenure._values.watch import Watch  # That module needs this one.
 
     hooks = of(type(cls), cls.__bases__)
     own = [it for it in hooks if it[0] in copies]
@@ -116,12 +115,10 @@ def repeat(cls: type, copies: Container[type]) -> None:
 
 def _refuse(hook: str, library: str, why: str) -> NoReturn:
     """A worker takes no more tasks, since the next would find the class and go on without the hook."""
-    from tenure._state import proof, refusal  # That package needs this module.
-
     text = (
         f"{hook} uses {library}, and cannot be repeated for a copy of a class, since {why}. Define the "
         f'classes in a module. If it changes nothing in {library}, add tenure.local("{hook}").'
     )
-    if proof.worker.snapshot is None:
+    if not refusal.has_begun_a_task:
         raise StateError._about(text, hook)
     refusal.refuse(text, [hook])

@@ -16,8 +16,9 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import reach
 from tenure._native import is_smaller_than, outline_of, pickle_built_in
-from tenure._values import packed_classes, pickling, reach
+from tenure._values import packed_classes, pickling
 from tenure._values.pickling import MakePickler, Pickled, ValuePickler
 
 _FEWEST_OBJECTS = 32

@@ -10,7 +10,8 @@ import weakref
 from types import FunctionType
 from typing import Any
 
-from tenure._values import classes, hooks, reach
+from tenure._inspection import reach
+from tenure._values import classes, hooks
 from tenure.exceptions import StateError
 
 

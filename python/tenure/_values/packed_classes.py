@@ -21,10 +21,11 @@ from weakref import WeakSet
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import reach
 from tenure._interpreter import expiry, lazy_annotations
 from tenure._interpreter.bytecode import globals_assigned_by
 from tenure._native import ObjectRef, Parts
-from tenure._values import classes, private_memory, quoted, reach, stand_ins
+from tenure._values import classes, private_memory, quoted, stand_ins
 from tenure._values.pickling import FunctionPickler, ValuePickler
 
 _MOST_CLASSES = 256

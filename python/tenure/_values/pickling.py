@@ -22,10 +22,10 @@ from weakref import WeakKeyDictionary
 import cloudpickle
 
 from tenure._code import local, sender
+from tenure._inspection import reach
+from tenure._inspection.mapped_files import check_readable
 from tenure._interpreter import lazy_annotations, main_module
 from tenure._native import ObjectRef, handle_at, pickle_built_in, resume_collecting
-from tenure._state import references
-from tenure._state.surroundings import torch_generator
 from tenure._values import (
     builtin_values,
     circles,
@@ -36,14 +36,14 @@ from tenure._values import (
     own_new,
     private_memory,
     quoted,
-    reach,
+    references,
     shared_dicts,
     shared_memory,
+    torch_generator,
     ufuncs,
     wrappers,
 )
 from tenure._values.columns import MANAGERS, REDUCERS, reduce_arrow_array, reduce_manager
-from tenure._values.mapped_files import check_readable
 
 Pickled = tuple[bytes, list[memoryview], list[ObjectRef[Any]]]
 """The pickle, the buffers that were left out of it, and the handles that it mentions."""

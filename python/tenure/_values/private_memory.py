@@ -7,8 +7,8 @@ sparse matrices do so in `sum`. Its user cannot know that, so only what is known
 import sys
 from typing import Any
 
+from tenure._inspection import reach
 from tenure._native import Buffer
-from tenure._values import reach
 
 MARK = b"private"
 """Follows the pickle of such a value. `value/decode.rs` looks for it."""

@@ -6,8 +6,8 @@ import pkgutil
 from collections.abc import Callable
 from typing import Any
 
+from tenure._inspection import reach
 from tenure._native import Parts
-from tenure._values import reach
 from tenure._values.builtin_values import DISPATCH_TABLE
 from tenure._values.pickling import failure_to_pickle
 from tenure._values.stand_ins import Loads

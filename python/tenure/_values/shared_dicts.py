@@ -7,9 +7,8 @@ import copyreg
 from types import FunctionType
 from typing import Any
 
+from tenure._inspection import declarations, modules, reach
 from tenure._interpreter.bytecode import assigns_attribute
-from tenure._state import declarations, modules
-from tenure._values import reach
 from tenure._values.stand_ins import Loads
 
 

@@ -21,11 +21,11 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from tenure._code import cache
+from tenure._inspection.reach import ATOMS
 from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickle
 from tenure._values import classes, exception_values
 from tenure._values.exception_values import ARGS, blank, fields_of, members_of
 from tenure._values.pickling import ValuePickler
-from tenure._values.reach import ATOMS
 from tenure.exceptions import TaskError
 
 ATTACHED = "_tenure_report"
@@ -129,7 +129,7 @@ def unpack(packed: bytes | _Report, task: str, result: str, node: str, call: str
     vars(error).update(
         _tenure_given=vars(error).copy(), function_name=task, traceback_str=report.text, cause=cause
     )
-    vars(error).update(_tenure_origin=(packed, task, result, node, call), _tenure_message=message)
+    vars(error).update(_tenure_origin=_Origin((packed, task, result, node, call)), _tenure_message=message)
     if issubclass(type(error), SyntaxError):  # Python prints one from its fields, and not with `__str__`.
         vars(BaseException)["__cause__"].__set__(error, RemoteTraceback(message))
     return error
@@ -140,12 +140,19 @@ def without_arguments(message: str) -> str:
     return re.sub(r"(\n[ |]*|\\n)Its arguments: .*", "", message)
 
 
-def reduce(error: TaskError) -> tuple[Any, ...]:
-    """The facts that it was made from, and the attributes that its reader has given it."""
-    given, attributes = vars(error)["_tenure_given"], _state_of(error)[1].items()
-    # A note is added to the list that both have.
-    added = {name: it for name, it in attributes if name == "__notes__" or given.get(name, given) is not it}
-    return unpack, vars(error)["_tenure_origin"], added or None
+class _Origin(tuple[Any, ...]):
+    """The arguments of the `unpack` that made an error."""
+
+    __slots__ = ()
+
+    def reduce(self, error: TaskError) -> tuple[Any, ...]:
+        """These facts, and the attributes that its reader has given it."""
+        given, attributes = vars(error)["_tenure_given"], _state_of(error)[1].items()
+        # A note is added to the list that both have.
+        added = {
+            name: it for name, it in attributes if name == "__notes__" or given.get(name, given) is not it
+        }
+        return unpack, tuple(self), added or None
 
 
 def _state_of(error: TaskError) -> tuple[tuple[object, ...], dict[str, object], dict[str, object]]:

@@ -9,9 +9,8 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection.reach import Cached
 from tenure._values.builtin_values import DISPATCH_TABLE
-
-Cached = functools._lru_cache_wrapper
 
 _DESCRIPTORS: tuple[type, ...] = classmethod, property, staticmethod
 if sys.version_info < (3, 12):  # Later ones have no lock, so pickle's way suits them.
@@ -51,7 +50,7 @@ def is_wrapper(obj: object) -> bool:
 def recipe_for(wrapper: Any) -> tuple[Any, ...]:
     """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
     if type(wrapper) is Cached:
-        from tenure._script_globals import cached_results  # That module needs this one.
+        from tenure._values import cached_results  # That module needs this one.
 
         return _cache, (cached_results.function_to_send(wrapper), wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))

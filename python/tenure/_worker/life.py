@@ -20,12 +20,14 @@ import tblib  # noqa: F401 (a task that fails may have left no memory or descrip
 
 from tenure._api import session, task_output
 from tenure._code.job_setup import Setup
+from tenure._code.sources import MADE_BY_HAND
 from tenure._connectors import joblib_hook, pool_worker, worker_exit
 from tenure._functions import loaded
+from tenure._inspection import declarations, refusal
 from tenure._interpreter import main_module, signals, worker_environment
 from tenure._native import LEAVES_COMMANDS, Newborn, Worker
-from tenure._state import surroundings
-from tenure._values import digests, trust  # noqa: F401 (the pickler is loaded before the fork)
+from tenure._state import proof, surroundings
+from tenure._values import digests, task_errors, trust  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._worker.preload import LoadedFiles, Preloaded
 
 INTERRUPT = signal.SIGSTKFLT
@@ -75,7 +77,7 @@ def run(newborn: Newborn) -> NoReturn:
         setup = Setup.decode(newborn.setup)
         worker_environment.enter(newborn.variables, newborn.gpus)
         worker = newborn.start()
-        files = setup.apply(worker.client)
+        files = setup.apply(worker.client, lambda error: task_errors.pack(error)[0], _refuse_unless_local)
         _prepare(worker, setup)
         must_finish = worker.serve(_has_work, pool_worker.has_this_worker, files)
         if pool_worker.has_this_worker():
@@ -99,8 +101,19 @@ def run(newborn: Newborn) -> NoReturn:
         os._exit(code & 0xFF)
 
 
+def _refuse_unless_local(module: str) -> None:
+    """A node's own module of that name may be an old one, or the library that the program has a stub of."""
+    if not declarations.is_local(module):
+        refusal.refuse(
+            f"The driver's module {module} was not sent: {MADE_BY_HAND} Give it one. If it is a stub, and "
+            f'tasks are to import the real one, add tenure.local("{module}").',
+            [module],
+        )
+
+
 def _prepare(worker: Worker, setup: Setup) -> None:
     session.current, session.job_namespace = worker.client, setup.namespace
+    proof.worker.client = worker.client
     surroundings.note_start_of_worker(setup.folder, setup.working_dir is not None)
     joblib_hook.introduce()
     main_module.install(loaded.definitions)

@@ -9,7 +9,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Generic, TypeVar
 
-import tenure
+from tenure._actors import kill
+from tenure._api import results
+from tenure._decorator import remote
 
 T = TypeVar("T")
 
@@ -29,10 +31,10 @@ class Queue(Generic[T]):
         # Readers that wait must not take every place, or no writer could reach them.
         options = {"max_concurrency": 1_000_000, **(actor_options or {})}
         self.maxsize = maxsize
-        self.actor: Any = tenure.remote(_Items).options(**options).remote(maxsize)
+        self.actor: Any = remote(_Items).options(**options).remote(maxsize)
 
     def __len__(self) -> int:
-        return int(tenure.get(self.actor.size.remote()))
+        return int(results.get(self.actor.size.remote()))
 
     size = qsize = __len__
 
@@ -43,7 +45,7 @@ class Queue(Generic[T]):
         return 0 < self.maxsize <= len(self)
 
     def put(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        _check_added(tenure.get(self.actor.add.remote([item], _patience(block, timeout))))
+        _check_added(results.get(self.actor.add.remote([item], _patience(block, timeout))))
 
     async def put_async(self, item: T, block: bool = True, timeout: float | None = None) -> None:
         _check_added(await self.actor.add.remote([item], _patience(block, timeout)))
@@ -53,10 +55,10 @@ class Queue(Generic[T]):
 
     def put_nowait_batch(self, items: Iterable[T]) -> None:
         """Adds all of them or none."""
-        _check_added(tenure.get(self.actor.add.remote(list(items), 0)))
+        _check_added(results.get(self.actor.add.remote(list(items), 0)))
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
-        return self._taken(tenure.get(self.actor.take.remote(1, _patience(block, timeout))))[0]
+        return self._taken(results.get(self.actor.take.remote(1, _patience(block, timeout))))[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> T:
         return self._taken(await self.actor.take.remote(1, _patience(block, timeout)))[0]
@@ -68,13 +70,13 @@ class Queue(Generic[T]):
         """Takes that many or none."""
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, and is {num_items}.")
-        return self._taken(tenure.get(self.actor.take.remote(num_items, 0)))
+        return self._taken(results.get(self.actor.take.remote(num_items, 0)))
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor. Without `force`, this process's earlier calls first have that long to reach it."""
         if not force:
-            tenure.wait([self.actor.size.remote()], timeout=grace_period_s)
-        tenure.kill(self.actor)
+            results.wait([self.actor.size.remote()], timeout=grace_period_s)
+        kill(self.actor)
 
     @staticmethod
     def _taken(items: list[T] | None) -> list[T]:

@@ -1,6 +1,6 @@
 //! Turns the parts of one object into a hash, and a list of the mutable objects among them.
 //!
-//! `tenure._state.digests.contents` decides, once for each class, how its instances are read. This reads the numbers,
+//! `tenure._inspection.digests.contents` decides, once for each class, how its instances are read. This reads the numbers,
 //! texts, containers and plain instances of which large data consists, and asks that module for the parts of the rest.
 #![allow(unsafe_code)]
 

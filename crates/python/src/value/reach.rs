@@ -1,4 +1,4 @@
-//! The walk over all that a value leads to. See `tenure._values.reach`.
+//! The walk over all that a value leads to. See `tenure._inspection.reach`.
 
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyBytes, PyComplex, PyDict, PyFloat, PyInt, PyList, PyString, PyType};

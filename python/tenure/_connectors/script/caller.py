@@ -16,14 +16,15 @@ from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import may_read, variables_of
+from tenure._inspection import declarations, digests, modules, reach
+from tenure._inspection.reach import ATOMS
 from tenure._interpreter import singletons
 from tenure._interpreter.bytecode import names_in
 from tenure._script_globals import keys
-from tenure._script_globals.checksums import checksum_of
-from tenure._script_globals.watch import Watch
-from tenure._state import digests, parts
-from tenure._values import classes, pickling, wrappers
-from tenure._values.reach import ATOMS
+from tenure._state import parts
+from tenure._values import classes, pickling, references, wrappers
+from tenure._values.checksums import checksum_of
+from tenure._values.watch import Watch
 from tenure._values.writable import SMALL_BYTES
 
 _MOST_SEARCHES = 3
@@ -33,7 +34,7 @@ _OF_ENUMS = (enum.EnumType, enum.Enum)
 class Piece:
     def __init__(self, script: "Script", number: int, value: object, name: str | None = None) -> None:
         self.number, self.value, self.name = number, value, name
-        self.of_modules: list[tuple[_state.modules.Place, object]] = []
+        self.of_modules: list[tuple[modules.Place, object]] = []
         """Those of its objects that modules have, and where."""
         self.parts: dict[int, tuple[object, ModulesPart]] = {}
         """By `id`, those that are inside the variables of modules."""
@@ -86,7 +87,7 @@ class Piece:
 
     def has_changed(self) -> bool:
         """The watch is far quicker than the checksum, but also reports a change that has been undone."""
-        if any(_state.modules.read(place) is not it for place, it in self.of_modules):
+        if any(modules.read(place) is not it for place, it in self.of_modules):
             return True
         if self._watch is not None and not self._watch.has_changed():
             return False
@@ -148,7 +149,9 @@ class Script:
             self._checked = set()
             walk = self._walk(mentions)
         if mentions.by_identity:
-            keys.check(ChainMap(*(it.keys for it in walk.pieces if it.keys)), mentions.by_identity)
+            _state.caller.check_keys(
+                ChainMap(*(it.keys for it in walk.pieces if it.keys)), mentions.by_identity
+            )
         state, self._arrays, self._parts = walk.state(), [], {}
         absent = self._variables.keys() - {it[:2] for it in state.variables}
         deleted = (it for it in absent if it[0] in state.holders and self._is_deleted(*it, walk.functions))
@@ -186,7 +189,7 @@ class Script:
     def _part_for(self, obj: object) -> ModulesPart | None:
         if id(obj) not in self._parts or self._inherited is None:
             return None
-        scope = _state.declarations.scope(self._inherited.facts.declared, self._inherited.facts.roots)
+        scope = declarations.scope(self._inherited.facts.declared, self._inherited.facts.roots)
         return ModulesPart(
             self._parts[id(obj)][1], digests.digest_of(obj, scope._replace(names_the_script=True)).digest
         )
@@ -245,7 +248,7 @@ class Script:
     def recipe_for(self, holder: object) -> Piece:
         if id(holder) not in self._holders:
             self._holders[id(holder)] = holder, Piece(self, next(self._numbers), Recipe(holder))
-            if isinstance(holder, FunctionType | wrappers.Cached):
+            if isinstance(holder, FunctionType | reach.Cached):
                 functions[id(holder)] = holder
         return self._holders[id(holder)][1]
 
@@ -268,7 +271,7 @@ class Script:
 
     def in_a_module(self, obj: object, piece: Piece) -> ModulesObject | ModulesPart | None:
         """If a job's module has that part of the piece, notes so in the piece."""
-        if (place := _state.references.place_of(obj, piece.name if obj is piece.value else None)) is None:
+        if (place := references.place_of(obj, piece.name if obj is piece.value else None)) is None:
             if id(obj) not in piece.parts and (part := self._part_for(obj)) is not None:
                 piece.parts[id(obj)] = obj, part
             return piece.parts[id(obj)][1] if id(obj) in piece.parts else None
@@ -343,9 +346,7 @@ class _Walk:
                 self.visit_holder(holder)
 
 
-def _copies_in(
-    piece: Piece, snapshot: _state.Snapshot
-) -> tuple[tuple[_state.modules.Place, tuple[int, ...]], ...]:
+def _copies_in(piece: Piece, snapshot: _state.Snapshot) -> tuple[tuple[modules.Place, tuple[int, ...]], ...]:
     found = parts.left_as_copies(piece.objects, snapshot, ())
     return tuple((place, tuple(piece.positions[id(it)] for it in each)) for place, each in found.items())
 
@@ -357,9 +358,9 @@ def _is_bound(value: object) -> bool:
 
 def _is_local(holder: object, name: str) -> bool:
     """Such a variable is sent once, and is each worker's own from then on."""
-    if not any(it.partition(".")[0] == "__main__" for it in _state.declarations.in_force.local):
+    if not any(it.partition(".")[0] == "__main__" for it in declarations.in_force.local):
         return False
-    return (dotted := name_of(holder, name)) is not None and _state.declarations.is_local(dotted)
+    return (dotted := name_of(holder, name)) is not None and declarations.is_local(dotted)
 
 
 def _with_overlaps(slices: Iterable[Any]) -> list[Any]:

@@ -11,8 +11,8 @@ from types import CellType, FunctionType
 from typing import Any, NamedTuple
 
 from tenure import _state
-from tenure._state import modules
-from tenure._values import derived, reach, wrappers
+from tenure._inspection import declarations, modules, reach
+from tenure._values import derived
 
 
 class Held(NamedTuple):
@@ -41,7 +41,7 @@ def _variables_with_functions(snapshot: _state.Snapshot) -> Iterator[tuple[modul
     for name, module in modules.job_modules().items() if snapshot.values else ():
         for path, value in modules.variables_of(module):
             may_have = (name, path) in snapshot.values or _functions_in({0: value})
-            if may_have and not _state.declarations.is_local(f"{name}.{path}"):
+            if may_have and not declarations.is_local(f"{name}.{path}"):
                 yield (name, path), value
 
 
@@ -59,7 +59,7 @@ def _functions_in(objects: reach.Objects) -> dict[str, list[object]]:
     found: dict[str, list[object]] = {}
     for it in objects.values():
         # `in` would run a metaclass's `__eq__`.
-        if (type(it) is FunctionType or type(it) is wrappers.Cached) and it.__module__ == "__main__":
+        if (type(it) is FunctionType or type(it) is reach.Cached) and it.__module__ == "__main__":
             found.setdefault(it.__qualname__, []).append(it)
     return found
 

@@ -10,15 +10,15 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure import _state
 from tenure._connectors.script import worker
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart
 from tenure._connectors.script.variables import DEFINITIONS, globals_of, is_by_value
+from tenure._inspection import modules
+from tenure._inspection.reach import ATOMS
 from tenure._interpreter import lazy_annotations, singletons
 from tenure._script_globals import keys
-from tenure._values import classes, own_new, stand_ins, wrappers
+from tenure._values import classes, own_new, references, stand_ins, wrappers
 from tenure._values.pickling import Reducer
-from tenure._values.reach import ATOMS
 from tenure._values.shared_memory import writes_to_shared_memory
 from tenure._values.writable import CallPickler, has_shared_memory
 
@@ -64,7 +64,7 @@ class Recipe:
         submodules = cloudpickle._function_getstate(lazy_annotations.readable(holder))[1][
             "_cloudpickle_submodules"
         ]
-        namespace = _state.references.module_of(holder) or _Reference(holder.__globals__)
+        namespace = references.module_of(holder) or _Reference(holder.__globals__)
         return worker.make_function, (
             holder.__code__,
             namespace,
@@ -84,7 +84,7 @@ class _HolderPickler(CallPickler):
         if issubclass(type(obj), type | FunctionType):
             self.modules.add(str(obj.__module__))
         elif issubclass(type(obj), ModuleType):
-            self.modules.add(str(_state.modules.namespace_of(obj).get("__name__")))
+            self.modules.add(str(modules.namespace_of(obj).get("__name__")))
         if type(obj) is _Reference:
             return self._refer_to(obj.holder)
         if isinstance(obj, enum.Enum) and _goes_by_name(obj):
@@ -137,7 +137,7 @@ class ArgumentPickler(_HolderPickler):
             self._by_identity.append(obj)
         if not isinstance(obj, FunctionType) or not is_by_value(obj) or self._script.is_kept(obj):
             return super().reducer_override(obj)
-        if _state.references.module_of(obj) is not None:
+        if references.module_of(obj) is not None:
             return CallPickler.reducer_override(self, obj)
         make, (code, _, *rest), (attributes, slots), *setter = CallPickler.reducer_override(self, obj)
         self._functions.append(obj)

@@ -9,15 +9,15 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure import _state
+from tenure._inspection import reach
+from tenure._inspection.reach import ATOMS
 from tenure._interpreter import lazy_annotations
 from tenure._interpreter.bytecode import names_in
-from tenure._script_globals.checksums import checksum_of
-from tenure._values import classes, pickling, quoted, wrappers
-from tenure._values.reach import ATOMS
+from tenure._values import classes, pickling, quoted, references, wrappers
+from tenure._values.checksums import checksum_of
 from tenure._values.writable import CallPickler
 
-DEFINITIONS = (type, FunctionType, wrappers.Cached)
+DEFINITIONS = (type, FunctionType, reach.Cached)
 
 _FUNCTION_SLOTS = ("__defaults__", "__kwdefaults__", "__annotations__")
 _WAYS_TO_ALL_GLOBALS = {
@@ -73,7 +73,7 @@ def _can_be_pickled(value: object) -> bool:
 
 def globals_of(function: FunctionType) -> list[str]:
     """Those to send with it. A closure of a job's module has the globals of the worker's own module."""
-    if _state.references.module_of(function) is not None:
+    if references.module_of(function) is not None:
         return []
     quoted.note(function)
     namespace, names = function.__globals__, list(cloudpickle._extract_code_globals(function.__code__))
@@ -115,6 +115,6 @@ def is_by_value(obj: object) -> bool:
         reduced = classes.reduce(obj, False)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not classes.is_of_a_module(obj)
     if isinstance(obj, FunctionType):
-        is_by_name = cloudpickle._should_pickle_by_reference(obj) or _state.references.place_of_decorated(obj)
+        is_by_name = cloudpickle._should_pickle_by_reference(obj) or references.place_of_decorated(obj)
         return not is_by_name
     return wrappers.is_wrapper(obj)

@@ -17,15 +17,16 @@ from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 from weakref import WeakValueDictionary
 
-from tenure import _native, _state
+from tenure import _native
 from tenure._api.results import get
 from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
+from tenure._inspection import digests, refusal
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
-from tenure._script_globals.checksums import checksum_of
-from tenure._state import copied_parts, digests, parts, proof
-from tenure._values import classes, stand_ins
+from tenure._state import copied_parts, parts, proof
+from tenure._values import classes, references, stand_ins
+from tenure._values.checksums import checksum_of
 from tenure.exceptions import StateError
 
 _MISSING: Any = object()
@@ -206,7 +207,7 @@ class Copy:
         if not self.is_only_worker:
             # The call will succeed, so nothing else would explain why the pool is slow.
             print(f"tenure: warning: A new worker must run this call. {text}", file=sys.stderr)
-            _state.refusal.refuse(text, filter(None, [variable]))
+            refusal.refuse(text, filter(None, [variable]))
         raise StateError._about(text, *filter(None, [variable]))
 
 
@@ -252,7 +253,7 @@ class _Unpickler(pickle.Unpickler):
         if isinstance(place, str):
             return stand_ins.nan_of(place)
         if isinstance(place, ModulesObject):
-            self.of_modules.append(_state.references.value_at(*place))
+            self.of_modules.append(references.value_at(*place))
             return self.of_modules[-1]
         if isinstance(place, ModulesPart):
             if place not in self._parts:

@@ -17,8 +17,8 @@ from types import TracebackType
 from typing import Literal, NamedTuple
 
 from tenure._code import folders, pins, unsent
+from tenure._inspection import declarations, refusal
 from tenure._native import Parts, Signs, checksum
-from tenure._state import declarations, refusal
 from tenure._state.surroundings import (
     directory,
     file_guard,
@@ -32,11 +32,10 @@ from tenure._state.surroundings import (
     options,
     quantlib,
     registrations,
-    torch_generator,
     variables,
 )
 from tenure._state.surroundings.moment import Moment
-from tenure._values import classes
+from tenure._values import classes, torch_generator
 
 Kind = Literal["task", "fork", "fork of one", "spawn"]
 """Whose rules apply. A pool's workers inherit what those of the process pool that it stands for would."""

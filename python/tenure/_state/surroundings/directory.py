@@ -7,7 +7,7 @@ from typing import Any
 
 from tenure import _native
 from tenure._code import folders, unsent
-from tenure._state import declarations, refusal
+from tenure._inspection import declarations, refusal
 from tenure._state.surroundings.variables import importing_module, stack
 
 Place = folders.Current | str | None

@@ -13,8 +13,8 @@ from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from tenure._code import cache, commands, writes
+from tenure._inspection import declarations, refusal
 from tenure._native import NativeFiles, add_audit_hook
-from tenure._state import declarations, refusal
 from tenure._state.surroundings import databases, native_writes
 from tenure.exceptions import StateError
 

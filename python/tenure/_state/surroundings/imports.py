@@ -15,8 +15,8 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from tenure._code.unsent import places
+from tenure._inspection import declarations, modules, refusal
 from tenure._native import add_audit_hook
-from tenure._state import declarations, modules, refusal
 from tenure._state.surroundings import (
     directory,
     file_guard,

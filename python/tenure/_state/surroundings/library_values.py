@@ -15,11 +15,12 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
+from tenure._inspection import declarations, digests, modules
+from tenure._inspection.digests.contents import Contents
+from tenure._inspection.digests.descriptions import outline_of
+from tenure._inspection.digests.objects import Objects
 from tenure._native import Signs
-from tenure._state import declarations, digests, filling, modules
-from tenure._state.digests.contents import Contents
-from tenure._state.digests.descriptions import outline_of
-from tenure._state.digests.objects import Objects
+from tenure._state import filling
 from tenure._state.surroundings import library_variables, script_assignments
 from tenure._state.surroundings.script_assignments import Key, Path
 

@@ -12,8 +12,8 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
+from tenure._inspection import declarations, modules
 from tenure._native import checksum
-from tenure._state import declarations, modules
 
 Checksums = dict[str, str]
 """By variable."""

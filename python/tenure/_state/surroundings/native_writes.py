@@ -20,8 +20,8 @@ from pathlib import PosixPath
 from typing import Any, NamedTuple
 
 from tenure._code import commands, folders, local, writes
+from tenure._inspection import modules
 from tenure._native import add_audit_hook, open_files
-from tenure._state import modules
 
 _MOST_ARGUMENTS = 200
 _LONGEST_PATH = 1024

@@ -5,8 +5,8 @@ import pickle
 import random
 import sys
 
+from tenure._inspection import modules
 from tenure._native import checksum
-from tenure._state import modules
 from tenure._state.surroundings import (
     imports,
     inherited,

@@ -9,8 +9,8 @@ import functools
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
+from tenure._inspection import declarations
 from tenure._native import checksum
-from tenure._state import declarations
 
 Tables = dict[str, dict[str, str]]
 """For each kind of table, a checksum by index, calendar or pair of currencies. Empty ones are left out."""

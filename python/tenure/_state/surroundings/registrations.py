@@ -12,7 +12,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure._state import modules
+from tenure._inspection import modules
 from tenure._state.surroundings.variables import importing_module, stack
 from tenure._values import classes
 

@@ -12,9 +12,9 @@ import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from tenure._inspection import modules
 from tenure._interpreter.main_module import script_globals
 from tenure._native import Signs
-from tenure._state import modules
 
 
 class Key(NamedTuple):

@@ -16,9 +16,9 @@ from collections.abc import Container, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
+from tenure._inspection import declarations, modules
 from tenure._interpreter import worker_environment
 from tenure._native import checksum
-from tenure._state import declarations, modules
 
 Values = dict[bytes, bytes | None]
 """`None` stands for a deleted variable."""

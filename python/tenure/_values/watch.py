@@ -28,11 +28,11 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from tenure._code import sender
+from tenure._inspection import reach
 from tenure._interpreter import lazy_annotations
 from tenure._native import Parts, Signs
-from tenure._script_globals.checksums import Checksums
-from tenure._state import references
-from tenure._values import quoted, reach, wrappers
+from tenure._values import quoted, references, wrappers
+from tenure._values.checksums import Checksums
 
 _SLOW_S = 10
 _QUICK_S = 0.001
@@ -148,7 +148,7 @@ class Watch:
                 self.add_variables(vars(code), vars(code).keys() & {"_function", "function"})
             elif wrappers.is_wrapper(code):
                 self._add_wrapper(code)
-            elif type(code) is wrappers.Cached or _is_sent_by_name(code):
+            elif type(code) is reach.Cached or _is_sent_by_name(code):
                 continue
             elif issubclass(type(code), ModuleType):
                 self.add_shallow(vars(code))

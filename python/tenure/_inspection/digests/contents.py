@@ -17,12 +17,12 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
+from tenure._inspection.digests import caches, definitions, libraries
+from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
+from tenure._inspection.digests.layouts import Layout, layout_of, name_of_class, package_of
+from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
+from tenure._inspection.reach import Cached
 from tenure._native import Buffer, Encoder, ObjectRef
-from tenure._state.digests import caches, definitions, libraries
-from tenure._state.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
-from tenure._state.digests.definitions import Cached
-from tenure._state.digests.layouts import Layout, layout_of, name_of_class, package_of
-from tenure._state.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 
 Hold = Callable[[object], None]
 """Notes what an object refers to. It is called before that is read, so that no change falls in between."""

@@ -7,16 +7,16 @@ from collections.abc import Collection, Container, Iterator, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from tenure._inspection.digests import definitions, slow_checks
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
+from tenure._inspection.digests.contents import Contents, Hold
+from tenure._inspection.digests.descriptions import Outline, outline_of
+from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.digests.objects import Node, Objects
+from tenure._inspection.digests.results import CacheCheck, keys_in, results_in
+from tenure._inspection.digests.scope import Scope, namespace_of, peek, resolve
 from tenure._native import Parts, Signs
-from tenure._state.digests import definitions, slow_checks
-from tenure._state.digests.caches import Cache
-from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
-from tenure._state.digests.contents import Contents, Hold
-from tenure._state.digests.descriptions import Outline, outline_of
-from tenure._state.digests.libraries import Memory
-from tenure._state.digests.objects import Node, Objects
-from tenure._state.digests.results import CacheCheck, keys_in, results_in
-from tenure._state.digests.scope import Scope, namespace_of, peek, resolve
 
 
 class _Root(NamedTuple):

@@ -6,12 +6,12 @@ A cache is known by its place in a variable. One inside a cached result is known
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
-from tenure._state.digests.caches import Cache
-from tenure._state.digests.comparison import CacheKey, Difference, ModuleDigest, Variable, describe
-from tenure._state.digests.contents import Contents
-from tenure._state.digests.descriptions import outline_of
-from tenure._state.digests.objects import Node, Objects
-from tenure._state.digests.scope import Scope
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.comparison import CacheKey, Difference, ModuleDigest, Variable, describe
+from tenure._inspection.digests.contents import Contents
+from tenure._inspection.digests.descriptions import outline_of
+from tenure._inspection.digests.objects import Node, Objects
+from tenure._inspection.digests.scope import Scope
 
 Results = Mapping[CacheKey, Mapping[int, Variable]]
 

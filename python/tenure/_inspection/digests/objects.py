@@ -10,13 +10,14 @@ import weakref
 from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
 
+from tenure._inspection.digests import footprints, libraries
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.contents import Content, Contents, hold_nothing
+from tenure._inspection.digests.definitions import home_of, is_definition
+from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.digests.scope import peek
+from tenure._inspection.reach import Cached
 from tenure._native import Graph, Parts, Signs
-from tenure._state.digests import footprints, libraries
-from tenure._state.digests.caches import Cache
-from tenure._state.digests.contents import Content, Contents, hold_nothing
-from tenure._state.digests.definitions import Cached, home_of, is_definition
-from tenure._state.digests.libraries import Memory
-from tenure._state.digests.scope import peek
 
 Node = int
 _Signature = tuple[int, frozenset[tuple[int, int]]]

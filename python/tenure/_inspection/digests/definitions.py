@@ -8,10 +8,9 @@ from collections.abc import Callable
 from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any
 
-from tenure._state import history
-from tenure._state.digests.scope import module_of, namespace_of, peek
-
-Cached = functools._lru_cache_wrapper
+from tenure._inspection import history
+from tenure._inspection.digests.scope import module_of, namespace_of, peek
+from tenure._inspection.reach import Cached
 
 BOOKKEEPING = frozenset(
     {
@@ -37,6 +36,7 @@ def is_remote(kind: type) -> bool:
     return module_of(kind).startswith("tenure.") and peek(kind, "__name__") in (
         "ActorClass",
         "RemoteFunction",
+        "TaskFunction",
     )
 
 

@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
-from tenure._state import modules
-from tenure._state.modules import ABSENT, Place
-from tenure._values.wrappers import Cached
+from tenure._inspection import modules
+from tenure._inspection.modules import ABSENT, Place
+from tenure._inspection.reach import Cached
 
 LAST = 1 << 62
 """A time after every import. Nobody knows when a value was changed in place, so no import sees the change."""

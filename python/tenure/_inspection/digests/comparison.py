@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from tenure._state.digests.descriptions import Outline
+from tenure._inspection.digests.descriptions import Outline
 
 Place = tuple[str, str]
 """A module, and the path of a variable or a class attribute in it."""

@@ -12,8 +12,8 @@ from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import NamedTuple
 
+from tenure._inspection import digests, modules
 from tenure._interpreter.main_module import script_globals
-from tenure._state import digests, modules
 
 _FILE = "tenure.toml"
 

@@ -13,12 +13,12 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tenure._state.digests import definitions
-from tenure._state.digests.contents import ATOMS, Contents
-from tenure._state.digests.footprints import has_ordinary_memory
-from tenure._state.digests.layouts import name_of_class
-from tenure._state.digests.libraries import values_of
-from tenure._state.digests.scope import module_of, namespace_of, peek
+from tenure._inspection.digests import definitions
+from tenure._inspection.digests.contents import ATOMS, Contents
+from tenure._inspection.digests.footprints import has_ordinary_memory
+from tenure._inspection.digests.layouts import name_of_class
+from tenure._inspection.digests.libraries import values_of
+from tenure._inspection.digests.scope import module_of, namespace_of, peek
 
 Outline = tuple[tuple[str, str], ...]
 """A text for the value itself and for its first few parts, each after its path, such as `['rate']`."""

@@ -9,10 +9,10 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import declarations, history, modules, reach
+from tenure._inspection.digests import scope
+from tenure._inspection.modules import ABSENT, Place
 from tenure._interpreter import lazy_annotations, singletons
-from tenure._state import declarations, history, modules
-from tenure._state.digests import scope
-from tenure._state.modules import ABSENT, Place
 from tenure._values import wrappers
 
 _MOST_SPARE_BYTES = 8 << 10
@@ -101,12 +101,12 @@ def _decorated(module: str, path: str, spare_copy: bytes | None) -> object:
 
 
 def _is_remote(value: object) -> bool:
-    return scope.module_of(type(value)) in ("tenure._api.remote", "tenure._actors.classes")
+    return scope.module_of(type(value)) in reach.REMOTE_MODULES
 
 
 def is_definition(value: object) -> bool:
     kinds = ModuleType, FunctionType, BuiltinFunctionType, type, property, classmethod, staticmethod
-    return issubclass(type(value), kinds) or type(value) is wrappers.Cached or _is_remote(value)
+    return issubclass(type(value), kinds) or type(value) is reach.Cached or _is_remote(value)
 
 
 def has_identity(value: object) -> bool:

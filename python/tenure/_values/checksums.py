@@ -13,10 +13,11 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import reach
+from tenure._inspection.digests import footprints
+from tenure._inspection.mapped_files import check_readable
 from tenure._native import Buffer, ObjectRef, Parts, Signs, hash_pieces
-from tenure._state.digests import footprints
-from tenure._values import reach, wrappers
-from tenure._values.mapped_files import check_readable
+from tenure._values import wrappers
 from tenure._values.pickling import FunctionPickler
 
 _DEEPEST = 10_000

@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import Any, NamedTuple
 
+from tenure._inspection.digests import definitions
 from tenure._native import ObjectRef
-from tenure._state.digests import definitions
 
 
 class Members(NamedTuple):

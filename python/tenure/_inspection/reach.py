@@ -22,6 +22,11 @@ from tenure._interpreter.main_module import is_marker
 Objects = dict[int, Any]
 """By `id`."""
 
+REMOTE_MODULES = "tenure._api.remote", "tenure._decorator", "tenure._actors.classes"
+"""They define the classes of what `remote` returns."""
+
+Cached = functools._lru_cache_wrapper
+
 ATOMS = frozenset({type(None), bool, bytes, complex, float, int, str})
 
 PICKLING_METHODS = frozenset(
@@ -78,14 +83,12 @@ def is_jobs(kind: type) -> bool:
 
 
 def is_remote(kind: type) -> bool:
-    return getattr(kind, "__module__", None) in ("tenure._api.remote", "tenure._actors.classes")
+    return getattr(kind, "__module__", None) in REMOTE_MODULES
 
 
 def is_code(kind: type) -> bool:
     """Whether its instances are classes, functions or modules."""
-    return issubclass(kind, type | FunctionType | ModuleType | functools._lru_cache_wrapper) or is_remote(
-        kind
-    )
+    return issubclass(kind, type | FunctionType | ModuleType | Cached) or is_remote(kind)
 
 
 def is_constant(kind: type) -> bool:

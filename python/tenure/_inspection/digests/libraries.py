@@ -9,10 +9,10 @@ from collections.abc import Callable, Iterator
 from types import MappingProxyType
 from typing import Any
 
+from tenure._inspection.digests.layouts import name_of_class
+from tenure._inspection.digests.scope import module_of, peek
+from tenure._inspection.mapped_files import check_readable
 from tenure._native import hash_pieces
-from tenure._state.digests.layouts import name_of_class
-from tenure._state.digests.scope import module_of, peek
-from tenure._values.mapped_files import check_readable
 
 _LARGEST_MAP_BYTES = 256 << 20
 _PIECE_BYTES = 1 << 20

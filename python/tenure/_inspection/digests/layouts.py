@@ -8,7 +8,7 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from tenure._state.digests.scope import Exemptions, module_of, namespace_of, peek
+from tenure._inspection.digests.scope import Exemptions, module_of, namespace_of, peek
 
 _OF_EACH_PROCESS = {
     "_abc._abc_data",

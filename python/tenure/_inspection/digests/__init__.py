@@ -12,11 +12,11 @@ only make two equal values look different.
 - `caches` and `results`: the caches of `functools`, which may differ in their keys but not in their results.
 """
 
-from tenure._state.digests.caches import clearings, repeat_clearings, watch_clearings
-from tenure._state.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
-from tenure._state.digests.definitions import BOOKKEEPING
-from tenure._state.digests.reader import Reader, digest_of, mutable_objects_in
-from tenure._state.digests.scope import Scope
+from tenure._inspection.digests.caches import clearings, repeat_clearings, watch_clearings
+from tenure._inspection.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
+from tenure._inspection.digests.definitions import BOOKKEEPING
+from tenure._inspection.digests.reader import Reader, digest_of, mutable_objects_in
+from tenure._inspection.digests.scope import Scope
 
 __all__ = [
     "BOOKKEEPING",

@@ -9,8 +9,9 @@ import sys
 import weakref
 from typing import Any, NamedTuple
 
-from tenure._state.digests.definitions import BOOKKEEPING, Cached
-from tenure._state.digests.scope import namespace_of
+from tenure._inspection.digests.definitions import BOOKKEEPING
+from tenure._inspection.digests.scope import namespace_of
+from tenure._inspection.reach import Cached
 
 Name = tuple[str, str, int]
 """The module, qualified name and line of a cached function."""

@@ -3,9 +3,9 @@
 import warnings
 from collections.abc import Mapping
 
-from tenure._state.digests import caches
-from tenure._state.digests.comparison import Place
-from tenure._state.digests.objects import Node, Objects
+from tenure._inspection.digests import caches
+from tenure._inspection.digests.comparison import Place
+from tenure._inspection.digests.objects import Node, Objects
 
 SLOW_NS = 50_000
 IN_A_ROW = 100

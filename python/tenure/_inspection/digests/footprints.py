@@ -10,10 +10,10 @@ import sys
 import weakref
 from typing import Any
 
+from tenure._inspection import reach
+from tenure._inspection.digests.layouts import name_of_class, package_of
+from tenure._inspection.digests.scope import module_of, peek
 from tenure._native import Parts
-from tenure._state.digests.layouts import name_of_class, package_of
-from tenure._state.digests.scope import module_of, peek
-from tenure._values import reach
 
 _CELLS = reach.ATOMS | {datetime.date, datetime.timedelta, decimal.Decimal}
 _CACHES = {"_cache", "_item_cache", "_cacher", "_is_copy", "_id", "_references"}

@@ -11,19 +11,19 @@ from collections.abc import Iterable, Mapping
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
+from tenure._inspection.modules import Place, prefixes
 from tenure._native import Signs, take_no_more_tasks
-from tenure._state.modules import Place, prefixes
 from tenure.exceptions import StateError
 
 if TYPE_CHECKING:
-    from tenure._state.digests import Difference
-    from tenure._state.snapshot import Snapshot
+    from tenure._inspection.digests import Difference
 
 _WIDTH = 100
 
 
 class Circumstances(NamedTuple):
-    snapshot: "Snapshot"
+    sent: frozenset[str]
+    """The names that the caller has declared as sent."""
     failures: Mapping[Place, str]
     """Why a value that was to travel did not."""
     authors: Mapping[Place, str | None]
@@ -40,6 +40,9 @@ _others: dict[str, tuple[str, ...]] = {}
 """Refusals that come with their own remedy, each with the variables that it names."""
 
 _must_report = False
+
+has_begun_a_task = False
+"""A process that has not, such as a driver, has no verdict to give."""
 
 
 def note(differences: Iterable["Difference"], circumstances: Circumstances | None = None) -> None:
@@ -136,7 +139,7 @@ def _explained(name: str, finding: _Finding, circumstances: Circumstances) -> _F
     if author := about(circumstances.authors):
         why = f"{author} assigned it, and this task loads {author} too, so it may be a set-up's flag"
         return finding._replace(how=f"{finding.how}. {why}")
-    if not circumstances.snapshot.facts.declared.send.isdisjoint(prefixes(name)):
+    if not circumstances.sent.isdisjoint(prefixes(name)):
         return _Finding(f"{finding.how}. It was sent, but its copy is not the same", can_be_sent=False)
     return finding
 

@@ -10,15 +10,15 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from tenure._inspection import declarations, modules, refusal
+from tenure._inspection.digests import Scope, Variable, describe, digest_of
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.contents import Contents
+from tenure._inspection.digests.descriptions import outline_of
+from tenure._inspection.digests.objects import Objects
+from tenure._inspection.reach import Cached
 from tenure._interpreter.main_module import script_globals
 from tenure._native import add_audit_hook
-from tenure._state import declarations, modules, refusal
-from tenure._state.digests import Scope, Variable, describe, digest_of
-from tenure._state.digests.caches import Cache
-from tenure._state.digests.contents import Contents
-from tenure._state.digests.definitions import Cached
-from tenure._state.digests.descriptions import outline_of
-from tenure._state.digests.objects import Objects
 from tenure._values import classes
 
 _SCOPE = Scope(modules.is_job, names_the_script=True)
