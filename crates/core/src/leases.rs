@@ -27,7 +27,8 @@ const RENEW_BEFORE: Duration = Duration::from_millis(750);
 const DEEPEST_LEVEL: u32 = 12;
 
 /// A lease stops covering children after this many attempts in a row have had none, which spares the fleet a sweep if this node
-/// dies. The next child then waits for a new lease before it runs on another node.
+/// dies. The next child then waits for a new lease before it runs on another node. A fleet that is too large to sweep would wait
+/// for the lease instead, so there none covers children until it has had some.
 const CHILDLESS_ATTEMPTS: u32 = 64;
 
 #[derive(Clone, Debug, Default)]
@@ -56,6 +57,7 @@ struct Lease {
     /// The submitter knows that its attempts may have descendants on other nodes.
     covers_children: bool,
     childless_attempts: u32,
+    has_had_children: bool,
     /// The request that has yet to be answered: when it was made, and whether it covers children.
     asked: Option<(Time, bool)>,
     /// Whether the last answer came too late to be fresh.
@@ -131,9 +133,10 @@ impl Leases {
         }
         let lease = self.by_submitter.entry(submitter).or_default();
         if !self.parents.is_empty() {
-            lease.childless_attempts = 0;
+            (lease.childless_attempts, lease.has_had_children) = (0, true);
         }
-        let covers_children = lease.childless_attempts < CHILDLESS_ATTEMPTS;
+        let covers_children = lease.childless_attempts < CHILDLESS_ATTEMPTS
+            && (lease.has_had_children || !cx.roster.is_too_large_to_sweep());
         let is_due = lease.fresh_until <= cx.now + RENEW_BEFORE
             || lease.confirmed < since
             || (covers_children && !lease.covers_children)

@@ -16,5 +16,5 @@ mod roster;
 mod suspicion;
 
 pub(crate) use changelog::Position;
-pub(crate) use roster::Roster;
+pub(crate) use roster::{Roster, may_run_tasks};
 pub(crate) use suspicion::{Overdue, Suspicion};

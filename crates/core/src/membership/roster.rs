@@ -14,6 +14,10 @@ use crate::{Horizon, Incarnation, Member, NodeId, Peer, Profile, RosterRecord, V
 /// The profiles of this many forgotten nodes are kept, in case they were only silent.
 const FORGOTTEN_LIMIT: usize = 4096;
 
+/// A node asks every runner about a loss only if there are no more than this. Each job that lost a task would do the same, so
+/// in a larger fleet the connections would number nodes times jobs.
+const MOST_RUNNERS_SWEPT: usize = 256;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Roster {
     members: BTreeMap<NodeId, Member>,
@@ -27,6 +31,8 @@ pub(crate) struct Roster {
     forgotten: VecDeque<(NodeId, Option<Arc<Profile>>)>,
     horizon: Horizon,
     has_sites: bool,
+    /// How many live members may run tasks.
+    runners: usize,
 }
 
 /// What a line of news changed.
@@ -36,6 +42,15 @@ pub(crate) struct Change {
     pub died: Option<Member>,
     /// Whether an incarnation is alive that was not before.
     pub joined: bool,
+}
+
+/// One whose profile is not known yet may.
+pub(crate) fn may_run_tasks(member: &Member) -> bool {
+    member.profile.as_ref().is_none_or(|it| it.resources.runs_tasks())
+}
+
+fn is_live_runner(member: &Member) -> bool {
+    member.verdict.is_none() && may_run_tasks(member)
 }
 
 impl Roster {
@@ -101,7 +116,8 @@ impl Roster {
         }
         self.has_sites |= news.profile.as_ref().is_some_and(|it| !it.site.is_empty());
         self.long_dead.remove(&node);
-        self.members.insert(node, news);
+        self.runners += usize::from(is_live_runner(&news));
+        self.runners -= usize::from(self.members.insert(node, news).as_ref().is_some_and(is_live_runner));
         Some(Change { died, joined })
     }
 
@@ -199,6 +215,14 @@ impl Roster {
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.members.values()
+    }
+
+    pub fn live_runners(&self) -> impl Iterator<Item = NodeId> {
+        self.members().filter(|it| is_live_runner(it)).map(|it| it.peer.incarnation.node)
+    }
+
+    pub fn is_too_large_to_sweep(&self) -> bool {
+        self.runners > MOST_RUNNERS_SWEPT
     }
 
     pub fn live_peers(&self) -> impl Iterator<Item = Peer> {

@@ -229,7 +229,7 @@ impl Placement {
         self.rivals.timed.insert(key);
         self.rivals.confined.remove(&key);
         match rival.loss {
-            Some(loss) => self.sweeps.on_given_up(attempt, loss.covers_children, loss.lease_ends),
+            Some(loss) => self.sweeps.on_lost(attempt, loss),
             None => {
                 self.void(rival.runner, attempt);
                 cx.send(rival.runner, Message::GiveUp(attempt));

@@ -1,7 +1,8 @@
 //! Finds out that a dead node's attempts have stopped, so that their tasks need not wait for the lease to end.
 //!
 //! The node's own workers have stopped if its process is gone, or if it has rejoined and says so. Nobody knows where it had sent
-//! their children. So if its lease covered any, every node is asked, in a *sweep*.
+//! their children. So if its lease covered any, every node is asked, in a *sweep*. A large fleet is not swept, so there
+//! such attempts wait for the lease.
 //!
 //! Nodes answer with the deepest level that is left. An attempt waits only for levels below its own, since its ancestors may
 //! be waiting for it.
@@ -9,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use crate::context::Context;
+use crate::membership::may_run_tasks;
 use crate::timing::LEASE;
 use crate::{AttemptId, Incarnation, Member, Message, NodeId, Time, Verdict};
 
@@ -34,25 +36,34 @@ pub(crate) struct Sweeps {
     asks_successors_until: Time,
     /// ...or for every node.
     asks_all_until: Time,
+    /// The fleet was too large for a sweep that those attempts needed, so no later round shows that their children have stopped.
+    has_skipped_sweep: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Death {
     at: Time,
     has_stopped: bool,
+    /// An attempt from this node was lost with it.
+    had_attempt: bool,
 }
 
 impl Sweeps {
     pub(super) fn on_verdict(&mut self, dead: &Member, now: Time) {
         if may_run_tasks(dead) {
             let has_stopped = dead.verdict == Some(Verdict::Gone);
-            self.dead.insert(dead.peer.incarnation, Death { at: now, has_stopped });
+            self.dead.insert(dead.peer.incarnation, Death { at: now, has_stopped, had_attempt: false });
             self.is_due = true;
         }
     }
 
     pub fn on_rejoined(&mut self) {
         self.is_due = true;
+    }
+
+    pub(super) fn on_lost(&mut self, attempt: AttemptId, loss: Loss) {
+        self.dead.entry(loss.runner).and_modify(|it| it.had_attempt = true);
+        self.on_given_up(attempt, loss.covers_children, loss.lease_ends);
     }
 
     pub(super) fn on_given_up(&mut self, attempt: AttemptId, covers_children: bool, lease_ends: Time) {
@@ -82,29 +93,31 @@ impl Sweeps {
 
     /// Whether only the answers of live nodes are missing.
     pub(super) fn may_soon_clear(&self, loss: Loss) -> bool {
-        self.dead.get(&loss.runner).is_some_and(|it| it.has_stopped)
-            && (!loss.covers_children || self.dead.values().all(|it| it.has_stopped))
+        let can_sweep = || !self.has_skipped_sweep && self.dead.values().all(|it| it.has_stopped);
+        self.dead.get(&loss.runner).is_some_and(|it| it.has_stopped) && (!loss.covers_children || can_sweep())
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context) {
         self.dead.retain(|_, death| cx.now - death.at < LEASE);
-        let asks_all = cx.now < self.asks_all_until || !self.given_up.is_empty();
-        if !std::mem::take(&mut self.is_due) || !(asks_all || cx.now < self.asks_successors_until) {
+        let needs_all = cx.now < self.asks_all_until || !self.given_up.is_empty();
+        self.has_skipped_sweep &= needs_all;
+        if !std::mem::take(&mut self.is_due) || !(needs_all || cx.now < self.asks_successors_until) {
             return;
         }
-        let may_have_workers =
-            |node| self.dead.iter().any(|(it, death)| it.node == node && !death.has_stopped);
-        let runners = cx.roster.members().filter(|it| it.verdict.is_none() && may_run_tasks(it));
-        let nodes = runners.map(|it| it.peer.incarnation.node).chain([cx.me.node]);
-        self.unswept =
-            nodes.filter(|&it| asks_all || may_have_workers(it)).map(|it| (it, u32::MAX)).collect();
+        self.has_skipped_sweep |= needs_all && cx.roster.is_too_large_to_sweep();
+        let nodes: Vec<_> = if needs_all && !self.has_skipped_sweep {
+            cx.roster.live_runners().chain([cx.me.node]).collect()
+        } else {
+            let awaited = self.dead.iter().filter(|(_, it)| it.had_attempt && !it.has_stopped);
+            awaited
+                .map(|(it, _)| it.node)
+                .filter(|&it| it == cx.me.node || cx.roster.peer(it).is_some())
+                .collect()
+        };
+        self.unswept = nodes.into_iter().map(|it| (it, u32::MAX)).collect();
         self.round += 1;
         let (dead, given_up) = (self.dead.keys().copied().collect(), std::mem::take(&mut self.given_up));
         let sweep = Message::Sweep { round: self.round, dead, given_up };
         self.unswept.keys().for_each(|&node| cx.send(node, sweep.clone()));
     }
-}
-
-fn may_run_tasks(member: &Member) -> bool {
-    member.profile.as_ref().is_none_or(|it| it.resources.runs_tasks())
 }

@@ -37,7 +37,11 @@ fn ancestor(does_child_wait: bool) -> Task {
 }
 
 fn job(task: Task, faults: impl IntoIterator<Item = Fault>) -> Script {
-    let mut script = Script::new(7, [sleep(1.0), submit(task, &[], &[]), get(0)]);
+    job_on(7, task, faults)
+}
+
+fn job_on(nodes: usize, task: Task, faults: impl IntoIterator<Item = Fault>) -> Script {
+    let mut script = Script::new(nodes, [sleep(1.0), submit(task, &[], &[]), get(0)]);
     script.0.nodes[2].starts_after = Duration::from_secs(2);
     script.0.nodes[1..=2].iter_mut().for_each(|it| _ = it.resources.named.insert("either".into(), 9 * UNIT));
     faults.into_iter().fold(script, |script, fault| script.at(FAULT_AT, fault))
@@ -124,6 +128,17 @@ fn unless_a_descendant_is_out_of_reach() {
     for slot in [3, 4] {
         job(ancestor(true), [pause(slot, 60), crash(1, Manner::Plain)])
             .check(|report| ends_after_the_fault(report, 24.0..26.0));
+    }
+}
+
+#[test]
+fn in_a_fleet_too_large_to_sweep_it_waits_only_if_it_had_children() {
+    for (task, seconds) in [(writer(), 0.0..0.8), (ancestor(true), 24.0..26.0), (ancestor(false), 24.0..26.0)]
+    {
+        job_on(260, task, [crash(1, Manner::Plain)]).check(|report| {
+            ends_after_the_fault(report, seconds.clone());
+            assert!(!report.exemptions.contains_key(&Exemption::ChildLeftRunning));
+        });
     }
 }
 

@@ -48,7 +48,7 @@ struct Phase {
 }
 
 #[test]
-fn the_heads_work_for_each_member_does_not_grow_with_the_fleet() {
+fn the_work_for_each_member_does_not_grow_with_the_fleet() {
     let [small, large] = [300, 900].map(|nodes| live(nodes, LIGHT_LOAD, LIGHT_LOAD));
     for (small, large) in small.iter().zip(&large) {
         let rate = |phase: &Phase| phase.tally.head.charged.div_duration_f64(phase.length);
@@ -61,6 +61,8 @@ fn the_heads_work_for_each_member_does_not_grow_with_the_fleet() {
         );
         // A head that told each member of each change itself would send a line for a third of all pairs, or more.
         assert!(large.tally.head.lines < 990 * 990 / 6, "{}: {:?}", large.name, large.tally.head);
+        // A job that asked every node about a loss would have 600 links.
+        assert!(large.tally.links.len() < 90 * 60, "{}: {} links", large.name, large.tally.links.len());
     }
 }
 
