@@ -45,9 +45,11 @@ A build's time is taken as the first task's, less that of later ones. An unusual
 
 ## With the real QuantLib
 
-The goal of 1.2 has **not been shown** for the example's book (`batches.py quantlib`: 300 swaptions in 16 scenarios, against one task for each scenario). It was run only on four cores that other work was also using, at a load of 64 on the machine.
+`batches.py quantlib` prices 300 swaptions in 16 scenarios, against one task for each scenario. With eight cores to itself, on a machine with other work, its ratios were 1.08, 0.92 and 1.08, for a goal of 1.2.
+
+It was first run on four cores that other work was also using, at a load of 64 on the machine.
 With 8 CPUs the ratios were 1.37, 1.09 and 1.25, and with 4 they were 1.67, 1.50 and 1.20. The prices were equal bit for bit. Two more runs with 8 CPUs took 1.8 times as long, with 19 and 18 builds, and 1.25 to 1.3 times the workers' CPU time.
-So few builds are repeated. The likely cost is the round trip after each of up to 2,400 short parts. Larger parts for a batch that has a per-worker object are the next thing to try, on a quiet machine.
+So few builds are repeated. The likely cost on busy cores is the round trip after each of up to 2,400 short parts.
 
 ## In the simulator
 

@@ -55,11 +55,27 @@ The head's charges for a message and a handshake come from the table above. The 
 
 A simulated second at the full rate takes nearly three minutes, so the faults had less load. On 1,000 nodes a takeover was run at the full rate, and the rate held.
 
+## Losing a site
+
+Losing a site under load opened connections as nodes times jobs, and on 10,000 nodes the simulator ran out of its 32 GB. Counting the first message on each link showed why.
+On 900 nodes, 10,747 of 14,744 links were opened by sweeps, in which a submitter asks every node about a dead one's children. Most of the rest were pings, about 45 for each driver at any size.
+
+| Option | Outcome |
+|---|---|
+| Sweep only once every dead node is known to have stopped | Not built. It spares a silent site, but not one whose machines shut down. |
+| The head sweeps once for all jobs | Not built. Attempts would then depend on a head, and each job's list of attempts would still reach every node. |
+| **Sweep no fleet of over 256 runners** | Chosen. The sweep only shortens a wait, so the lease takes its place. A job also asks only those rejoined nodes that had its attempts. |
+| **There, cover children only once a runner has had some** | Chosen too. Otherwise every long task that writes would wait 25 s for a killed node. A first child waits for one more lease. |
+
+With 2% of the load, the links for each node in the 10 s after the loss fell from 16.4 to 4.5 on 900 nodes. On 10,000 nodes there are 4.4, the rate holds, and no verdict is false.
+The slowest 1% of tasks wait 6 s. All of that is simulated. The cost is that a task which writes, and whose killed node had parents, waits 25 s in such a fleet and not 0.5 s.
+
+To test the large fleet's path under random faults, we lowered the limit to 2 runners and ran 12,500 seeds, 6,000 of them with `--writers`. No attempts overlapped. Two seeds that fail without
+the change failed, and seed 8744 had a task wait 24 s beside an idle node while the head was down.
+
 ## What is missed
 
-**Losing a site under load opens connections as nodes times jobs.** With 2% of the load, each node had 8 links on 300 nodes and 16 on 900, against 0.1 before the loss. The slowest 1% of tasks waited 5 s.
-On 10,000 nodes the simulator ran out of its 32 GB in that phase. The likely cause is the sweep, in which a submitter asks every node about a dead one's children unless its last 64 attempts there had none.
-We did not confirm that. On 1,000 nodes at the full rate, the rate fell by 9% over those 10 s, with no false verdict. That run then ended on a killed worker, which the simulated fleet did not yet allow for.
+Each node still holds the whole roster, so the fleet's memory for it grows as nodes times nodes, though no one process's does. The faults on 10,000 nodes were simulated with 2% of the load at most.
 
 ## Tests
 
