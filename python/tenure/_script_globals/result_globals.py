@@ -153,7 +153,6 @@ class _Variable:
         self._is_late = classes.running is not None and classes.running.has_started
         self._fingerprint: object = None
         self._last: object = None
-        self._read_count = 0
 
     def settle(self, tasks_code: set[CodeType]) -> Callable[[], None] | None:
         """Returns what to call before each read."""
@@ -179,9 +178,8 @@ class _Variable:
             self._last = self._result[self.name] = self.task.namespace.get(self.name, self._last)
 
     def _check(self) -> None:
-        """A large variable is looked at only as the number of reads doubles."""
-        self._read_count, watch = self._read_count + 1, self._baseline.watch
-        if (watch.is_quick or self._read_count.bit_count() == 1) and watch.has_changed():
+        """Every read is checked, since a task may change the variable and undo that between two reads."""
+        if self._baseline.watch.has_changed():
             if (now := self.task.baseline_of(self.name)).fingerprint not in (
                 self._baseline.fingerprint,
                 self._fingerprint,
