@@ -142,6 +142,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [fuzzing](fuzzing.md) | Every decoder. |
 | [audit](audit.md) | An independent attack on each promise, and verdicts on each test that was changed. |
 | [checks](checks.md) | Every run of the independent check against the list of promises, the failed ones too. |
+| [release-promises](release-promises.md) | The same check for 0.2, with batches, checkpoints, priorities, kept results and actors in its load. |
 | [environments](environments.md) | How a job gets its own packages: what travels, who builds, and what that costs. |
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |

@@ -1,7 +1,7 @@
 # Runs of the independent check
 
 Runs 2 to 12 were made by somebody who wrote none of the fixes. No run was repeated on the same code, and no judgement was loosened. `check.py` is judged against
-[check/PROMISES.md](../check/PROMISES.md), which also has the runs at d808c23. Most had 9 cores of a machine of 32 that was shared with builds and
+[check/PROMISES.md](../check/PROMISES.md). [The first runs](#results-at-d808c23) are at the end. Most had 9 cores of a machine of 32 that was shared with builds and
 other tests, and a build without link-time optimisation. The load is the whole machine's.
 
 ## `check/check.py`
@@ -730,3 +730,65 @@ Only the eight failing seeds were run before. Those above 9640000 need `--doubts
 | 9649359 | `ErrorsHaveCause` | Four nodes crash under one task, as in [L8](bugs/L8-innocent-tasks.md). |
 | 9610166 | `NoNeedlessRebuild` | A node rebuilds for a killed worker's table as a driver returns from a pause and a verdict, much as in 9415076. Not traced further. |
 | 9641843, 9646936, 9648464 | `NoStarvation` | Waits of 5 to 13 s. Not traced. |
+
+## Where promises conflict
+
+- **B1 and U1 against B4.** A reader cannot tell a silent owner from a dead one, so after 10 s one of them must give. C4 and C30 choose B4. The check
+  allows `OwnerLostError` from a live owner only if a fault kept it from that reader for 4 s or more, and counts those cases. Then either the owner is a worker
+  and is made dead, or the same process must read the same handle right after the fault has healed. An error with no such read breaks C4 and C30.
+- **B4 against D1.** A driver that is cut off cannot know whether its worker died, nor a worker whether its silent driver did. C30 meets both promises: the read
+  fails in time, but provisionally, so no handle and no finished work is lost. The price is that a blocked `get` does not ride out the cut, and that an
+  attempt which was shown the error runs again.
+- **B4 against C5.** A read of a pending task may fail provisionally while the owner of a value that it needs is silent. The task stays pending until a head
+  decides, which for a driver takes over 15 s. But a driver that hears no node at all gets no such error on its own handles.
+- **B3 against D2 and B2.** A silent driver may be dead (free in 30 s) or alive (keep). Moving its results to disk meets all three, so the check counts only shared memory.
+- **U1 against B4 and C4.** A handle that a task made dies with that task's node, and with a job's workers after 19 s of its driver's silence. That
+  costs an answer, but the owner really is dead, so the check allows it.
+- **U1 and C8 against C9.** Four nodes that die under an innocent task look like a guilty task. The check holds the system to U1.
+- **U1 and B1 against D14 and D19**, which fail reads once the only suitable node has been away for 15 s or 5 minutes. The check holds it to U1.
+- **U2 against operating.md**, which says that a head with an empty folder may give an incomplete status for 3 s. The check holds it to U2.
+- **U3 against guarantees.md**, by which a damaged disk loses a `put` whose second copy is still on its way, or has found no room.
+- **C8 against D6.** The contract lets four crashes on one sick node fail a task, and the documents do not. The check judges each apart.
+
+## Results at d808c23
+
+`check.py --seed 21 22`: all twelve themes, once on each seed. That was 24 runs, 695,000 runs of tasks, 549,000 reads and 481 faults.
+**No value was wrong. Twelve promises were broken.** Seven runs were clean: `nodes`, `head` and `drains` on both seeds, and `flapping-22`.
+
+| Broken | What happened | Runs | Known |
+|---|---|---|---|
+| B1, U1, U3, C11 | A name that was loaded while its driver was silent reads as `OwnerLostError` for ever, though the driver is back. | `stalls` 21 22, `absences` 21, `partitions` 21 22, `everything` 21 | Yes |
+| B1, U1, U3, C11 | The same when the owner was back before the load, and only the reader was behind. | earlier: `absences` 1 | **New**: `tests/membership/test_absent_members.py` |
+| B1, U1, U3, C11 | One `OwnerLostError` from a driver that had been silent for 1 s, just after a cut of the head. | `flapping` 21 | **New**, and not cut down |
+| B1, U1, U3, C4, D1 | With no head to give a verdict, a driver gets `OwnerLostError` for its own live worker, which is never made dead. | `sick` 21 22, `partitions` 21 22, `everything` 21 22, `flapping` 21 | Yes |
+| B1, U1, C9 | An innocent task gets `NodeCrashedError` after four nodes die under it. | `singles` 21 22 | Yes |
+| B4 | A driver that is cut off learns of its worker's death after 13 to 19 s. | `owners` 21 22, `absences` 21 22 | Yes |
+| B4 | A worker's read of its dead driver's handle is never answered. The worker is killed after 19 to 27 s. | `owners` 21 22, `everything` 22 | Yes |
+| B4, C7 | After most members die, a dead driver's workers live on for 56 to 69 s. In earlier runs their reads, and a `pickle.loads`, hung as long. | `majority` 21 22 | Yes |
+| B10, D1 | A muted driver computes finished tasks again, 72 after one mute of 5 s, and costly chains from their first step. | `stalls` 21 22 | Yes, as "a few" |
+| B10, D1 | So does one that is cut off for 2 s while any other member is silent. | earlier: `stalls` 4 | **New**: `tests/membership/test_absent_members.py` |
+| D4 | In a partition, a task waited 7.3 s beside an idle node. | `partitions` 22 | Yes |
+| D6 | Tasks spend every try on a sick node, while the head is cut off and the healthy nodes stall. | `sick` 21 22 | Yes |
+| D2 | Finished results are computed again after a mute of just over 15 s. | earlier: `stalls` 1 2 | Yes |
+| C28 | `status` shows a member's figures from before a cut, long after it. | earlier: `stalls` 1 | **New**: `tests/membership/test_absent_members.py` |
+
+The judge was corrected after these runs (C30). That reclassifies the fourth row, "With no head to give a verdict": such an error is provisional, and right if a later read is.
+Those runs made no later read, so they prove neither. On seed 31, which makes it, every such error in `sick` and `partitions` was followed by a right read.
+
+**Held on seeds 21 and 22:** B2, B3, B5, B7, B8, B9, U2, C1, C2, C5, C6, C8, C12 to C18, C28, D2, D3, D5, D8, D9, D10. So 14 are broken in all,
+counting D2 and C28 from the earlier runs. B8 rests on two cases, and C12 on twenty. B3 was judged only where `status` could see the store, so not
+while there was no head. The 46 promises that the judge does not name were **not checked on their own**.
+
+"Earlier" are 62 runs made while the check was being written, judged again by the final judge. They broke no other promise. The judge was wrong five times in
+them, and each correction allows more than before:
+
+| Run | What the judge wrongly reported |
+|---|---|
+| `majority` 1, 2 | B3, from the last figures of members that had died but had no verdict yet. |
+| `stalls` 1 | B3, from one stale sample. An excess must now last three samples, and a shorter one breaks C28. |
+| `nodes` 3 | B5, for a task whose input had timed out, because a paused attempt at that input returned later. |
+| `absences` 4 | D2, for a rebuild after the only borrower had been declared dead, which B3 requires. |
+| three trial runs | C6, for a worker whose node had been declared dead just before it made the handle. |
+
+**With the corrected judge,** `check.py --seed 4107` (all twelve themes, once) broke 13 of the 39: B1, B4, B10, U1, U3, C2, C4, C5, C9, C11, C16, C30 and D1.
+Six themes were clean. That is the run to compare with.
