@@ -3,6 +3,8 @@
 //! A variable's digest depends only on what it leads to, and the sharing between two modules only on those
 //! two. So a worker that loads some of its caller's modules gets the caller's numbers for them.
 
+use std::sync::OnceLock;
+
 use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,6 +25,9 @@ struct Node {
 #[derive(Default)]
 pub struct Shape {
     nodes: Vec<Node>,
+    /// Each edge as its child and its parent, sorted. Every pickle of a function needs them, so they are kept until
+    /// a node changes.
+    upward_edges: OnceLock<Vec<(NodeId, NodeId)>>,
 }
 
 /// What `Graph::survey` finds for one variable.
@@ -43,6 +48,20 @@ impl Shape {
             self.nodes.resize(last + 1, Node::default());
         }
         self.nodes[node] = Node { label, children };
+        self.upward_edges.take();
+    }
+
+    fn parents_of(&self, child: NodeId) -> impl Iterator<Item = NodeId> {
+        let edges = self.upward_edges.get_or_init(|| {
+            let mut edges = Vec::with_capacity(self.nodes.iter().map(|it| it.children.len()).sum());
+            for (parent, node) in self.nodes.iter().enumerate() {
+                edges.extend(node.children.iter().map(|&(_, child)| (child, parent)));
+            }
+            edges.sort_unstable();
+            edges
+        });
+        let first = edges.partition_point(|it| it.0 < child);
+        edges[first..].iter().take_while(move |it| it.0 == child).map(|it| it.1)
     }
 
     /// All that the roots lead to, without entering a barrier.
@@ -71,15 +90,11 @@ impl Shape {
         if roots.is_empty() || targets.is_empty() {
             return vec![None; roots.len()];
         }
-        let mut parents = vec![Vec::new(); self.nodes.len()];
-        for (parent, node) in self.nodes.iter().enumerate() {
-            node.children.iter().for_each(|&(_, child)| parents[child].push(parent));
-        }
         let mut nearest = vec![None; self.nodes.len()];
         targets.iter().for_each(|&target| nearest[target] = Some(target));
         let mut queue = std::collections::VecDeque::from(targets);
         while let Some(node) = queue.pop_front() {
-            for &parent in &parents[node] {
+            for parent in self.parents_of(node) {
                 if nearest[parent].is_none() {
                     nearest[parent] = nearest[node];
                     queue.push_back(parent);
