@@ -18,6 +18,7 @@ mod inbound_lag;
 mod inherited;
 mod laggards;
 mod leases;
+mod lines;
 mod locality;
 mod memory;
 mod mirrors;
