@@ -164,7 +164,9 @@ impl Session {
         let limit = if is_driver { DISK_OUTAGE_LIMIT } else { WORKER_DISK_OUTAGE_LIMIT };
         let mut tries = 1;
         loop {
-            match py.detach(|| writing::write(&self.arena, (layout, digesting), extent, room, limit)) {
+            match py
+                .detach(|| writing::write(&self.arena, (layout, digesting), extent, room, limit, is_driver))
+            {
                 Ok(written) => return Ok(written),
                 Err(_) if room.is_some() && DISK_REST * tries < limit => tries += 1,
                 Err(error) => {

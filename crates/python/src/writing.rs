@@ -22,15 +22,17 @@ pub fn write<Room: Send + 'static>(
     extent: Extent,
     room: &mut Option<Room>,
     patience: Duration,
+    is_driver: bool,
 ) -> io::Result<(Checksum, Option<Digest>)> {
     let (keep, kept) = mpsc::channel();
     // A process that can start no thread must still write.
     let Some(mut sink) =
         extent.is_on_disk().then(|| DiskSink::start(arena, extent, kept, patience)).flatten()
     else {
-        let mut sink = StoreSink(arena.fill(extent));
-        return arena
-            .write_through(extent, || layout.write(digesting, &mut sink).map(|it| (sink.0.finish(), it)));
+        let mut sink = StoreSink { filler: arena.fill(extent), is_driver };
+        return arena.write_through(extent, || {
+            layout.write(digesting, &mut sink).map(|it| (sink.filler.finish(), it))
+        });
     };
     let written = layout.write(digesting, &mut sink).and_then(|meaning| Ok((sink.finish()?, meaning)));
     if sink.is_abandoned {
@@ -42,13 +44,21 @@ pub fn write<Room: Send + 'static>(
     written
 }
 
-struct StoreSink(Filler);
+struct StoreSink {
+    filler: Filler,
+    /// A whole job waits for its driver. A worker has one CPU, and the others are for other tasks.
+    is_driver: bool,
+}
 
 impl Sink for StoreSink {
     type Error = io::Error;
 
     fn append(&mut self, bytes: &[u8], inspect: impl FnMut(&[u8])) -> io::Result<()> {
-        self.0.append_and_inspect(bytes, inspect)
+        if self.is_driver {
+            self.filler.append_in_parallel(bytes, inspect)
+        } else {
+            self.filler.append_and_inspect(bytes, inspect)
+        }
     }
 }
 

@@ -123,3 +123,20 @@ fn a_filler_cannot_run_into_its_neighbour() {
     let (arena, _, _dir) = store();
     let _ = arena.fill(Extent { offset: 0, len: 64 }).append(&[0; 65]);
 }
+
+#[test]
+fn a_parallel_copy_stores_and_shows_every_byte_in_order_and_touches_no_other() {
+    let block = BLOCK_BYTES as usize;
+    let words: Vec<u8> = (0..13 * BLOCK_BYTES / 8).flat_map(|index| (!index).to_le_bytes()).collect();
+    for (offset, len) in [(4160, 12 * block + 3), (block - 64, 11 * block + 128), (block, 1000)] {
+        let (arena, _, _dir) = store();
+        let (extent, value) = (Extent { offset: offset as u64, len: len as u64 }, &words[..len]);
+        let (mut filler, mut shown) = (arena.fill(extent), Vec::new());
+        for piece in [&value[..64], &value[64..len - 64], &value[len - 64..]] {
+            filler.append_in_parallel(piece, |it| shown.extend_from_slice(it)).unwrap();
+        }
+        assert_eq!((filler.remaining(), filler.finish()), (0, checksum(value)));
+        let with_neighbours = arena.view(Extent { offset: extent.offset - 1, len: extent.len + 2 });
+        assert!(shown == value && with_neighbours == [&[0], value, &[0]].concat());
+    }
+}
