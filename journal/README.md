@@ -49,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | Structure | |
 |---|---|
 | [core-layers](core-layers.md) | The core's layers, and one rule for running a task again. |
+| [python-layers](python-layers.md) | The Python packages as layers, and the cycle that is left in the core. |
 | [ci](ci.md) | One queue for all tests, with the other stages beside it. |
 | [test-layout](test-layout.md) | Tests in folders by subject, each file with its own open cases. |
 | [changes-to-c2763174](changes-to-c2763174.md) | The old changelog, with every changed default. |

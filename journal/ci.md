@@ -68,3 +68,23 @@ No test was removed or replaced.
 | `make quick` (subject `store`) with no earlier quick build | 3:35 |
 | The 34 scenarios, 8 at once | 1:51 |
 | The chaos run | 1:08 |
+
+## At 0.2.0: 26 minutes, so the goal is missed
+
+The suite now has 11,900 cases, of which 4,000 are repeats on three later Pythons. One whole run on 32 quiet cores:
+
+| On the critical path | Time |
+|---|---|
+| The wheel, beside the Rust stages | 5:11 |
+| The queue | 19:11 |
+| The scenarios and the `alone` cases | 1:32 |
+
+- **The wheel.** A release has one code unit, so each crate is compiled on one core. CI now asks for 16 units, and for no debug
+  information, which was stripped anyway. [Earlier](task-cost.md), that number of units built in 58 s against 96. The gain in CI was
+  not measured by itself. The price is that CI's module is up to a tenth slower than a release's on empty tasks, and that
+  more of the Rust stages run beside the queue, under `nice`.
+- **The record of durations** lacked 365 functions, which were added. No case is long enough to leave a tail: the longest takes
+  under 6 minutes and starts first.
+- **The queue has no hot spot.** In a run on a busy machine, the largest file took 3.5% of the main stage's time, and the median case 3.4 s.
+- **Not tried: more cases at once than cores.** The whole run used 387 CPU minutes, which is 15 of the 32 cores, so 20 minutes is probably
+  within reach. But many cases measure time limits, and there was no time for the several whole runs that would show it to be safe.
