@@ -24,7 +24,7 @@ PAGES = [
     "docs/observing.md",
     "docs/overnight.md",
 ]
-LINKED = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("changes/*.md")]
+LINKED = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")]
 
 
 def examples():
