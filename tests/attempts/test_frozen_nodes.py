@@ -2,11 +2,14 @@
 
 import ctypes
 import os
+import re
 import signal
 import subprocess
 import time
 from contextlib import suppress
+from pathlib import Path
 
+import psutil
 import pytest
 from cluster import wait_until
 
@@ -54,7 +57,6 @@ def test_worker_that_thaws_before_its_fork_server_spoils_no_file(cluster, tmp_pa
     assert file.read_text() == winner
 
 
-@pytest.mark.xfail(strict=True, reason="a subprocess is killed only once the fork server has exited")
 def test_subprocess_that_thaws_first_spoils_no_file(cluster, tmp_path, only_own_module_checked):
     starts, file = tmp_path / "starts", tmp_path / "file"
     script = "echo $0 $1 $2 >> starts; until [ $(wc -l < starts) = 2 ]; do sleep 0.02; done; printf $0 > file"
@@ -85,6 +87,63 @@ def test_subprocess_that_thaws_first_spoils_no_file(cluster, tmp_path, only_own_
             ptrace(DETACH, it)
         nodes[name].resume()
     assert file.read_text() == winner
+
+
+@pytest.fixture
+def freezer():
+    """A new control group below this process's own, in the freezer of cgroup v1."""
+    own = re.search(r":freezer:/(.*)", Path("/proc/self/cgroup").read_text())
+    if own is None or not os.access(parent := Path("/sys/fs/cgroup/freezer", own[1]), os.W_OK):
+        pytest.skip("needs the freezer of cgroup v1")
+    group = parent / f"tenure-test-{os.getpid()}"
+    group.mkdir()
+    yield group
+    (group / "freezer.state").write_text("THAWED")
+
+    def remove():
+        for pid in (group / "cgroup.procs").read_text().split():
+            with suppress(ProcessLookupError):
+                (parent / "cgroup.procs").write_text(pid)
+        with suppress(OSError):
+            group.rmdir()
+        return not group.exists()
+
+    wait_until(remove, 30, "the control group to empty")
+
+
+def test_subprocesses_of_a_frozen_node_run_no_more(cluster, freezer, tmp_path, only_own_module_checked):
+    starts, file, shells = tmp_path / "starts", tmp_path / "file", 16
+    gate = tmp_path / "gate"
+    os.mkfifo(gate)
+
+    @tenure.remote(resources={"shell": 1})
+    def write():
+        if starts.exists():
+            return file.write_text("second")
+        script = "exec 3<> gate; echo $0 >> starts; read line <&3; printf first > file"
+        command = ["sh", "-c", script, str(psutil.Process(os.getppid()).ppid())]
+        return [it.wait() for it in [subprocess.Popen(command, cwd=tmp_path) for _ in range(shells)]]
+
+    cluster.add_nodes(2, resources={"shell": 1})
+    cluster.start()
+    result = write.remote()
+    wait_until(lambda: starts.exists() and starts.read_text().count("\n") == shells, 60, "the shells")
+    node = psutil.Process(int(starts.read_text().split()[0]))
+    frozen = [node, *node.children(recursive=True)]
+    waiting = [it for it in frozen if it.name() == "sh"]
+    for process in reversed(frozen):
+        (freezer / "cgroup.procs").write_text(str(process.pid))
+    (freezer / "freezer.state").write_text("FROZEN")
+    tenure.get(result, timeout=90)
+    with open(gate, "r+b", buffering=0) as lines:
+        lines.write(b"\n" * shells)
+    (freezer / "freezer.state").write_text("THAWED")
+
+    def have_exited():
+        return {str(it.pid) for it in waiting}.isdisjoint((freezer / "cgroup.procs").read_text().split())
+
+    wait_until(have_exited, 60, "the shells to exit")
+    assert (len(waiting), file.read_text()) == (shells, "second")
 
 
 @pytest.mark.xfail(strict=True, reason="a confined attempt's exception does not count")

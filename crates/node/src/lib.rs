@@ -45,3 +45,4 @@ pub use options::{NodeOptions, default_store_bytes};
 pub use running::{RunningNode, start};
 pub use spin::SpinPolicy;
 pub use stderr::QueuedStderr;
+pub use suspension::since_boot;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use super::Node;
 use crate::context::Context;
 use crate::owner::Departure;
-use crate::timing::{DRIVER_GRACE_PERIOD, LEASE, VERDICT_AFTER};
+use crate::timing::{DRIVER_GRACE_PERIOD, LEASE_WITH_SLACK, VERDICT_AFTER};
 use crate::{
     ActorId, ActorMessage, ActorName, ActorReply, JobId, Killing, Member, Message, NameHolder, NameMessage,
     NamedActor, NodeId, Reply, Time, Vitality, Wanter,
@@ -70,12 +70,13 @@ impl Names {
     pub fn on_verdict(&mut self, dead: &Member, now: Time) {
         let node = dead.peer.incarnation.node;
         for entry in self.register.values_mut().filter(|it| it.holder.actor.owner.node == node) {
-            entry.free_at.get_or_insert(now + LEASE);
+            entry.free_at.get_or_insert(now + LEASE_WITH_SLACK);
         }
         if Departure::of(dead) != Departure::Final {
             let has_had_grace = dead.profile.as_ref().is_some_and(|it| it.is_only_driver());
             let silent_for = if has_had_grace { DRIVER_GRACE_PERIOD } else { VERDICT_AFTER };
-            self.unsettled_until = self.unsettled_until.max(now + LEASE.saturating_sub(silent_for));
+            self.unsettled_until =
+                self.unsettled_until.max(now + LEASE_WITH_SLACK.saturating_sub(silent_for));
         }
         self.polls.values_mut().filter(|poll| poll.awaited.contains(&node)).for_each(|poll| poll.ends = now);
     }
@@ -195,7 +196,7 @@ impl Names {
     fn close(&mut self, Poll { asker, name, claim, .. }: Poll, mut holder: NameHolder, cx: &mut Context) {
         match claim {
             Some(claim) if holder == NameHolder::Nobody => {
-                let free_at = cx.roster.is_dead(claim.actor.owner.node).then(|| cx.now + LEASE);
+                let free_at = cx.roster.is_dead(claim.actor.owner.node).then(|| cx.now + LEASE_WITH_SLACK);
                 self.register.insert(name, Entry { holder: claim.clone(), free_at });
                 holder = NameHolder::Actor(claim);
             }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
-use crate::timing::LEASE;
+use crate::timing::LEASE_WITH_SLACK;
 use crate::work::STEPS_PER_POLL;
 use crate::{Ancestors, AttemptId, AttemptName, Message, NodeId, OrphanMessage, Time};
 
@@ -37,7 +37,7 @@ impl Guardian {
             return cx.send(runner, Message::Orphan(OrphanMessage::GiveUp(orphan)));
         }
         let is_alone = !ancestors.names().iter().any(|&it| self.has_orphans_of_another_attempt(it));
-        let end = cx.now + LEASE;
+        let end = cx.now + LEASE_WITH_SLACK;
         let lease = self.leases.entry(orphan).or_insert(Lease { runner, ancestors, end });
         lease.end = end;
         for &ancestor in lease.ancestors.names() {

@@ -18,7 +18,7 @@ use super::guardian::send_if_alive;
 use super::sweeps::Loss;
 use crate::context::Context;
 use crate::leases::Leases;
-use crate::timing::{ASK_GUARDIAN_EVERY, HICCUP, LEASE, PING_AFTER, SUSPECT_AFTER};
+use crate::timing::{ASK_GUARDIAN_EVERY, HICCUP, LEASE_WITH_SLACK, PING_AFTER, SUSPECT_AFTER};
 use crate::{
     AttemptId, AttemptName, ChildOrder, Map, Member, Message, NodeId, OrphanMessage, Outcome, OwnerId,
     TaskId, Terms, Time,
@@ -147,7 +147,7 @@ impl Placement {
     // Leases
 
     pub fn grant_lease(&mut self, runner: NodeId, covers_children: bool, leases: &Leases, cx: &mut Context) {
-        let grant = Grant { at: cx.now, ends: cx.now + LEASE, covers_children, refused: None };
+        let grant = Grant { at: cx.now, ends: cx.now + LEASE_WITH_SLACK, covers_children, refused: None };
         self.rivals.grants.insert(runner, grant);
         let mut lags_ms = Vec::new();
         if leases.may_children_lag(cx.now) {

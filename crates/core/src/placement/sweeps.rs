@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::membership::may_run_tasks;
-use crate::timing::LEASE;
+use crate::timing::LEASE_WITH_SLACK;
 use crate::{AttemptId, Incarnation, Member, Message, NodeId, Time, Verdict};
 
 /// What is known of an attempt whose runner has had its verdict.
@@ -98,7 +98,7 @@ impl Sweeps {
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context) {
-        self.dead.retain(|_, death| cx.now - death.at < LEASE);
+        self.dead.retain(|_, death| cx.now - death.at < LEASE_WITH_SLACK);
         let needs_all = cx.now < self.asks_all_until || !self.given_up.is_empty();
         self.has_skipped_sweep &= needs_all;
         if !std::mem::take(&mut self.is_due) || !(needs_all || cx.now < self.asks_successors_until) {

@@ -18,8 +18,8 @@ const UNTIL_SUSPICION_MS: &[u64] = &[1_200];
 /// A submitter waits this out in case the head calls the node gone, and then starts confined attempts.
 const AFTER_SUSPICION_MS: &[u64] = &[800];
 
-/// The steps of the second period, which ends 26 s into the outage. One falls between the node's kill and the kernel's.
-const UNTIL_LEASES_END_MS: &[u64] = &[10_000, 10_000, 1_300, 1_200, 400, 200, 900];
+/// The steps of the second period, which ends 26.8 s into the outage. One falls between the node's kill and the kernel's.
+const UNTIL_LEASES_END_MS: &[u64] = &[10_000, 10_000, 850, 1_200, 400, 1_450, 900];
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 pub struct Outage {

@@ -32,6 +32,13 @@ const WORKER_OOM_SCORE: &str = "1000";
 /// How often it asks the kernel which workers are stopped. A pidfd tells only of a death.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 
+/// After a group's timer could not be set, no new one is tried for this long, since each try may wait for a firewall.
+const RETRY_TIMERS_AFTER: Duration = Duration::from_secs(10);
+
+/// The timers of workers and of their groups are later than the fork server's by this much. So on a machine that is running,
+/// a worker's death never looks like a crash.
+pub const WORKERS_TIMER_LAG: Duration = Duration::from_millis(100);
+
 /// The exit code of a worker that has ended in order, and whose process group should go on.
 pub const LEAVES_COMMANDS: i32 = 117;
 
@@ -49,18 +56,26 @@ pub struct WorkerKit {
 /// When these are closed, as they are when their process dies, the kernel kills a worker's process group.
 pub type Lifeline = [OwnedFd; 2];
 
+/// Has the kernel kill a worker's process group at a set time, even if the fork server is frozen and cannot exit.
+pub trait GroupTimer {
+    fn new(group: Pid) -> Self;
+    fn is_set(&self) -> bool;
+    /// `None` stops the timer. Dropping it must not, since each new worker drops a copy.
+    fn set(&mut self, since_boot: Option<Duration>) -> io::Result<()>;
+}
+
 /// Serves the node that started this process, whose socket is the standard input.
 ///
 /// `fork` forks this process, and returns the child's pid in the parent and 0 in the child. This then
 /// returns a kit in each child, and `None` in the fork server once the node has gone. Call it on the main
 /// thread, because workers die with the thread that forked them. `tie` makes a worker's lifeline, and `set_timer`
 /// carries out [`Instruction::SetTimer`].
-pub fn serve_forks(
+pub fn serve_forks<T: GroupTimer>(
     mut fork: impl FnMut() -> io::Result<u32>,
     tie: fn(Pid) -> io::Result<Lifeline>,
     set_timer: impl Fn(Option<Duration>) -> io::Result<()>,
 ) -> io::Result<Option<WorkerKit>> {
-    let Some(mut server) = ForkServer::attach()? else { return Ok(None) };
+    let Some(mut server) = ForkServer::<T>::attach()? else { return Ok(None) };
     loop {
         let served = match server.wait()? {
             Wakeup::NodeDied => break,
@@ -72,7 +87,7 @@ pub fn serve_forks(
             Wakeup::Asked => match packets::receive(&server.socket) {
                 Err(_) => break,
                 Ok((Instruction::SetTimer(since_boot), _)) => {
-                    set_timer(since_boot).and_then(|()| packets::send(&server.socket, &Report::TimerSet, &[]))
+                    set_timer(since_boot).and_then(|()| server.set_group_timers(since_boot))
                 }
                 Ok((Instruction::Fork(process), attached)) => match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
@@ -95,15 +110,16 @@ pub fn serve_forks(
     Ok(None)
 }
 
-struct ForkServer {
+struct ForkServer<T> {
     socket: OwnedFd,
     /// The socket alone would not tell of the node's death, since a child that is being forked has it too.
     node: OwnedFd,
-    children: Vec<Child>,
+    children: Vec<Child<T>>,
+    deadline: GroupDeadline,
     next_check: Instant,
 }
 
-struct Child {
+struct Child<T> {
     process: ProcessId,
     pid: Pid,
     pidfd: OwnedFd,
@@ -111,6 +127,30 @@ struct Child {
     stopped_for: Option<Duration>,
     /// A sandbox may refuse it.
     lifeline: Option<Lifeline>,
+    timer: T,
+}
+
+/// When every worker's process group is to be killed.
+#[derive(Default)]
+struct GroupDeadline {
+    since_boot: Option<Duration>,
+    last_failure: Option<Instant>,
+}
+
+impl GroupDeadline {
+    /// A sandbox may refuse the timer. The other timers then still end an attempt, unless the node is frozen.
+    fn apply(&mut self, timer: &mut impl GroupTimer) {
+        let may_try = self.last_failure.is_none_or(|time| time.elapsed() >= RETRY_TIMERS_AFTER);
+        if (may_try || timer.is_set())
+            && let Err(error) = timer.set(self.since_boot)
+            && self.last_failure.replace(Instant::now()).is_none()
+        {
+            eprintln!(
+                "tenure: cannot set a timer on a loopback connection: {error}. \
+                 Drain this node before freezing it, or its tasks' subprocesses may outlive their leases."
+            );
+        }
+    }
 }
 
 enum Wakeup {
@@ -120,7 +160,7 @@ enum Wakeup {
     CheckDue,
 }
 
-impl ForkServer {
+impl<T: GroupTimer> ForkServer<T> {
     /// `None` if the node has died already.
     fn attach() -> io::Result<Option<Self>> {
         reserve_standard_streams();
@@ -131,7 +171,13 @@ impl ForkServer {
         let _ = give_way_as_a_session();
         match pidfd_open(socket_peercred(&socket)?.pid, PidfdFlags::empty()) {
             Err(Errno::SRCH) => Ok(None),
-            node => Ok(Some(Self { socket, node: node?, children: Vec::new(), next_check: Instant::now() })),
+            node => Ok(Some(Self {
+                socket,
+                node: node?,
+                children: Vec::new(),
+                deadline: GroupDeadline::default(),
+                next_check: Instant::now(),
+            })),
         }
     }
 
@@ -150,7 +196,15 @@ impl ForkServer {
         })
     }
 
+    fn set_group_timers(&mut self, since_boot: Option<Duration>) -> io::Result<()> {
+        self.deadline.since_boot = since_boot.map(|time| time + WORKERS_TIMER_LAG);
+        self.children.iter_mut().for_each(|child| self.deadline.apply(&mut child.timer));
+        packets::send(&self.socket, &Report::TimerSet, &[])
+    }
+
     fn adopt(&mut self, process: ProcessId, forked: Forked, lifeline: Option<Lifeline>) -> io::Result<()> {
+        let mut timer = T::new(forked.pid);
+        self.deadline.apply(&mut timer);
         let report = Report::Forked { process, pid: forked.pid.as_raw_pid().cast_unsigned() };
         let attached = [
             forked.channel.as_fd(),
@@ -165,6 +219,7 @@ impl ForkServer {
             pidfd: forked.pidfd,
             stopped_for: None,
             lifeline,
+            timer,
         });
         sent
     }
@@ -184,7 +239,8 @@ impl ForkServer {
         Ok(())
     }
 
-    fn report_death(&self, Child { process, pid, lifeline, .. }: Child) -> io::Result<()> {
+    fn report_death(&self, Child { process, pid, lifeline, mut timer, .. }: Child<T>) -> io::Result<()> {
+        timer.set(None)?;
         let status = waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
         match lifeline {
             Some([one, other]) if status.is_some_and(|it| it.exit_status() == Some(LEAVES_COMMANDS)) => {

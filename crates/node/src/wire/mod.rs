@@ -15,7 +15,7 @@ pub mod packets;
 mod pass;
 
 pub(crate) use fork_server::WORKER_NICENESS;
-pub use fork_server::{LEAVES_COMMANDS, Lifeline, WorkerKit, serve_forks};
+pub use fork_server::{GroupTimer, LEAVES_COMMANDS, Lifeline, WORKERS_TIMER_LAG, WorkerKit, serve_forks};
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub(crate) use frames::{READ_BYTES, take_frame};
 pub use pass::Pass;

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use crate::wire::WORKERS_TIMER_LAG;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Expiry {
     SinceBoot(Duration),
@@ -17,9 +19,8 @@ impl Expiry {
         Some(time)
     }
 
-    /// A worker's own timer is a little later, so that on a machine that is running its death never looks like a crash.
     pub fn for_workers(self) -> Option<Duration> {
-        Some(self.since_boot()? + Duration::from_millis(100))
+        Some(self.since_boot()? + WORKERS_TIMER_LAG)
     }
 }
 

@@ -18,6 +18,7 @@ use tenure_core::{Job, OwnerId, Reply, Request, WorkerEnvironment};
 use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, Deadline, ForkGuard, Ring, Turnstile};
 
+use super::group_timer::GroupTimer;
 use super::kill_timer::{self, KillTimer};
 use super::{Worker, lifeline, process};
 use crate::channel::Channel;
@@ -35,7 +36,9 @@ pub fn die_with_node() -> io::Result<()> {
 pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let fork = || fork.call0().and_then(|pid| pid.extract()).map_err(io::Error::other);
     let timer = KillTimer::new()?;
-    let Some(kit) = wire::serve_forks(fork, lifeline::tie, |at| timer.set(at))? else { return Ok(None) };
+    let Some(kit) = wire::serve_forks::<GroupTimer>(fork, lifeline::tie, |at| timer.set(at))? else {
+        return Ok(None);
+    };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
     Ok(Some(Newborn::new(kit, welcome)))

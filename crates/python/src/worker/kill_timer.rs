@@ -50,6 +50,6 @@ impl KillTimer {
     }
 }
 
-fn check(status: libc::c_int) -> io::Result<()> {
+pub fn check(status: libc::c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use libc::c_int;
 use rustix::process::Pid;
@@ -17,16 +17,21 @@ const F_SETSIG: c_int = 10;
 /// Both ends are set, since either may be the first to close. The worker need not have made its group yet.
 pub fn tie(worker: Pid) -> io::Result<Lifeline> {
     let (reader, writer) = io::pipe()?;
-    let ends = [reader.into(), writer.into()];
+    let ends: Lifeline = [reader.into(), writer.into()];
     for end in &ends {
-        set(end, libc::F_SETOWN, -worker.as_raw_pid())?;
-        set(end, F_SETSIG, libc::SIGKILL)?;
-        set(end, libc::F_SETFL, libc::O_ASYNC)?;
+        kill_group_on_event(end.as_fd(), worker)?;
     }
     Ok(ends)
 }
 
-fn set(end: &OwnedFd, command: c_int, value: c_int) -> io::Result<()> {
+/// Has the kernel send the group `SIGKILL` when the pipe or socket has input, is closed at its other end, or fails.
+pub fn kill_group_on_event(end: BorrowedFd, group: Pid) -> io::Result<()> {
+    set(end, libc::F_SETOWN, -group.as_raw_pid())?;
+    set(end, F_SETSIG, libc::SIGKILL)?;
+    set(end, libc::F_SETFL, libc::O_ASYNC)
+}
+
+fn set(end: BorrowedFd, command: c_int, value: c_int) -> io::Result<()> {
     // SAFETY: the descriptor is open, and each of these commands takes an integer.
     match unsafe { libc::fcntl(end.as_raw_fd(), command, value) } {
         -1 => Err(io::Error::last_os_error()),
