@@ -1,4 +1,4 @@
-"""The drivers' work in `faults.FEATURE_THEMES`: batches, streams, kept results, files and actors."""
+"""The drivers' work in `themes.FEATURE_THEMES`: batches, streams, kept results, files and actors."""
 
 import operator
 import time

@@ -1,4 +1,4 @@
-"""More for the drivers to do, in the themes of `faults.MORE_THEMES`: the kinds of request behind known bugs.
+"""More for the drivers to do, in the themes of `themes.MORE_THEMES`: the kinds of request behind known bugs.
 
 The first twelve themes do not run these moves, so their results can still be compared with earlier ones.
 """
