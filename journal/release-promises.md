@@ -18,6 +18,7 @@ Each run has a head, six nodes and three drivers in network namespaces of one ma
 | 5dce6cc7 | 8101 | `everything`, `nodes`, `owners`, `partitions`, `programs`, `stalls` | 150,568 | 121,238 | 86 | Failed: D8 once. See [below](#where-the-check-was-wrong). |
 | 5dce6cc7 | 8102 | `feature_drivers`, `feature_nodes` | 21,428 | 24,417 | 36 | Failed: C7, D4 and H1. See below. |
 | 5dce6cc7 | 8103 | `absences`, `disks`, `drains`, `feature_leases`, `feature_mix`, `flapping`, `head`, `majority`, `sick`, `singles`, `sizes`, `takeovers` | 314,147 | 257,444 | 240 | Failed: D4 and H1, in the new themes. See below. The other ten were clean. |
+| eeaa9d0d | 8104 | `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes`, `heads_disk`, `stalled_programs` | 82,400 | 79,478 | 85 | Clean. |
 
 One more run, `feature_nodes` on seed 8102, stopped before its first request. The check had started its drivers with `python -c`, and `init(resume=...)` rightly refuses that.
 
@@ -30,4 +31,4 @@ One more run, `feature_nodes` on seed 8102, stopped before its first request. Th
 | `feature_drivers` 8102, `feature_mix` 8103 | D4: tasks of the lowest priority waited beside idle nodes. | Those nodes ran that job's own long tasks, which the judge did not count. | It counts them. |
 | All four new themes, 8102 and 8103 | H1: jobs were missing from the history. | They were running or silent, and the check asked only for those that had ended. | It asks for both lists. Those four records cannot show H1 for such jobs. |
 
-Each of the first two corrections has forged records on both sides of its limit.
+Each of the first two corrections has forged records on both sides of its limit. The first three allow more than the judge did before, and nobody but their author has read them.
