@@ -24,7 +24,7 @@ Saved runs are unaffected, since a saved value names nothing of tenure's.
 - Counting only imports at the top of a file would have passed with far fewer changes. The test counts those in functions, those under
   `TYPE_CHECKING` and names given to `import_module`. It does not see what the native module imports.
 
-Modules within one package may still import each other. No test was removed or replaced.
+Modules within one package may still import each other. No test was removed or replaced. The fixture `driver_that_accepts_preloading` patches the same answer in its new place.
 
 ## The cycle that is left in the core
 

@@ -14,7 +14,6 @@ import tenure
 from support.processes import command
 from support.tasks import get
 from support.trace import eventually
-from tenure._code import questions
 
 # Its first lines note each import on a node.
 COUNTED = """
@@ -58,7 +57,7 @@ def driver_that_accepts_preloading(monkeypatch):
     So it answers that it has imported the node's modules, with no variable set. The tests that a job gains
     from preloading have scripts as their drivers, which answer for themselves.
     """
-    monkeypatch.setattr(questions, "_import_variables", lambda preloaded, loaded: [])
+    monkeypatch.setattr("tenure._api.session.variables_at_imports", lambda preloaded, loaded: [])
 
 
 @pytest.fixture
