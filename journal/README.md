@@ -116,6 +116,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [slow-imports](slow-imports.md) | Time a worker's imports, and preload on request. Forking each job's workers after its imports would gain little. |
 | [sites](sites.md) | Keeping jobs and their data within a data centre, and what 80 ms costs. |
 | [ten-thousand-nodes](ten-thousand-nodes.md) | Relayed roster updates, the head's CPU, and 10,000 nodes in the simulator. |
+| [four-thousand-nodes](four-thousand-nodes.md) | 4,000 nodes and 1,000 jobs on real machines, under faults |
 | [fleet](fleet.md) | Thousands of nodes and hundreds of drivers, measured and simulated. |
 | [quiet-nodes](quiet-nodes.md) | A node with little to do sleeps between heartbeats, and gets small shared inputs through one neighbour. |
 
