@@ -96,6 +96,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [baseline](baseline.md) | The first working commit, the latest, and Ray, side by side. |
 | [main-job](main-job.md) | Each bottleneck of the nightly job in turn. |
 | [wake-ups](wake-ups.md) | Outcomes left in shared memory, and polling for a lone call. |
+| [what-bounds-speed](what-bounds-speed.md) | A true limit for the main job, and the profile of each goal that is missed. |
 | [owner-memory](owner-memory.md) | 150 bytes for each result, and back-pressure on a driver. |
 | [task-cost](task-cost.md) | Fewer cache misses for each task, and a queue in which a busy node starved its peers. |
 | [spares](spares.md) | Second copies of costly results cost as much as they saved, and were taken out. |
