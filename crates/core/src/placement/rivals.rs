@@ -63,6 +63,8 @@ struct Rival {
     is_repeated: bool,
     /// It is confined, and another attempt has won. It is revoked at once, or its orphans would be freed if this node died.
     has_lost: bool,
+    /// Its runner has nothing left of it, so no lease from this node matters, even if that runner is this node.
+    has_only_orphans: bool,
     state: State,
     loss: Option<Loss>,
     revocation: Revocation,
@@ -137,6 +139,7 @@ impl Placement {
                 has_children: false,
                 is_repeated: false,
                 has_lost: false,
+                has_only_orphans: false,
                 state: State::Outstanding,
                 loss: None,
                 revocation: Revocation::Due(Time::default()),
@@ -384,6 +387,7 @@ impl Placement {
             // Its outcome is withheld, and may yet count.
             rival @ Rival { state: State::Outstanding, .. } => rival.has_children = false,
             rival if may_have_orphans => {
+                rival.has_only_orphans = true;
                 rival.loss = Some(Loss { runner: cx.me, lease_ends: cx.now, covers_children: false });
                 self.rivals.by_runner.remove(&(runner, attempt));
                 self.rivals.confined.remove(&(task, attempt));
@@ -524,7 +528,7 @@ impl Placement {
 
     fn has_lease_ended(&self, rival: Rival, cx: &Context) -> bool {
         let ends = rival.loss.map_or_else(|| self.rivals.grant(rival.runner).ends, |loss| loss.lease_ends);
-        rival.runner != cx.me.node && ends <= cx.now
+        rival.has_only_orphans || (rival.runner != cx.me.node && ends <= cx.now)
     }
 
     // Clocks

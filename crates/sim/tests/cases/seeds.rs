@@ -98,3 +98,10 @@ fn seeds_keep_every_promise_with_frozen_workers_added() {
 fn a_task_with_one_ready_input_and_one_that_has_stalled_rests_between_its_looks() {
     passes(&at_real_pace(Plan::from_seed(9_614_066)));
 }
+
+#[test]
+fn a_local_attempt_that_has_left_only_orphans_is_not_awaited_for_ever() {
+    for seed in [8491, 12067] {
+        passes(&Plan::with_writers(seed));
+    }
+}
