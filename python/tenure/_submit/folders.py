@@ -1,5 +1,6 @@
 """The script's folder. Each launch runs in a fresh copy of it."""
 
+import gzip
 import io
 import os
 import tarfile
@@ -34,7 +35,8 @@ def pack(script: str, run: str | None) -> bytes:
 class Copy:
     def __init__(self, packed: bytes, path: Path) -> None:
         self.path = path
-        with tarfile.open(fileobj=io.BytesIO(packed)) as archive:
+        # tarfile alone stops before the checksum at the end, so it would unpack a damaged script.
+        with tarfile.open(fileobj=io.BytesIO(gzip.decompress(packed))) as archive:
             archive.extraction_filter = _as_this_user
             archive.extractall(path)
         self._as_sent = self._stamps()
