@@ -1,7 +1,7 @@
 """Shows that the simulator and the model check can fail.
 
-Builds a copy of the core that has every bug of `bugs.toml` behind a switch. It then turns them on one at a time, and
-prints what found each. Fails if one is missed.
+Builds a copy of the core that has every bug of `bugs.toml` behind a switch.
+It then turns them on one at a time, and prints what found each. Fails if one is missed.
 """
 
 import argparse
@@ -25,7 +25,8 @@ COPY = ROOT / "target/planted"
 
 # rustfmt ends a function with a brace under its first word.
 FUNCTION = re.compile(
-    r"^(?P<indent> *)(?:pub(?:\(.+\))? )?fn (?P<signature>(?:.*[^;{\n]\n)*?.*)\{\n(?P<body>(?:.*\n)*?)(?P=indent)\}$",
+    r"^(?P<indent> *)(?:pub(?:\(.+\))? )?fn (?P<signature>(?:.*[^;{\n]\n)*?.*)\{\n"
+    r"(?P<body>(?:.*\n)*?)(?P=indent)\}$",
     re.MULTILINE,
 )
 SWITCH = """
