@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
 | [confined-attempts](confined-attempts.md) | The kernel ends an attempt at its lease, and confines one that overlaps. |
+| [frozen-subprocesses](frozen-subprocesses.md) | A loopback connection kills the subprocesses of a frozen attempt. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [orphans](orphans.md) | The driver decides whether the children of a lost submitter run. When a first attempt that only waits is stopped. |
 | [stragglers](stragglers.md) | Backups and hedges are confined, and so are on by default. |
