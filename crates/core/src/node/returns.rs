@@ -1,7 +1,8 @@
 //! Nodes that have come back before this one has finished going through the copies that their verdicts concern.
 //!
 //! Their old copies could not be told from new ones. So the news of such a return waits, and so does whatever that node sends,
-//! as if the network had delayed them. Other nodes are answered meanwhile.
+//! as if the network had delayed them. Other nodes are answered meanwhile, unless they announce that return.
+//! Their next messages may have handles of the new node, whose owners would be taken for dead.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,9 +19,17 @@ pub(super) struct Returns {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Backlog {
     news: Vec<Member>,
+    /// The returns that this node has announced. Its batches wait for the news of those too.
+    pub awaited: Vec<Peer>,
     batches: VecDeque<(Peer, Incarnation, Vec<Message>)>,
     /// How many have come since the last poll. A poll takes one more than that, so it catches up without a long turn.
     new_batches: usize,
+}
+
+impl Returns {
+    pub fn postpones_news_of(&self, peers: &[Peer]) -> bool {
+        peers.iter().filter_map(|it| self.postponed.get(&it.incarnation.node)).any(|it| !it.news.is_empty())
+    }
 }
 
 impl Backlog {
@@ -47,7 +56,9 @@ impl Node {
             let allowance = std::mem::take(&mut backlog.new_batches) + 1;
             if !self.is_verdict_unfinished(node) {
                 backlog.news.drain(..).for_each(|news| self.learn(news));
-                for (from, to, messages) in backlog.batches.drain(..allowance.min(backlog.batches.len())) {
+                let must_wait = self.returns.postpones_news_of(&backlog.awaited);
+                let count = if must_wait { 0 } else { allowance.min(backlog.batches.len()) };
+                for (from, to, messages) in backlog.batches.drain(..count) {
                     self.on_received(from, to, messages);
                 }
             }
@@ -55,6 +66,7 @@ impl Node {
             if !backlog.news.is_empty() || !backlog.batches.is_empty() {
                 let earlier = self.returns.postponed.remove(&node).unwrap_or_default();
                 backlog.news.splice(..0, earlier.news);
+                backlog.awaited.extend(earlier.awaited);
                 earlier.batches.into_iter().rev().for_each(|batch| backlog.batches.push_front(batch));
                 self.returns.postponed.insert(node, backlog);
             }
