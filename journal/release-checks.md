@@ -30,7 +30,11 @@ No oracle was changed. The open seeds have no expected-failure cases of their ow
 
 With that reduction, `tenure-model --faults silence results` failed within a second. Node c is declared dead and rejoins. It makes a value, whose handle
 b returns to the driver. The driver has not yet heard the verdict, and gets `Rejoined` and `Ended` in one batch. It then sends `Settled` without waiting to be listed at c.
-If b's `Release` reaches c before the driver's `Hold`, the value is freed and the driver's read fails. This is open, and was confirmed neither by the plain search nor on real processes.
+If b's `Release` reaches c before the driver's `Hold`, the value is freed and the driver's read fails. This was confirmed neither by the plain search nor on real processes.
+
+The driver had postponed the news of c's return until it had gone through the verdict, but read on in b's batch while c counted as dead. The rest of that batch, and b's later ones, now wait too.
+With that mend the same check broke no property in 330 s on two cores, but did not finish. Without it, it fails within 8,000 states. Seeds 0 to 3,999 gave the same result as before it: only 2332 failed.
+**No test in CI pins the mend.** Two scripted simulator cases were tried, and were dropped because they passed without it too.
 
 ## Making the model checks smaller
 
