@@ -43,3 +43,19 @@ The machines stood idle for 22 minutes after run 3, which took about 155 of the 
 
 **Does any file come out wrong after a freeze of over 25 s, now that the kernel kills a frozen attempt's group? And do node affinity, `max_calls`, `env_vars`, GPUs, named actors and resumed runs hold under faults?**
 It needs machines that can be frozen, cut off and lose power: six for nodes, one for the drivers, and one for the head and the storage.
+
+One run of 135 s on ae7105c2 had six freezes of 28 to 38 s, a kill, a cut of 35 s and a power cut. The clients were those of [the earlier trial](actors-and-streams-on-machines.md), with more kinds of writer and a client for the options.
+They are in `check/fleet/` on the branch `field-clients-fleet`.
+
+| The writer | Files | Written again | Wrong |
+|---|---|---|---|
+| The worker | 1,070 | 35 | 0 |
+| A subprocess in the worker's group | 2,389 | 83 | 0 |
+| A subprocess in its own group | 642 | 27 | **14** |
+| A subprocess in its own session | 663 | 37 | **21** |
+
+**A subprocess that leaves its worker's group still spoils files, with no error.** It writes on for seconds after the thaw. The guarantees list that as a limit of a lease.
+The table leaves out 1,620 files that nobody waited for. 23 of those were not whole, probably because their submitters were lost, and none had overlapping attempts. 11 nested jobs got `OwnerLostError`, and their files were not read.
+
+The rest was right: 1,257 tasks with an affinity, of which 17 with a hard one were unschedulable, 3,918 with `max_calls=3`, 1,036 pairs with and without `env_vars`, and 1,013 with GPUs, of which none was overbooked.
+So were 80,412 actor calls, of which 2,533 failed within 7.3 s, 109 successions under a name, and three nights that were each resumed twice. Two new actors waited 26 s for their first start.
