@@ -55,7 +55,10 @@ They are in `check/fleet/` on the branch `field-clients-fleet`.
 | A subprocess in its own session | 663 | 37 | **21** |
 
 **A subprocess that leaves its worker's group still spoils files, with no error.** It writes on for seconds after the thaw. The guarantees list that as a limit of a lease.
-The table leaves out 1,620 files that nobody waited for. 23 of those were not whole, probably because their submitters were lost, and none had overlapping attempts. 11 nested jobs got `OwnerLostError`, and their files were not read.
+The table leaves out 1,620 files that nobody waited for. 23 of those were unfinished, and none mixed two attempts. For 16, the record shows that a fault struck the submitter's node before the file was done, which ends the promise.
+Six never began, and one was not written again after its ancestor had been given up. Their jobs began within 2 s of a freeze, and other nodes failed within the next lease. So they probably lost their submitters
+while they waited for that lease. The record does not name those submitters, so that is not confirmed.
+11 nested jobs got `OwnerLostError`, and their files were not read.
 
 The rest was right: 1,257 tasks with an affinity, of which 17 with a hard one were unschedulable, 3,918 with `max_calls=3`, 1,036 pairs with and without `env_vars`, and 1,013 with GPUs, of which none was overbooked.
 So were 80,412 actor calls, of which 2,533 failed within 7.3 s, 109 successions under a name, and three nights that were each resumed twice. Two new actors waited 26 s for their first start.
