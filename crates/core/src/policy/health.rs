@@ -197,11 +197,14 @@ impl Health {
         }
     }
 
-    /// Each with the time that it has left.
+    /// Each with the time that it has left. A node that has passed its trial counts as on probation, so that the head lends it
+    /// again. Otherwise the job's other submitters, which send no trials, would wait beside it until the exclusion ended.
     pub fn exclusions(&self, now: Time) -> impl Iterator<Item = (&Exclusion, Duration)> {
         self.0.iter().filter_map(move |it| match it.stage {
-            Stage::InForce => Some((it.exclusion.as_deref()?, it.due().max(now) - now)),
-            Stage::OnProbation => Some((it.exclusion.as_deref()?, Duration::ZERO)),
+            Stage::InForce if it.trial != Trial::Passed => {
+                Some((it.exclusion.as_deref()?, it.due().max(now) - now))
+            }
+            Stage::InForce | Stage::OnProbation => Some((it.exclusion.as_deref()?, Duration::ZERO)),
             Stage::Recovered => None,
         })
     }

@@ -105,3 +105,8 @@ fn a_local_attempt_that_has_left_only_orphans_is_not_awaited_for_ever() {
         passes(&Plan::with_writers(seed));
     }
 }
+
+#[test]
+fn a_node_that_has_passed_its_trial_is_lent_to_the_jobs_other_submitters() {
+    passes(&Plan::from_seed(2332));
+}
