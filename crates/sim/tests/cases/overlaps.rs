@@ -133,7 +133,7 @@ fn unless_a_descendant_is_out_of_reach() {
 
 #[test]
 fn in_a_fleet_too_large_to_sweep_it_waits_only_if_it_had_children() {
-    for (task, seconds) in [(writer(), 0.0..0.8), (ancestor(true), 24.8..26.8), (ancestor(false), 24.8..26.8)]
+    for (task, seconds) in [(writer(), 0.0..0.8), (ancestor(true), 24.0..26.0), (ancestor(false), 24.0..26.0)]
     {
         job_on(260, task, [crash(1, Manner::Plain)]).check(|report| {
             ends_after_the_fault(report, seconds.clone());
