@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [review-of-leases-and-checked-copies](review-of-leases-and-checked-copies.md) | The same for leases and checked copies, and what new programs found. |
 | [review-of-the-shortcuts](review-of-the-shortcuts.md) | A search for wrong answers in the caches and native shortcuts, actors, generators and checkpoints. |
+| [Unfinished mends](unfinished-mends.md) | Page watching, actors and resumed runs: what was built and left out |
 | [release-0.2](release-0.2.md) | Open bugs that were not listed, the earlier documents against this release, and the installs. |
 | [review-of-orphans-and-backups](review-of-orphans-and-backups.md) | The same for orphans and default backups. Why a winner waits until the driver has heard of its confined loser. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |

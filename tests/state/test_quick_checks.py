@@ -89,6 +89,14 @@ for expression, change in {changes!r}:
     assert before != read() == tenure.get(handle), change
 """
 
+WRITER = """
+import os, sys
+memory = os.open(f"/proc/{sys.argv[1]}/mem", os.O_WRONLY)
+for address in sys.stdin:
+    os.pwrite(memory, bytes(8), int(address))
+    os.write(1, b".")
+"""
+
 
 def run(script, start, changes, prefix=""):
     changes = [[it.replace("@", prefix) for it in each] for each in changes]
@@ -110,6 +118,34 @@ def test_the_next_call_has_a_change_to_the_scripts_globals(script, watches_pages
 def test_the_next_call_has_a_change_to_a_module(script, tmp_path, watches_pages, data):
     (tmp_path / "market.py").write_text(data[0])
     run(script, "import market\ntenure.send('market')", data[1], "market.")
+
+
+def test_the_check_sees_another_process_write_though_this_one_takes_no_page_fault(
+    script, watches_pages, request
+):
+    if watches_pages:  # It is not strict, since any page fault of the driver's own reveals the write.
+        request.applymarker(pytest.mark.xfail(reason="Only this process's faults are counted.", strict=False))
+    script(f"""
+        import ctypes, os, subprocess, sys
+        import numpy as np
+        import tenure
+
+        WRITER = {WRITER!r}
+        TABLE = np.ones(1_000_000)
+        ctypes.CDLL(None).prctl(0x59616D61, ctypes.c_ulong(-1), 0, 0, 0)  # PR_SET_PTRACER lets the child write.
+        command = [sys.executable, "-c", WRITER, str(os.getpid())]
+        writer = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        tenure.init(num_cpus=1)
+        task = tenure.remote(lambda at: TABLE[at])
+        for at in range(100_000, 600_000, 100_000):
+            while not ((sending := task._function.sending) and sending.signs and sending.signs.hold()):
+                tenure.get([task.remote(0) for _ in range(10)])
+            line, hold = b"%d\\n" % TABLE[at:].ctypes.data, sending.signs.hold
+            hold()
+            writer.stdin.write(line)
+            assert writer.stdout.read(1) and not hold()
+            assert tenure.get(task.remote(at)) == TABLE[at] == 0
+    """).succeed(within_s=110)
 
 
 def test_the_next_call_has_a_change_to_its_surroundings(script):
