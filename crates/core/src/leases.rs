@@ -143,6 +143,8 @@ impl Leases {
             || (cx.now < lease.eager_until && cx.now - lease.confirmed >= TICK);
         if is_due && lease.asked.is_none() {
             lease.asked = Some((cx.now, covers_children));
+            // The submitter relies on this as soon as it has the request, which is before its answer comes.
+            lease.covers_children &= covers_children;
             cx.send(submitter, Message::AskLease { covers_children });
         }
     }
