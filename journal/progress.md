@@ -2,20 +2,21 @@
 
 ## Where the issues stand
 
-Unless it says otherwise, a figure here is from one run on four busy cores. [The figures](../docs/performance.md) has those from a quiet machine.
+[The figures](../docs/performance.md) has the measurements from a quiet machine.
 
 | Issue | Landed | Left |
 |---|---|---|
-| 57, faults | [Orphans have leases](orphans.md). [The failing seeds](seeds-and-exemptions.md) are mended, one of them a hang. Seven more [steps are bounded](bounded-steps.md). Each worker has a kill timer. | **After a control group is frozen past a lease, a task's subprocess can rewrite a finished file.** Three kinds of step are unbounded. R18, R14 and R5 keep their rows. |
-| 58, structure | `WorkerKey`. | **The Python packages import each other in cycles**, by 33 imports. The folders in `owner/`. CI takes over 20 minutes, and has not run on 2 cores. `python/tenure` has 34,300 lines. |
-| 59, overnight | [The values behind handles are compared](replay.md#handles-among-a-checkpoints-inputs). | The bound of 3% is unproven. A change in place, an unreadable object and an actor's state are not compared. |
-| 60, sharing | The batch loses 2.5 to 4.1% beside urgent work. The earlier 9.6% was the benchmark's error. Pre-emption by control groups. | Version 2 of control groups has not been run. |
-| 61, pricing | [`replay`](replay.md). [A batch's items are kept apart](items-apart.md). Reading 100 million results takes 1.4 GB, and the earlier 2.3 counted pages twice. | The bound of 1.2 for the QuantLib book is unproven. `replay` lacks a large argument that was passed by value, if the task failed or returned a number. |
-| 62, speed | [The check of state](cost-of-the-check.md), [the task's path](wake-ups.md), [pickles](quick-pickles.md), [the cost of a fault](cost-of-a-fault.md) and [stragglers](stragglers.md). Against Ray, 7.6 times over 97 cases. | The main job's limit is too noisy to show 0.93 with a kill, so time its tasks in the run itself. Short steps (0.49 for 0.60). Empty tasks (155,000 for 250,000). Seven cases are slower than Ray. `constant` gains nothing measurable. |
-| 63, scale | [Lost machines](lost-machines.md), [146 bytes a result](owner-memory.md), [sites](sites.md), and a simulated fleet of 10,000 nodes at 500,000 tasks a second. | Nested tasks under one root take twice their limit, and the handover is not built. The main job under steady losses reaches 0.86. Three sites cost a short job 15 to 42%. **Losing a site opens connections as nodes times jobs**, and each node still holds the whole roster. The run on 4,000 real processes. |
-| 64, actors | [Actors](actors.md), [generators](generators.md), and [GPUs and options](resource-options.md). | No real GPU was to be had. Streams are 12 to 15 times as fast as Ray's, for a goal of 20. Ray was timed on one node only. An actor's arguments have two wrong answers. A job that is cut off can still call its actor after another has taken the name. |
+| 57, faults | [Orphans have leases](orphans.md), and most [steps are bounded](bounded-steps.md). [A frozen attempt's subprocesses are killed](frozen-subprocesses.md): none of 3,459 files was wrong on real machines. | **35 of 1,305 files were wrong where a subprocess had left its worker's group.** Three kinds of step are unbounded. A computing task that raises waits for the lease. R18, R14 and R5 keep their rows. |
+| 58, structure | [The Python packages are layers](python-layers.md), with a test. | The folders in `owner/` have cycles. CI takes 23 minutes for a goal of 20, and only a sample has run on 2 cores. The tests have duplicates. |
+| 59, overnight | Checkpoints, `submit` and history. On real machines a destroyed driver resumed in 29 s. | Checkpoints cost a job of 30 s 6%, and the bound of 3% on a job of three minutes is not measured. A change in place, an unreadable object and an actor's state are not compared. |
+| 60, sharing | The batch loses 2.5 to 4.1% beside urgent work. | Version 2 of control groups has not been run. |
+| 61, pricing | The QuantLib book takes 1.09 to 1.16 times its least time, for a goal of 1.2. | `replay` lacks a large argument that was passed by value, if the task failed or returned a number. The bound of 2% on observation is within the noise. |
+| 62, speed | Latency, reference data with no declaration, and the mean against Ray. [The profiles](what-bounds-speed.md) show what bounds most of the rest. | The main job has 0.89 of its limit, for goals of 0.93 with a kill and 0.90 with a pause. Short steps have 0.50 for 0.60, empty tasks 131,000 for 250,000, and `constant` 1.18 for 1.15. Five cases are slower than Ray. |
+| 63, scale | [Lost machines](lost-machines.md), [146 bytes a result](owner-memory.md), [sites](sites.md), [10,000 simulated nodes](ten-thousand-nodes.md), and [4,000 real ones](four-thousand-nodes.md) with every answer right. | The real fleet reached 0.59 of its limit, since one driver's loop bounds the largest job. Nested tasks under one root take twice their limit, and the handover is not built. Three sites cost a short job 15 to 42%. The bound of 2% on protection from losses is not measured. |
+| 64, actors | [Actors](actors.md), [generators](generators.md), and [GPUs and options](resource-options.md). | No real GPU was to be had. Actors have four rows among the wrong answers. |
+| 65, release | Version 0.2.0, its changelog, and [the checks of upgrading and installing](release-0.2.md). [The promises](release-promises.md) include the new features. | [Several checks](release-checks.md) did not run or did not finish. Nine seeds and about 18 other open bugs have no expected-failure test. The figures are from a few commits before the last. |
 
-Work on speed began once the overlaps and seeds that were then known had been mended. The frozen group was found after that.
+Empty tasks ran at 155,000 a second at ea6acfc9, beside 42,400 for c2763174. The latest series has 131,000 beside 32,600, so the fall is probably the machine's.
 
 ## Stored formats
 
@@ -42,6 +43,7 @@ The ranges of the first two rows overlap, so they show no gain. The host took CP
 ## Costs that are kept
 
 - A task that writes waits up to 25 s for a silent node, and so does one whose confined attempt raises.
+- In a fleet of over 256 nodes it waits for a killed node too, if that node had tasks with children.
 - A worker that is stopped alone for 25 s, on a node that has work, is killed.
 - Backups are confined, and on by default for a slow node, so a task's appends can repeat there.
 - `remote` waits once a driver has a million unfinished tasks.
@@ -50,19 +52,17 @@ The ranges of the first two rows overlap, so they show no gain. The host took CP
 
 ## What was checked
 
-- [On real machines](actors-and-streams-on-machines.md), by somebody who wrote none of it. After the workers' timers, 5 of 12,532 files were wrong, all by subprocesses after a freeze.
-- Ten chaos runs passed on ea6acfc9, with seeds 70601 to 70610, and so did the 40 further fault scenarios, with seed 70511.
-- [The speed shortcuts](review-of-the-shortcuts.md) gave no wrong answer. That review found five in actors, and two in checkpoints.
-- [The changed fault tests](review-of-orphans-and-backups.md) had six rules that were too loose, which are tightened. Nobody else has read the changed tests of state and values, or the two corrected benchmarks.
+- [The promises](release-promises.md), [the simulator and the models](release-checks.md), and [real machines](four-thousand-nodes.md), each with its failed runs.
+- Ten chaos runs passed on ea6acfc9, with seeds 70601 to 70610.
+- Three late mends of the core have had no independent review: a batch that announces a rejoin, a node that passes its trial, and a lease that stops covering children. Only the second has a test.
+- Nobody else has read the changed tests of state and values, or the two corrected benchmarks.
 - Actors and generators have simulations of their own, and are not in the main one. Nor are sites, or the routing of `per_worker`.
-- No change was timed against its own parent on a quiet machine. The bound of 2% on what protection from losses costs is not measured.
-- Not run since the protocol changed: most model checks, the planted bugs, the fuzzers, the soak, the audit, and most of `check/`.
+- No change was timed against its own parent on a quiet machine.
+- The fuzzers, the soak and the audit have not run since the protocol changed.
 
 ## Next
 
-1. The frozen subprocess. A socket's timeout can signal a whole group, as [the page on real machines](actors-and-streams-on-machines.md) says.
-2. The wrong answers in actors' arguments.
-3. The connections after a site's loss, and then the run on 4,000 real processes.
-4. The cycles between the Python packages, with a test, while nobody else is editing them.
-5. The owner's loop and the caller's thread, which each take about 5 µs a task, and the store's page faults.
-6. The checks and figures of the release.
+1. [The unfinished mends](unfinished-mends.md) of four wrong answers, which are on the branch `unfinished-mends`.
+2. The failing seeds, a test for each late mend, and fuzzers for the new decoders. The branch `release-leftover-tests` has tests for four old bugs, which have run only once.
+3. Subprocesses that leave their group, which a control group for each worker could end.
+4. The owner's loop, which bounds both empty tasks and the largest job of a fleet.

@@ -10,6 +10,11 @@ Two passes were planned. **Only part of the first was made**, on 5dce6cc7, and t
 | `plant.py simulator --seeds 1000`, on a slightly later commit | 29 min on four shared cores | Stopped after about 40 of 155 bugs. "A dead owner's covers end at once" and "A follower counts though its leader's output was not accepted" were missed. The default is 20,000 seeds, and the first once needed 2,251. |
 | `plant.py model`, `make fuzz`, `make fuzz-core`, the further fault scenarios, `--doubts`, `--accounts` | | **Not run.** |
 
+Later, the 40 further fault scenarios passed on d76c34da with seed 90801.
+
+A reader found that a runner still let children start elsewhere while its request for a lease without children awaited its answer. If it was killed then, its task could run again beside such a child.
+The runner now stops as the request leaves. We did not reproduce that race, and no test pins the mend.
+
 ## The failing seeds
 
 No oracle was changed. The open seeds have no expected-failure cases of their own.

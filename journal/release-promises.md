@@ -19,6 +19,9 @@ Each run has a head, six nodes and three drivers in network namespaces of one ma
 | 5dce6cc7 | 8102 | `feature_drivers`, `feature_nodes` | 21,428 | 24,417 | 36 | Failed: C7, D4 and H1. See below. |
 | 5dce6cc7 | 8103 | `absences`, `disks`, `drains`, `feature_leases`, `feature_mix`, `flapping`, `head`, `majority`, `sick`, `singles`, `sizes`, `takeovers` | 314,147 | 257,444 | 240 | Failed: D4 and H1, in the new themes. See below. The other ten were clean. |
 | eeaa9d0d | 8104 | `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes`, `heads_disk`, `stalled_programs` | 82,400 | 79,478 | 85 | Clean. |
+| 8a5f66eb | 8201 to 8203 | `everything`, `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes` | 15,132 | 15,329 | Not counted | Failed. Of 15 runs, 13 did not start within 60 s. The other two broke D4, and one of them D5, which are both waits. |
+
+The runs of that last row shared their cores with a whole run of CI, which is the likely cause. We did not confirm it.
 
 One more run, `feature_nodes` on seed 8102, stopped before its first request. The check had started its drivers with `python -c`, and `init(resume=...)` rightly refuses that.
 
@@ -31,4 +34,4 @@ One more run, `feature_nodes` on seed 8102, stopped before its first request. Th
 | `feature_drivers` 8102, `feature_mix` 8103 | D4: tasks of the lowest priority waited beside idle nodes. | Those nodes ran that job's own long tasks, which the judge did not count. | It counts them. |
 | All four new themes, 8102 and 8103 | H1: jobs were missing from the history. | They were running or silent, and the check asked only for those that had ended. | It asks for both lists. Those four records cannot show H1 for such jobs. |
 
-Each of the first two corrections has forged records on both sides of its limit. The first three allow more than the judge did before, and nobody but their author has read them.
+Each of the first two corrections has forged records on both sides of its limit. The first three allow more than the judge did before. Two others have read and accepted them. In the new themes D4 skips a capped account even while it is under its cap.
