@@ -19,7 +19,7 @@ Each run has a head, six nodes and three drivers in network namespaces of one ma
 | 5dce6cc7 | 8102 | `feature_drivers`, `feature_nodes` | 21,428 | 24,417 | 36 | Failed: C7, D4 and H1. See below. |
 | 5dce6cc7 | 8103 | `absences`, `disks`, `drains`, `feature_leases`, `feature_mix`, `flapping`, `head`, `majority`, `sick`, `singles`, `sizes`, `takeovers` | 314,147 | 257,444 | 240 | Failed: D4 and H1, in the new themes. See below. The other ten were clean. |
 | eeaa9d0d | 8104 | `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes`, `heads_disk`, `stalled_programs` | 82,400 | 79,478 | 85 | Clean. |
-| 8a5f66eb | 8201 to 8203 | `everything`, `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes` | 15,132 | 15,329 | Not counted | Failed. Of 15 runs, 13 did not start within 60 s. The other two broke D4, and one of them D5, which are both waits. |
+| 8a5f66eb | 8201 to 8203 | `everything`, `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes` | 53,833 | 46,390 | Not counted | Failed. Of 15 runs, 11 did not start within 60 s, and two were clean. The other two broke D4, and one of them D5, which are both waits. |
 
 The runs of that last row shared their cores with a whole run of CI, which is the likely cause. We did not confirm it.
 
