@@ -14,7 +14,7 @@
 | 62, speed | Latency, reference data with no declaration, and the mean against Ray. [The profiles](what-bounds-speed.md) show what bounds most of the rest. | The main job has 0.89 of its limit, for goals of 0.93 with a kill and 0.90 with a pause. Short steps have 0.50 for 0.60, empty tasks 131,000 for 250,000, and `constant` 1.18 for 1.15. Five cases are slower than Ray. |
 | 63, scale | [Lost machines](lost-machines.md), [146 bytes a result](owner-memory.md), [sites](sites.md), [10,000 simulated nodes](ten-thousand-nodes.md), and [4,000 real ones](four-thousand-nodes.md) with every answer right. | The real fleet reached 0.59 of its limit, since one driver's loop bounds the largest job. Nested tasks under one root take twice their limit, and the handover is not built. Three sites cost a short job 15 to 42%. The bound of 2% on protection from losses is not measured. |
 | 64, actors | [Actors](actors.md), [generators](generators.md), and [GPUs and options](resource-options.md). | No real GPU was to be had. Actors have four rows among the wrong answers. |
-| 65, release | Version 0.2.0, its changelog, and [the checks of upgrading and installing](release-0.2.md). [The promises](release-promises.md) include the new features. | [Several checks](release-checks.md) did not run or did not finish. Nine seeds and about 18 other open bugs have no expected-failure test. The figures are from a few commits before the last. |
+| 65, release | Version 0.2.0, its changelog, and [the checks of upgrading and installing](release-0.2.md). [The promises](release-promises.md) include the new features. | [Several checks](release-checks.md) did not run or did not finish. The last check failed. Seventeen seeds and about 18 other open bugs have no expected-failure test. The figures are from a few commits before the last. |
 
 Empty tasks ran at 155,000 a second at ea6acfc9, beside 42,400 for c2763174. The latest series has 131,000 beside 32,600, so the fall is probably the machine's.
 
@@ -62,7 +62,7 @@ The ranges of the first two rows overlap, so they show no gain. The host took CP
 
 ## Next
 
-1. [The unfinished mends](unfinished-mends.md) of four wrong answers, which are on the branch `unfinished-mends`.
+1. [The result that stayed unreadable](release-promises.md#the-runs) in the last check. Then [the unfinished mends](unfinished-mends.md) of four wrong answers, which are on the branch `unfinished-mends`.
 2. The failing seeds, a test for each late mend, and fuzzers for the new decoders. The branch `release-leftover-tests` has tests for four old bugs, which have run only once.
 3. Subprocesses that leave their group, which a control group for each worker could end.
 4. The owner's loop, which bounds both empty tasks and the largest job of a fleet.

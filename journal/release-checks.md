@@ -11,6 +11,8 @@ Two passes were planned. **Only part of the first was made**, on 5dce6cc7, and t
 | `plant.py model`, `make fuzz`, `make fuzz-core`, the further fault scenarios, `--doubts`, `--accounts` | | **Not run.** |
 
 Later, the 40 further fault scenarios passed on d76c34da with seed 90801.
+On ee422a0a, 8 of the 20,000 seeds from 66000000 failed, and none has been examined. Tasks waited in 66007458, 66014639, 66019141 and 66019842. A worker was killed for no known reason in 66001148 and 66007703.
+A task ran again in 66002518, and a loan was left over in 66017101.
 
 A reader found that a runner still let children start elsewhere while its request for a lease without children awaited its answer. If it was killed then, its task could run again beside such a child.
 The runner now stops as the request leaves. We did not reproduce that race, and no test pins the mend.

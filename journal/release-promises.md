@@ -20,8 +20,11 @@ Each run has a head, six nodes and three drivers in network namespaces of one ma
 | 5dce6cc7 | 8103 | `absences`, `disks`, `drains`, `feature_leases`, `feature_mix`, `flapping`, `head`, `majority`, `sick`, `singles`, `sizes`, `takeovers` | 314,147 | 257,444 | 240 | Failed: D4 and H1, in the new themes. See below. The other ten were clean. |
 | eeaa9d0d | 8104 | `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes`, `heads_disk`, `stalled_programs` | 82,400 | 79,478 | 85 | Clean. |
 | 8a5f66eb | 8201 to 8203 | `everything`, `feature_drivers`, `feature_leases`, `feature_mix`, `feature_nodes` | 53,833 | 46,390 | Not counted | Failed. Of 15 runs, 11 did not start within 60 s, and two were clean. The other two broke D4, and one of them D5, which are both waits. |
+| ee422a0a | 8301 and 8302 | The same five, ten at once on 20 cores | 167,051 | 122,126 | Not counted | **Failed.** Eight were clean. `feature_drivers` 8301 broke D4. `feature_mix` 8302 broke D4, D8, B1, U1, C2, C4, C5 and C30. |
 
-The runs of that last row shared their cores with a whole run of CI, which is the likely cause. We did not confirm it.
+In `feature_mix` 8302, a live driver's reads of one of its own results raised `OwnerLostError`, saying that it "cannot be read now", and went on doing so after the fault had healed. We have not traced it.
+
+The runs on 8a5f66eb went five at once on five cores, and shared their cores with a whole run of CI, which is the likely cause. We did not confirm it.
 
 One more run, `feature_nodes` on seed 8102, stopped before its first request. The check had started its drivers with `python -c`, and `init(resume=...)` rightly refuses that.
 
