@@ -29,7 +29,7 @@ RESULTS := target/test-results
 # Each worker takes one case at a time, in the order that the plugin gives them.
 QUEUE := -p runner.plugin --dist=load --maxschedchunk=1 --continue-on-collection-errors
 REPORT = --junitxml=$(RESULTS)/test/$@.xml
-SHARED := not alone and not saturation
+SHARED := not alone and not saturation and not lengthy
 # pytest exits with 5 if it selects no test.
 OR_NONE := || [ $$? = 5 ]
 
@@ -41,7 +41,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 .PHONY: help build-tools tools build install wheel demo test quick quick-install quick-core quick-python durations \
 	lint lint-rust lint-python rustfmt clippy clippy-fuzz rust-components planted ruff ruff-format ruff-check mypy stubtest \
 	test-rust test-sim test-python test-own-process test-alone test-versions test-acceptance test-scenarios test-chaos-once \
-	test-marks test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check \
+	test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check \
 	fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -105,6 +105,9 @@ test-chaos-once: install tools
 
 test-marks: install tools ## Long: no expected failure counts as expected on a broken runtime (needs root)
 	$(BIN)/python tests/broken_runtime.py
+
+test-lengthy: install tools ## Long: the tests that wait for several minutes
+	$(BIN)/pytest -m lengthy --numprocesses=$(JOBS)
 
 test-saturation: install tools ## Long: five minutes of full cores and 200 MB transfers
 	$(BIN)/pytest -m saturation

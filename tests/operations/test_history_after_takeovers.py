@@ -1,0 +1,90 @@
+"""A head that has been deposed writes nothing."""
+
+import json
+import shutil
+import time
+
+import pytest
+from cluster import kill_all
+
+from support.scenes.operators import ask, comes_true, states
+from support.scenes.operators import office as office
+from support.trace import eventually
+
+needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+
+
+# A head that has been deposed keeps its ledger
+
+STEADY_JOB = """
+    tenure.init()
+    count = 0
+    while not os.path.exists(os.environ["GO"]):
+        tenure.get(tenure.remote(lambda it: print("line", it)).remote(count))
+        count += 1
+        time.sleep(0.2)
+    print("tasks:", count)
+    """
+
+
+def job_that_ends_after_a_takeover(office, how):
+    """The first leader comes back as a standby, after a pause or as a new process."""
+    heads = office.standbys(f"--history={office.root}/history")
+    office.node()
+    driver = office.run(STEADY_JOB, GO=f"{office.root}/go")
+    driver.wait_for_output("line 20")
+    saved = list(office.root.glob("history/logs/*/*.jsonl"))
+    eventually(
+        lambda: len(list(office.root.glob("history/logs/*/*.jsonl"))) > len(saved), "more lines to be saved"
+    )
+    time.sleep(2.5)  # By now the head knows of lines that it has yet to save.
+    first = office.leader()
+    heads[first].pause() if how == "paused" else heads[first].kill()
+    eventually(lambda: office.leader() != first, "the takeover")
+    time.sleep(1)
+    heads[first].resume() if how == "paused" else heads[first].start()
+    time.sleep(2)
+    office.go_on()
+    count = int(driver.succeed().rpartition("tasks: ")[2].split()[0])
+    eventually(lambda: [it["state"] for it in ask("jobs", "--past")["jobs"]] == ["succeeded"], "its outcome")
+    return heads[first], heads[1 - first], count
+
+
+@needs_etcd
+@pytest.mark.parametrize("how", ["paused", "control_restarted"])
+def test_a_jobs_record_stays_as_it_ended_after_a_takeover(office, how):
+    *heads, count = job_that_ends_after_a_takeover(office, how)
+    (file,) = (office.root / "history/jobs").glob("*.json")
+    time.sleep(2)
+    comes_true(lambda: json.loads(file.read_text())["state"] != "succeeded", 25)
+    kill_all(heads)
+    office.head(*heads[0].command[4:])
+    (record,) = eventually(lambda: ask("jobs", "--past")["jobs"], "the history")
+    assert (record["state"], record["functions"]["<lambda>"]["succeeded"]) == ("succeeded", count)
+
+
+@needs_etcd
+@pytest.mark.parametrize("how", ["paused", "control_restarted"])
+def test_a_head_that_leads_again_does_not_show_an_ended_job_as_running(office, how):
+    _, second, _ = job_that_ends_after_a_takeover(office, how)
+    time.sleep(2)
+    second.kill()
+    time.sleep(8)
+    assert "running" not in states()
+
+
+@needs_etcd
+@pytest.mark.parametrize("how", ["paused", "control_restarted"])
+def test_heads_do_not_write_to_etcd_while_nobody_joins_or_dies(office, how):
+    job_that_ends_after_a_takeover(office, how)
+    time.sleep(5)
+    before = int(office.ask_etcd()["header"]["revision"])
+    time.sleep(10)
+    assert int(office.ask_etcd()["header"]["revision"]) - before <= 2
+
+
+OPEN_CASES = {
+    "test_a_head_that_leads_again_does_not_show_an_ended_job_as_running[paused]": "operator-11",
+    "test_a_jobs_record_stays_as_it_ended_after_a_takeover[paused]": "operator-4",
+    "test_heads_do_not_write_to_etcd_while_nobody_joins_or_dies[paused]": "operator-30",
+}

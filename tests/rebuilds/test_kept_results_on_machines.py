@@ -1,0 +1,113 @@
+"""Kept results outlive pauses of their driver, drains, and the death of a machine."""
+
+import os
+import subprocess
+import time
+
+from support import MIB
+from support.scenes.small_fleets import Fleet, assert_unchanged, checksums, draw
+
+# scale-1
+
+# Each write takes 20 ms, so values of 1 MiB reach the disk at 50 MB/s.
+SLOW_DISK = ["strace", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=pwrite64"]
+SLOW_DISK += ["-einject=pwrite64:delay_enter=20ms"]
+
+
+def pause_this_driver(seconds: int, meanwhile: str = "true") -> None:
+    pid = os.getpid()
+    script = f"kill -STOP {pid}; ({meanwhile}) & sleep {seconds}; wait; kill -CONT {pid}"
+    subprocess.run(["sh", "-c", script], check=True)
+    time.sleep(5)
+
+
+def pause_the_driver_of_kept_results(seconds: int, is_disk_slow: bool):
+    prefix = SLOW_DISK if is_disk_slow else []
+    Fleet(2, nodes_each=1, driver_disk_mib=400, node_prefix=prefix, store_mib=2048)
+    refs = [draw(MIB) for _ in range(1000)]
+    before = checksums(refs)
+    pause_this_driver(seconds)
+    assert_unchanged(refs, before)
+
+
+def test_kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow(sandboxed):
+    sandboxed(pause_the_driver_of_kept_results, 30, True)
+
+
+def test_control_kept_results_outlive_a_pause_of_their_driver_for_30_s_with_fast_disks(sandboxed):
+    sandboxed(pause_the_driver_of_kept_results, 30, False)
+
+
+def test_control_kept_results_outlive_a_pause_of_their_driver_for_14_s_with_slow_disks(sandboxed):
+    sandboxed(pause_the_driver_of_kept_results, 14, True)
+
+
+# scale-2
+
+
+def lose_a_machine_after_drains(machines: int, drains: list[list[int]]):
+    fleet = Fleet(machines, nodes_each=3, driver_disk_mib=400)
+    refs = [draw(MIB) for _ in range(600)]  # The driver's share is about 116 MiB. Its disk never fills.
+    before = checksums(refs)
+    for together in drains:
+        assert fleet.drain_and_restart(*together)
+    time.sleep(20)
+    places = fleet.places(refs)
+    fleet.kill(max(range(machines), key=lambda machine: places.count({machine})))
+    assert_unchanged(refs, before)
+
+
+def test_kept_results_outlive_one_machine_after_two_others_have_drained_together(sandboxed):
+    sandboxed(lose_a_machine_after_drains, 4, [[0, 1]])
+
+
+def test_control_kept_results_outlive_one_machine_after_two_others_have_drained_in_turn(sandboxed):
+    sandboxed(lose_a_machine_after_drains, 4, [[0], [1]])
+
+
+def test_kept_results_outlive_one_of_two_machines_after_the_other_has_drained_and_returned(sandboxed):
+    sandboxed(lose_a_machine_after_drains, 2, [[0]])
+
+
+def test_control_kept_results_outlive_one_of_two_machines(sandboxed):
+    sandboxed(lose_a_machine_after_drains, 2, [])
+
+
+# scale-5
+
+
+def drain_two_nodes_20_s_apart(is_driver_paused: bool):
+    fleet = Fleet(3, nodes_each=1, driver_disk_mib=1000)
+    refs = [draw(MIB) for _ in range(400)]
+    before = checksums(refs)
+    one, other = (fleet.machines[machine][0].process for machine in (0, 1))
+    drains = f"kill {one.pid}; sleep 20; kill {other.pid}; sleep 3"
+    if is_driver_paused:
+        pause_this_driver(0, meanwhile=f"sleep 21; {drains}")
+    else:
+        subprocess.run(["sh", "-c", drains], check=True)
+    assert (one.wait(), other.wait()) == (0, 0), "both drains succeed"
+    assert_unchanged(refs, before)
+
+
+def test_kept_results_outlive_two_drains_while_their_driver_is_paused(sandboxed):
+    sandboxed(drain_two_nodes_20_s_apart, True)
+
+
+def test_control_kept_results_outlive_two_drains(sandboxed):
+    sandboxed(drain_two_nodes_20_s_apart, False)
+
+
+OPEN_CASES = {
+    "test_kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow": "scale-1?",
+    "test_kept_results_outlive_one_machine_after_two_others_have_drained_together": "scale-2?",
+    "test_kept_results_outlive_one_of_two_machines_after_the_other_has_drained_and_returned": "scale-2?",
+    "test_kept_results_outlive_two_drains_while_their_driver_is_paused": "scale-5",
+}
+
+EXPECTED_ERRORS = {
+    "test_kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow": "results are lost",
+    "test_kept_results_outlive_one_machine_after_two_others_have_drained_together": "results are lost",
+    "test_kept_results_outlive_one_of_two_machines_after_the_other_has_drained_and_returned": "results are lost",
+    "test_kept_results_outlive_two_drains_while_their_driver_is_paused": "results are lost",
+}

@@ -1,0 +1,102 @@
+"""A job's logs and reports are whole when it ends."""
+
+import os
+import textwrap
+
+import pytest
+
+from support.processes import command
+
+# Logs and files
+
+AUDITS = {
+    "open_file": "write = open(PATH, 'a').write",
+    "buffering_handler": """
+        log = logging.getLogger("audit")
+        log.addHandler(logging.handlers.MemoryHandler(100, target=logging.FileHandler(PATH)))
+        write = log.warning
+        """,
+    "control": "write = open(PATH, 'a', buffering=1).write",
+}
+
+
+@pytest.mark.parametrize("case", AUDITS)
+def test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job(script, tmp_path, case):
+    log = tmp_path / "audit.log"
+    (tmp_path / "audit_trail.py").write_text(
+        f"import logging.handlers\nPATH = {str(log)!r}\n{textwrap.dedent(AUDITS[case])}\n"
+        "def price(trade):\n    write(f'priced {trade}\\n')\n"
+    )
+    script("""
+        import time, tenure, audit_trail
+        tenure.init(num_cpus=2)
+        tenure.get([tenure.remote(audit_trail.price).remote(it) for it in range(20)])
+        tenure.shutdown()
+        time.sleep(2)
+        """).succeed()
+    assert log.read_text().count("priced") == 20
+
+
+@pytest.mark.parametrize("mode", ["w", "a"], ids=["fresh_log", "control"])
+def test_a_workers_set_up_does_not_empty_the_drivers_log(script, tmp_path, mode):
+    log = tmp_path / "job.log"
+    program = script(f"""
+        import logging, tenure
+        def start_logging():
+            logging.basicConfig(filename={str(log)!r}, filemode={mode!r}, level=logging.INFO)
+        tenure.init(num_cpus=1)
+        tenure.setup(start_logging)
+        logging.info("the book is loaded")
+        tenure.get(tenure.remote(lambda: logging.info("priced")).remote())
+        """)
+    assert program.exit_code() == 0 or "StateError" in program.stderr
+    assert "the book is loaded" in log.read_text()
+
+
+@pytest.mark.parametrize(
+    "line", ["log.addHandler(logging.NullHandler())", ""], ids=["null_handler", "control"]
+)
+def test_what_a_package_logs_in_a_task_reaches_the_driver(script, tmp_path, line):
+    (tmp_path / "house.py").write_text(
+        f"import logging\nlog = logging.getLogger(__name__)\n{line}\n"
+        "def price(where):\n    log.error('a stale curve in the %s', where)\n"
+    )
+    program = script("""
+        import logging, tenure, house
+        logging.basicConfig(level=logging.INFO)
+        tenure.init(num_cpus=1)
+        house.price("driver")
+        tenure.get(tenure.remote(house.price).remote("task"))
+        """)
+    program.succeed()
+    assert "a stale curve in the driver" in program.output
+    assert "a stale curve in the task" in program.output
+
+
+@pytest.mark.parametrize("path", ["reports", "{shared}"], ids=["link", "control"])
+def test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to(
+    cluster, night, tmp_path, path
+):
+    (shared := tmp_path / "shared").mkdir()
+    (shared / "var.txt").write_text("last night")
+    (night.folder / "reports").symlink_to(shared)
+    folder = path.format(shared=shared)
+    night.write(f"import pathlib; pathlib.Path({folder!r}, 'var.txt').write_text('tonight')", "report.py")
+    os.environ["TENURE_ADDRESS"] = cluster.address
+    cluster.add_nodes(1)
+    cluster.wait_for_nodes()
+    submitted = command("submit", f"--run={night.address}", str(night.folder / "report.py"))
+    if submitted.returncode != 0:
+        assert "reports" in submitted.stderr  # A refusal that names the link would do.
+        return
+    assert command("wait", submitted.stdout.strip(), f"--run={night.address}").returncode == 0
+    assert (shared / "var.txt").read_text() == "tonight"
+
+
+OPEN_CASES = {
+    "test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to[link]": "user-9",
+    "test_a_workers_set_up_does_not_empty_the_drivers_log[fresh_log]": "user-7",
+    "test_what_a_package_logs_in_a_task_reaches_the_driver[null_handler]": "user-8",
+    "test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job[buffering_handler]": "user-3",
+    "test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job[open_file]": "user-3",
+}

@@ -1,0 +1,5 @@
+"""What the tests of generators and actors under faults share."""
+
+import tenure
+
+total = tenure.remote(lambda *parts: sum(parts))
