@@ -15,7 +15,7 @@ const WRITTEN_AT: usize = 128;
 const TAKEN_AT: usize = 256;
 const DATA_AT: usize = 384;
 const CAPACITY: usize = 128 << 10;
-pub(crate) const FILE_BYTES: usize = DATA_AT + CAPACITY;
+pub(crate) const END_AT: usize = DATA_AT + CAPACITY;
 
 /// This bit shares a word with the count of bytes written, so that closing and adding cannot cross.
 const OPEN: u64 = 1 << 63;
@@ -30,7 +30,7 @@ pub struct Ring(MmapRaw);
 impl Ring {
     /// The descriptor is that of the worker's [`Turnstile`](crate::Turnstile). A new ring is closed.
     pub fn map(descriptor: impl AsFd) -> io::Result<Self> {
-        MmapOptions::new().len(FILE_BYTES).map_raw(descriptor.as_fd().as_raw_fd()).map(Self)
+        MmapOptions::new().len(END_AT).map_raw(descriptor.as_fd().as_raw_fd()).map(Self)
     }
 
     pub fn is_open(&self) -> bool {

@@ -17,7 +17,7 @@ pub struct Turnstile(MmapRaw);
 impl Turnstile {
     /// A turnstile at 0, and the descriptor from which the worker opens it.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
-        let file = sealed_memory("tenure-turnstile", crate::ring::FILE_BYTES as u64)?;
+        let file = sealed_memory("tenure-turnstile", crate::footprint::END_AT as u64)?;
         Ok((Self::open(&file)?, file.into()))
     }
 

@@ -1,7 +1,7 @@
 //! The fork server's end: fork a worker for each request, and report those that are stopped or have ended.
 //!
-//! Nothing outlives the node. The fork server watches the node's process, and kills whatever a task started with
-//! its worker's process group. If the fork server dies first, the kernel kills the workers and their groups.
+//! No attempt outlives the node or its lease. The fork server watches the node's process and the clock, and then kills its workers
+//! with [all that their attempts have started](remains). If the fork server dies first, the kernel kills the workers and their groups.
 //! A worker that exits with [`LEAVES_COMMANDS`] leaves its group to the node, which is given the lifeline.
 
 use std::fs::{self, File};
@@ -19,11 +19,15 @@ use rustix::process::{
     kill_process, kill_process_group, nice, pidfd_open, set_parent_process_death_signal, set_ptracer,
     setpgid, setsid, waitid, waitpid,
 };
-use tenure_core::timing::HICCUP;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
+use tenure_core::timing::{HICCUP, LEASE_WITH_SLACK};
 use tenure_core::{Exit, ProcessId};
-use tenure_store::{Arena, Turnstile, reserve_standard_streams};
+use tenure_store::{Arena, Footprint, Turnstile, reserve_standard_streams};
 
 use super::packets::{self, Instruction, Report};
+use crate::workers::remains::{self, Remains};
 
 /// With every core busy, the node still gets one promptly, to feed its workers and send heartbeats.
 pub(crate) const WORKER_NICENESS: i32 = 5;
@@ -78,7 +82,7 @@ pub fn serve_forks<T: GroupTimer>(
     let Some(mut server) = ForkServer::<T>::attach()? else { return Ok(None) };
     loop {
         let served = match server.wait()? {
-            Wakeup::NodeDied => break,
+            Wakeup::NodeLost => break,
             Wakeup::CheckDue => server.report_frozen(),
             Wakeup::WorkerDied(index) => {
                 let child = server.children.swap_remove(index);
@@ -87,7 +91,7 @@ pub fn serve_forks<T: GroupTimer>(
             Wakeup::Asked => match packets::receive(&server.socket) {
                 Err(_) => break,
                 Ok((Instruction::SetTimer(since_boot), _)) => {
-                    set_timer(since_boot).and_then(|()| server.set_group_timers(since_boot))
+                    set_timer(since_boot).and_then(|()| server.set_timers(since_boot))
                 }
                 Ok((Instruction::Fork(process), attached)) => match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
@@ -114,7 +118,11 @@ struct ForkServer<T> {
     socket: OwnedFd,
     /// The socket alone would not tell of the node's death, since a child that is being forked has it too.
     node: OwnedFd,
+    /// It is readable once the time of [`Instruction::SetTimer`] has come.
+    alarm: OwnedFd,
     children: Vec<Child<T>>,
+    /// Those that the node may not have cleared away yet, each with the time of the worker's death.
+    recent_remains: Vec<(Instant, Remains)>,
     deadline: GroupDeadline,
     next_check: Instant,
 }
@@ -128,6 +136,7 @@ struct Child<T> {
     /// A sandbox may refuse it.
     lifeline: Option<Lifeline>,
     timer: T,
+    remains: Remains,
 }
 
 /// When every worker's process group is to be killed.
@@ -154,7 +163,8 @@ impl GroupDeadline {
 }
 
 enum Wakeup {
-    NodeDied,
+    /// It has died, or has not put off the timer.
+    NodeLost,
     WorkerDied(usize),
     Asked,
     CheckDue,
@@ -174,7 +184,9 @@ impl<T: GroupTimer> ForkServer<T> {
             node => Ok(Some(Self {
                 socket,
                 node: node?,
+                alarm: timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?,
                 children: Vec::new(),
+                recent_remains: Vec::new(),
                 deadline: GroupDeadline::default(),
                 next_check: Instant::now(),
             })),
@@ -183,20 +195,23 @@ impl<T: GroupTimer> ForkServer<T> {
 
     fn wait(&self) -> io::Result<Wakeup> {
         let pidfds = self.children.iter().map(|child| &child.pidfd);
-        let watched = [&self.node].into_iter().chain(pidfds).chain([&self.socket]);
+        let watched = [&self.node, &self.alarm].into_iter().chain(pidfds).chain([&self.socket]);
         let mut watched: Vec<_> = watched.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
         let left = self.next_check.saturating_duration_since(Instant::now());
         let timeout = Timespec::try_from(left).ok().filter(|_| !self.children.is_empty());
         retry_on_intr(|| poll(&mut watched, timeout.as_ref()))?;
         Ok(match watched.iter().position(|fd| !fd.revents().is_empty()) {
-            Some(0) => Wakeup::NodeDied,
-            Some(place) if place <= self.children.len() => Wakeup::WorkerDied(place - 1),
+            Some(0 | 1) => Wakeup::NodeLost,
+            Some(place) if place - 2 < self.children.len() => Wakeup::WorkerDied(place - 2),
             Some(_) => Wakeup::Asked,
             None => Wakeup::CheckDue,
         })
     }
 
-    fn set_group_timers(&mut self, since_boot: Option<Duration>) -> io::Result<()> {
+    fn set_timers(&mut self, since_boot: Option<Duration>) -> io::Result<()> {
+        let it_value = since_boot.unwrap_or_default().try_into().map_err(io::Error::other)?;
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&self.alarm, TimerfdTimerFlags::ABSTIME, &setting)?;
         self.deadline.since_boot = since_boot.map(|time| time + WORKERS_TIMER_LAG);
         self.children.iter_mut().for_each(|child| self.deadline.apply(&mut child.timer));
         packets::send(&self.socket, &Report::TimerSet, &[])
@@ -220,6 +235,7 @@ impl<T: GroupTimer> ForkServer<T> {
             stopped_for: None,
             lifeline,
             timer,
+            remains: forked.remains,
         });
         sent
     }
@@ -239,7 +255,10 @@ impl<T: GroupTimer> ForkServer<T> {
         Ok(())
     }
 
-    fn report_death(&self, Child { process, pid, lifeline, mut timer, .. }: Child<T>) -> io::Result<()> {
+    fn report_death(&mut self, child: Child<T>) -> io::Result<()> {
+        let Child { process, pid, lifeline, mut timer, remains, .. } = child;
+        self.recent_remains.retain(|(died, _)| died.elapsed() < LEASE_WITH_SLACK);
+        self.recent_remains.extend(remains.footprint.began().map(|_| (Instant::now(), remains)));
         timer.set(None)?;
         let status = waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
         match lifeline {
@@ -258,6 +277,10 @@ impl<T: GroupTimer> ForkServer<T> {
     fn bury_all(self) {
         // They die side by side if all are killed before any is waited for.
         self.children.iter().for_each(|child| kill(child.pid));
+        let of_children = self.children.iter().map(|child| child.remains.clone());
+        remains::clear_away(
+            &self.recent_remains.into_iter().map(|(_, it)| it).chain(of_children).collect::<Vec<_>>(),
+        );
         for child in &self.children {
             bury(child.pid);
         }
@@ -276,6 +299,7 @@ struct Forked {
     channel: UnixStream,
     turnstile: OwnedFd,
     crash_log: OwnedFd,
+    remains: Remains,
 }
 
 struct Newborn {
@@ -291,6 +315,7 @@ impl Birth {
     fn attempt(fork: impl FnOnce() -> io::Result<u32>) -> io::Result<Self> {
         let (node_end, worker_end) = UnixStream::pair()?;
         let (_, turnstile) = Turnstile::create()?;
+        let footprint = Footprint::map(&turnstile)?.into();
         let crash_log = memfd_create("tenure-crash-log", MemfdFlags::CLOEXEC)?;
         let (node, server) = (getppid(), getpid());
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
@@ -299,7 +324,8 @@ impl Birth {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
         })?;
-        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile, crash_log }))
+        let remains = Remains { worker: pid.as_raw_pid().cast_unsigned(), footprint };
+        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile, crash_log, remains }))
     }
 }
 

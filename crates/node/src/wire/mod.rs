@@ -13,6 +13,7 @@ mod fork_server;
 mod frames;
 pub mod packets;
 mod pass;
+pub mod tags;
 
 pub(crate) use fork_server::WORKER_NICENESS;
 pub use fork_server::{GroupTimer, LEAVES_COMMANDS, Lifeline, WORKERS_TIMER_LAG, WorkerKit, serve_forks};
@@ -20,6 +21,8 @@ pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub(crate) use frames::{READ_BYTES, take_frame};
 pub use pass::Pass;
 use tenure_core::{Request, RequestId};
+
+pub use crate::workers::remains::DRAFT_PREFIX;
 
 /// The kernel never sends this signal, and libraries leave it alone. Some take over `SIGINT`, and would raise in whichever
 /// task was running when it came.

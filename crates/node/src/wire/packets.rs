@@ -22,7 +22,7 @@ const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 pub enum Instruction {
     /// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
     Fork(ProcessId),
-    /// The kernel is to kill the fork server at this time since the boot, or never. Answered by [`Report::TimerSet`].
+    /// The fork server is to end with its workers at this time since the boot, or never. Answered by [`Report::TimerSet`].
     SetTimer(Option<Duration>),
 }
 

@@ -3,14 +3,15 @@
 //! Each order that is not cancelled in the queue, or forgotten, ends in exactly one `Ended` or `Orphaned`.
 
 use std::collections::VecDeque;
+use std::ffi::OsString;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{env, io, thread};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::net::Shutdown;
@@ -71,6 +72,31 @@ pub struct Launch {
     pub code_folder: PathBuf,
     /// Where they keep it if they cannot use that.
     pub memory_code_folder: PathBuf,
+    pub inherited: Inherited,
+}
+
+/// What this process had when its node began. A driver may change its own afterwards, and a worker would take what its fork
+/// server had inherited from that for the node's own setting.
+#[derive(Clone)]
+pub struct Inherited {
+    variables: Arc<[(OsString, OsString)]>,
+    directory: Option<PathBuf>,
+}
+
+impl Inherited {
+    pub fn capture() -> Self {
+        Self { variables: env::vars_os().collect(), directory: env::current_dir().ok() }
+    }
+
+    fn command(&self, program: &Path) -> Command {
+        let mut command = Command::new(program);
+        command.env_clear().envs(self.variables.iter().cloned());
+        // The dot makes this false for a directory that cannot be entered.
+        if let Some(directory) = self.directory.as_ref().filter(|it| it.join(".").is_dir()) {
+            command.current_dir(directory);
+        }
+        command
+    }
 }
 
 pub struct Nursery {
@@ -243,7 +269,9 @@ impl ForkServer {
         let pass = launch.pass.write()?;
         let (output, output_writer) = io::pipe()?;
         QueuedStderr::start()?.copy_from(output)?;
-        let process = Command::new(&launch.interpreter)
+        let process = launch
+            .inherited
+            .command(&launch.interpreter)
             // `-P` keeps files in the working directory from shadowing modules.
             .args(["-P", "-m", "tenure._worker.fork_server"])
             // For the commands that tasks run.

@@ -3,8 +3,8 @@
 //! Whatever a task does, some thread must be given a CPU for it, if only to write a byte or to go back to sleep. So a
 //! worker has stalled only if the kernel's count of time has not moved for any thread. If that cannot be read, it has not.
 //!
-//! Nor has it while a subprocess that this task started is outside its process group. That one would outlive the kill,
-//! beside the next attempt.
+//! Nor has it while a subprocess that this task started is outside its process group. That is how a program runs a command under
+//! a time limit of its own, so the wait is probably meant.
 //!
 //! A worker that wakes but uses next to no CPU is reported as polling, which is far weaker evidence of a hang.
 

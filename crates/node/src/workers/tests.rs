@@ -44,6 +44,7 @@ impl Rig {
             pass,
             code_folder: "".into(),
             memory_code_folder: "".into(),
+            inherited: Inherited::capture(),
         };
         Self { workers: Workers::new(launch, arena, Memory::discover()), events: Vec::new(), _dir: dir }
     }

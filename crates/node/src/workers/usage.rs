@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::memory;
+use crate::{memory, since_boot};
 
 #[derive(Debug)]
 pub struct Usage {
@@ -29,6 +28,12 @@ pub struct Process {
     start_ticks: u64,
     /// With that of the children which it has reaped.
     cpu_ticks: u64,
+    is_runnable: bool,
+}
+
+pub fn all_pids() -> impl Iterator<Item = u32> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 /// The usage of each of these workers, by its pid. It may block for long.
@@ -40,9 +45,7 @@ pub fn measure(workers: &[u32]) -> FxHashMap<u32, Usage> {
 
 /// The subprocesses of each of these workers, by its pid. It reads the machine's whole table of processes.
 pub fn subprocesses(workers: &[u32]) -> FxHashMap<u32, Vec<Process>> {
-    let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let all = pids.filter_map(|entry| Process::read(entry.file_name().to_str()?.parse().ok()?));
-    let all: FxHashMap<_, _> = all.map(|process| (process.pid, process)).collect();
+    let all: FxHashMap<_, _> = all_pids().filter_map(Process::read).map(|it| (it.pid, it)).collect();
     let mut found: FxHashMap<_, _> = workers.iter().map(|&pid| (pid, Vec::new())).collect();
     for process in all.values() {
         // The table was not read at one instant, so with reused pids it could have a cycle.
@@ -73,7 +76,7 @@ fn total_bytes(worker: u32, subprocesses: &[Process]) -> Option<u64> {
 
 impl Process {
     /// `None` once it has exited. The fields are as in `proc_pid_stat(5)`.
-    fn read(pid: u32) -> Option<Self> {
+    pub fn read(pid: u32) -> Option<Self> {
         let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
         let stat = String::from_utf8_lossy(&stat);
         let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
@@ -84,7 +87,14 @@ impl Process {
         }
         let (parent, group) = (field(4)?.parse().ok()?, field(5)?.parse().ok()?);
         let cpu_ticks = (14..=17).map(|number| field(number)?.parse::<u64>().ok()).sum::<Option<_>>()?;
-        Some(Self { pid, parent, group, start_ticks: field(22)?.parse().ok()?, cpu_ticks })
+        Some(Self {
+            pid,
+            parent,
+            group,
+            start_ticks: field(22)?.parse().ok()?,
+            cpu_ticks,
+            is_runnable: field(3)? == "R",
+        })
     }
 
     pub fn pid(&self) -> u32 {
@@ -95,14 +105,30 @@ impl Process {
         self.group
     }
 
+    pub fn parent(&self) -> u32 {
+        self.parent
+    }
+
+    pub fn is_runnable(&self) -> bool {
+        self.is_runnable
+    }
+
+    /// The time since the boot, rounded down to a tick.
+    pub fn started(&self) -> Duration {
+        Duration::from_millis(self.start_ticks * 1000 / rustix::param::clock_ticks_per_second())
+    }
+
     pub fn age(&self) -> Duration {
-        let started =
-            Duration::from_millis(self.start_ticks * 1000 / rustix::param::clock_ticks_per_second());
-        Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().saturating_sub(started)
+        since_boot().saturating_sub(self.started())
+    }
+
+    /// `None` once it has exited.
+    pub fn read_again(&self) -> Option<Self> {
+        Self::read(self.pid).filter(|now| now.start_ticks == self.start_ticks)
     }
 
     pub fn is_alive(&self) -> bool {
-        Self::read(self.pid).is_some_and(|now| now.start_ticks == self.start_ticks)
+        self.read_again().is_some()
     }
 
     /// Returns whether it was alive, and this node may kill it.

@@ -12,18 +12,17 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{ActorReply, ActorRequest, Event, Exit, JobId, Printed, ProcessId, Reply, Request};
-use tenure_store::{Deadline, Ring, Turnstile};
+use tenure_store::{Deadline, Footprint, Ring, Turnstile};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::channel::{Broken, Channel};
+use super::remains::{KILL_PATIENCE, Remains};
 use crate::watch::watch;
 use crate::wire::INTERRUPT_SIGNAL;
 
 /// Of a longer crash log, only the end is read.
 const CRASH_LOG_BYTES: u64 = 16 << 10;
-/// No signal ends a process that waits in the kernel for a disk that hangs.
-const KILL_PATIENCE: Duration = Duration::from_secs(5);
 /// A worker's ring is open only while its tasks end at least this often. Polling would cost longer ones more than it saves.
 const SHORT_TASK: Duration = Duration::from_millis(16);
 
@@ -34,6 +33,7 @@ pub struct Worker {
     pidfd: AsyncFd<OwnedFd>,
     turnstile: Turnstile,
     pub own_timer: Deadline,
+    pub remains: Remains,
     channel: Channel,
     /// When it last ended a task, and the latest turn that it has been sent.
     last_done: Option<Instant>,
@@ -63,6 +63,8 @@ enum Life {
     Dying,
     /// Killed, and its fork server is dead, so only the pidfd will tell.
     Orphaned,
+    /// It has exited, and its remains are being cleared away.
+    Dead,
 }
 
 impl Worker {
@@ -76,6 +78,7 @@ impl Worker {
             pidfd: watch(pidfd, Interest::READABLE)?,
             turnstile: Turnstile::open(&turnstile)?,
             own_timer: Deadline::map(&turnstile)?,
+            remains: Remains { worker: pid, footprint: Footprint::map(&turnstile)?.into() },
             channel: Channel::new(socket, Ring::map(&turnstile)?)?,
             last_done: None,
             last_turn: 0,
@@ -131,6 +134,7 @@ impl Worker {
             }
             // What it has still to say is read when it is buried.
             Life::Dying | Life::Orphaned => {}
+            Life::Dead => return ControlFlow::Continue(()),
         }
         if is_dead { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
@@ -167,10 +171,7 @@ impl Worker {
 
     pub fn reply(&mut self, reply: &Reply) {
         match reply {
-            Reply::Welcome { job, .. } => {
-                self.job = Some(job.id);
-                super::job_tags::tag(self.pid(), job.id);
-            }
+            Reply::Welcome { job, .. } => self.job = Some(job.id),
             Reply::Actor(ActorReply::Call(_)) => self.unanswered_calls += 1,
             Reply::Retire | Reply::Finish => self.is_leaving = true,
             Reply::Run(run) => (self.is_leaving, self.awaits_timer, self.last_turn) = (false, true, run.turn),
@@ -228,12 +229,17 @@ impl Worker {
         self.bell.wake_by_ref();
     }
 
+    pub fn note_death(&mut self) {
+        (self.life, self.dead_by) = (Life::Dead, None);
+    }
+
     /// It can run no more of its own code, so its tasks need not wait for its exit.
     pub fn write_off_if_unkillable(&mut self, now: Instant, events: &mut Vec<Event>) {
         if self.dead_by.take_if(|due| *due <= now).is_some() {
             let process = self.process;
             tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");
             self.is_written_off = true;
+            self.remains.kill();
             self.channel.drain(|request| events.push(Event::Request(process, request)));
             events.push(Event::Lingering {
                 process,

@@ -20,7 +20,7 @@ use tenure_store::{Arena, Deadline, ForkGuard, Ring, Turnstile};
 
 use super::group_timer::GroupTimer;
 use super::kill_timer::{self, KillTimer};
-use super::{Worker, lifeline, process};
+use super::{Worker, footprint, lifeline, process};
 use crate::channel::Channel;
 use crate::client::Client;
 use crate::session::Session;
@@ -41,6 +41,9 @@ pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     };
     // The channel ends first if the node has no use for this worker after all.
     let welcome = wire::read_one(&kit.channel).unwrap_or_else(|_| process::exit_now(1));
+    if let Reply::Welcome { job, .. } = &welcome {
+        footprint::tag(&kit.turnstile, job.id)?;
+    }
     Ok(Some(Newborn::new(kit, welcome)))
 }
 
@@ -133,6 +136,7 @@ impl Newborn {
         ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
         kill_timer::follow(Deadline::map(&turnstile)?)?;
+        footprint::open(&turnstile)?;
         let [_, spill] = arena.descriptors();
         let own_descriptors = [channel.as_raw_fd(), spill.as_raw_fd()];
         let channel = Channel::over_socket(channel, Ring::map(&turnstile)?);

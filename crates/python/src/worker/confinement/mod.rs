@@ -17,7 +17,7 @@ use pyo3::prelude::*;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use self::inherited::OwnFiles;
-pub use self::review::{DRAFT_PREFIX, call_unconfined};
+pub use self::review::call_unconfined;
 
 pub struct Confinement {
     own_files: OwnFiles,

@@ -13,9 +13,7 @@ use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 
 use libc::*;
 use pyo3::prelude::*;
-
-/// How the name of a draft begins. The dot hides it from shell patterns, and from libraries that read a whole folder.
-pub const DRAFT_PREFIX: &str = ".tenure-draft-";
+use tenure_node::wire::DRAFT_PREFIX;
 
 /// Any number will do that is not in a register by chance.
 pub const APPROVED: u64 = 0x9d3c_71e5_b8a2_46f1;

@@ -1,0 +1,80 @@
+//! What a worker records of its running attempt, so that others can clear that away when the worker has been killed.
+#![allow(unsafe_code)]
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use memmap2::{MmapOptions, MmapRaw};
+
+/// It follows the turnstile and the ring, in their file.
+const RECORD_AT: usize = crate::ring::END_AT;
+pub(crate) const END_AT: usize = RECORD_AT + size_of::<Record>();
+
+#[repr(C)]
+struct Record {
+    tag: AtomicU64,
+    /// Since the boot. It is zero between attempts.
+    began_micros: AtomicU64,
+    drafts_len: AtomicUsize,
+    /// Paths, each of which ends with a zero.
+    drafts: [AtomicU8; 1 << 20],
+}
+
+#[derive(Debug)]
+pub struct Footprint(MmapRaw);
+
+impl Footprint {
+    /// The descriptor is that of the worker's [`Turnstile`](crate::Turnstile).
+    pub fn map(descriptor: impl AsFd) -> io::Result<Self> {
+        MmapOptions::new().len(END_AT).map_raw(descriptor.as_fd().as_raw_fd()).map(Self)
+    }
+
+    /// The tag that a process inherits if the worker starts it now.
+    pub fn tag(&self) -> u64 {
+        self.record().tag.load(Acquire)
+    }
+
+    pub fn set_tag(&self, tag: u64) {
+        self.record().tag.store(tag, Release);
+    }
+
+    /// When the running attempt began, since the boot.
+    pub fn began(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.record().began_micros.load(Acquire))).filter(|it| !it.is_zero())
+    }
+
+    pub fn set_began(&self, since_boot: Option<Duration>) {
+        self.record().began_micros.store(since_boot.map_or(0, |it| it.as_micros() as u64), Release);
+    }
+
+    /// The folders of the worker's unfinished drafts.
+    pub fn drafts(&self) -> Vec<PathBuf> {
+        let Record { drafts_len, drafts, .. } = self.record();
+        let bytes: Vec<_> = drafts.iter().take(drafts_len.load(Acquire)).map(|it| it.load(Acquire)).collect();
+        let whole = bytes.split_inclusive(|&it| it == 0).filter_map(|it| it.strip_suffix(&[0]));
+        whole.map(|it| OsStr::from_bytes(it).into()).collect()
+    }
+
+    /// Those that do not fit are left out.
+    pub fn set_drafts(&self, folders: &[PathBuf]) {
+        let Record { drafts_len, drafts, .. } = self.record();
+        drafts_len.store(0, Release);
+        let bytes: Vec<_> =
+            folders.iter().flat_map(|it| it.as_os_str().as_bytes().iter().chain(&[0])).collect();
+        drafts.iter().zip(&bytes).for_each(|(place, &&byte)| place.store(byte, Release));
+        drafts_len.store(bytes.len(), Release);
+    }
+
+    fn record(&self) -> &Record {
+        const { assert!(RECORD_AT.is_multiple_of(align_of::<Record>())) };
+        // SAFETY: the mapping is page-aligned, writable, large enough, and lives as long as `self`. Every
+        // process touches these bytes only through the atomics.
+        unsafe { &*self.0.as_ptr().add(RECORD_AT).cast() }
+    }
+}
