@@ -158,7 +158,7 @@ impl Listener {
 }
 
 /// Dropping it frees a listener's port at once, though another thread or a new child has yet to close the socket.
-pub(crate) struct PortGuard(Arc<TcpListener>);
+pub(crate) struct PortGuard(pub(crate) Arc<TcpListener>);
 
 impl Drop for PortGuard {
     fn drop(&mut self) {

@@ -5,7 +5,7 @@
 //! off that thread. No method here waits, so the loop must yield to its runtime for links to move.
 
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -77,7 +77,7 @@ pub struct Network {
     head: HeadLine,
     background: Background,
     _spare_thread: oneshot::Sender<()>,
-    _port: PortGuard,
+    port: PortGuard,
 }
 
 /// It has a thread and an inbox of its own, so that no inbound lag on the links makes either end seem silent.
@@ -119,7 +119,7 @@ impl Network {
             Listener::bind(host.unwrap_or(advertised), port)?
         };
         let address = SocketAddr::new(advertised, listener.address().port());
-        let _port = listener.port_guard();
+        let port = listener.port_guard();
 
         let (post, inbox) = inbox::channel();
         let (uploader, calls) = (Uploader::new(arena.clone(), post.clone()), post.clone());
@@ -147,8 +147,14 @@ impl Network {
             router,
             background,
             _spare_thread,
-            _port,
+            port,
         })
+    }
+
+    /// While another process has a copy of it, the port does not refuse after this one has been killed. So no head calls this
+    /// node gone.
+    pub fn listening_socket(&self) -> Arc<dyn AsFd + Send + Sync> {
+        self.port.0.clone()
     }
 
     /// Where other nodes reach this one.

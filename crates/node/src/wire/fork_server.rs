@@ -96,6 +96,7 @@ pub fn serve_forks<T: GroupTimer>(
                 Ok((Instruction::Fork(process), attached)) => match Birth::attempt(&mut fork) {
                     Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
                     Ok(Birth::InServer(forked)) => {
+                        server.port = server.port.or(attached.into_iter().nth(3));
                         let lifeline = tie(forked.pid).ok();
                         server.adopt(process, forked, lifeline)
                     }
@@ -118,6 +119,8 @@ struct ForkServer<T> {
     socket: OwnedFd,
     /// The socket alone would not tell of the node's death, since a child that is being forked has it too.
     node: OwnedFd,
+    /// The node's listening socket. Its tasks start elsewhere once that refuses, so it is kept until they have stopped here.
+    port: Option<OwnedFd>,
     /// It is readable once the time of [`Instruction::SetTimer`] has come.
     alarm: OwnedFd,
     children: Vec<Child<T>>,
@@ -184,6 +187,7 @@ impl<T: GroupTimer> ForkServer<T> {
             node => Ok(Some(Self {
                 socket,
                 node: node?,
+                port: None,
                 alarm: timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::CLOEXEC)?,
                 children: Vec::new(),
                 recent_remains: Vec::new(),
@@ -281,6 +285,7 @@ impl<T: GroupTimer> ForkServer<T> {
         remains::clear_away(
             &self.recent_remains.into_iter().map(|(_, it)| it).chain(of_children).collect::<Vec<_>>(),
         );
+        drop(self.port);
         for child in &self.children {
             bury(child.pid);
         }
@@ -342,7 +347,7 @@ impl Newborn {
         let _ = fs::write("/proc/self/oom_score_adj", WORKER_OOM_SCORE);
         // Under Yama only an ancestor may read this process, and the py-spy of `tenure stack` is a child of the node.
         let _ = self.node.map(|node| set_ptracer(PTracer::ProcessID(node)));
-        let [memory, spill, pass] =
+        let [memory, spill, pass, _port] =
             attached.try_into().map_err(|_| io::Error::other("too many open files to map the store"))?;
         Ok(WorkerKit {
             channel: self.channel,

@@ -20,7 +20,8 @@ const ATTACHMENT_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Instruction {
-    /// Asks for a worker. It comes with the arena's descriptors and the pass, and ends in one [`Report::Ended`].
+    /// Asks for a worker. It comes with the arena's descriptors, the pass and the node's listening socket, and
+    /// ends in one [`Report::Ended`].
     Fork(ProcessId),
     /// The fork server is to end with its workers at this time since the boot, or never. Answered by [`Report::TimerSet`].
     SetTimer(Option<Duration>),

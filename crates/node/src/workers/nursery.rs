@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
@@ -73,6 +73,8 @@ pub struct Launch {
     /// Where they keep it if they cannot use that.
     pub memory_code_folder: PathBuf,
     pub inherited: Inherited,
+    /// The node's listening socket.
+    pub port: Arc<dyn AsFd + Send + Sync>,
 }
 
 /// What this process had when its node began. A driver may change its own afterwards, and a worker would take what its fork
@@ -215,8 +217,9 @@ impl Nursery {
         let mut news = Vec::new();
         self.replaced.retain_mut(|server| server.wind_down(now, cx, &mut news));
         let Some(server) = &mut self.server else { return news };
-        let outcome =
-            server.listen(now, cx, &mut news).and_then(|()| server.ask(&mut self.queued, &self.arena));
+        let outcome = server
+            .listen(now, cx, &mut news)
+            .and_then(|()| server.ask(&mut self.queued, &self.arena, self.launch.port.as_fd()));
         if let Err(error) = outcome {
             news.extend(server.unborn.drain().map(|(process, _)| News::Ended(process, Exit::Unknown)));
             news.extend(server.children.drain().map(News::Orphaned));
@@ -355,14 +358,18 @@ impl ForkServer {
         self.unborn.len() < FORKS_IN_FLIGHT
     }
 
-    fn ask(&mut self, queued: &mut VecDeque<ProcessId>, arena: &Arena) -> io::Result<()> {
+    fn ask(&mut self, queued: &mut VecDeque<ProcessId>, arena: &Arena, port: BorrowedFd) -> io::Result<()> {
         while self.has_room()
             && let Some(process) = queued.pop_front()
         {
             self.unborn.insert(process, Order::Wanted);
             self.renew_at = None;
             let [memory, spill] = arena.descriptors();
-            packets::send(&self.socket, &Instruction::Fork(process), &[memory, spill, self.pass.as_fd()])?;
+            packets::send(
+                &self.socket,
+                &Instruction::Fork(process),
+                &[memory, spill, self.pass.as_fd(), port],
+            )?;
         }
         Ok(())
     }
