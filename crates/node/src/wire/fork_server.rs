@@ -26,6 +26,7 @@ use tenure_core::timing::{HICCUP, LEASE_WITH_SLACK};
 use tenure_core::{Exit, ProcessId};
 use tenure_store::{Arena, Footprint, Turnstile, reserve_standard_streams};
 
+use super::other_groups::{self, GroupWatch, OtherGroups};
 use super::packets::{self, Instruction, Report};
 use crate::workers::remains::{self, Remains};
 
@@ -74,7 +75,7 @@ pub trait GroupTimer {
 /// returns a kit in each child, and `None` in the fork server once the node has gone. Call it on the main
 /// thread, because workers die with the thread that forked them. `tie` makes a worker's lifeline, and `set_timer`
 /// carries out [`Instruction::SetTimer`].
-pub fn serve_forks<T: GroupTimer>(
+pub fn serve_forks<T: GroupTimer, W: GroupWatch>(
     mut fork: impl FnMut() -> io::Result<u32>,
     tie: fn(Pid) -> io::Result<Lifeline>,
     set_timer: impl Fn(Option<Duration>) -> io::Result<()>,
@@ -83,10 +84,20 @@ pub fn serve_forks<T: GroupTimer>(
     loop {
         let served = match server.wait()? {
             Wakeup::NodeLost => break,
-            Wakeup::CheckDue => server.report_frozen(),
+            Wakeup::CheckDue => {
+                server.children.iter_mut().for_each(|it| it.other_groups.review::<W>(&it.remains));
+                server.report_frozen()
+            }
+            Wakeup::GroupComing { index, events } => {
+                let Child { other_groups, remains, .. } = &mut server.children[index];
+                other_groups.serve::<W>(events, remains, |group| {
+                    Some((tie(group).ok()?, server.deadline.new_timer(group)))
+                });
+                Ok(())
+            }
             Wakeup::WorkerDied(index) => {
                 let child = server.children.swap_remove(index);
-                server.report_death(child)
+                server.report_death::<W>(child)
             }
             Wakeup::Asked => match packets::receive(&server.socket) {
                 Err(_) => break,
@@ -94,7 +105,7 @@ pub fn serve_forks<T: GroupTimer>(
                     set_timer(since_boot).and_then(|()| server.set_timers(since_boot))
                 }
                 Ok((Instruction::Fork(process), attached)) => match Birth::attempt(&mut fork) {
-                    Ok(Birth::InWorker(newborn)) => return newborn.settle(attached).map(Some),
+                    Ok(Birth::InWorker(newborn)) => return newborn.settle::<W>(attached).map(Some),
                     Ok(Birth::InServer(forked)) => {
                         server.port = server.port.or(attached.into_iter().nth(3));
                         let lifeline = tie(forked.pid).ok();
@@ -111,7 +122,7 @@ pub fn serve_forks<T: GroupTimer>(
             break;
         }
     }
-    server.bury_all();
+    server.bury_all::<W>();
     Ok(None)
 }
 
@@ -139,6 +150,7 @@ struct Child<T> {
     /// A sandbox may refuse it.
     lifeline: Option<Lifeline>,
     timer: T,
+    other_groups: OtherGroups<T>,
     remains: Remains,
 }
 
@@ -150,6 +162,12 @@ struct GroupDeadline {
 }
 
 impl GroupDeadline {
+    fn new_timer<T: GroupTimer>(&mut self, group: Pid) -> T {
+        let mut timer = T::new(group);
+        self.apply(&mut timer);
+        timer
+    }
+
     /// A sandbox may refuse the timer. The other timers then still end an attempt, unless the node is frozen.
     fn apply(&mut self, timer: &mut impl GroupTimer) {
         let may_try = self.last_failure.is_none_or(|time| time.elapsed() >= RETRY_TIMERS_AFTER);
@@ -170,6 +188,10 @@ enum Wakeup {
     NodeLost,
     WorkerDied(usize),
     Asked,
+    GroupComing {
+        index: usize,
+        events: PollFlags,
+    },
     CheckDue,
 }
 
@@ -200,15 +222,25 @@ impl<T: GroupTimer> ForkServer<T> {
     fn wait(&self) -> io::Result<Wakeup> {
         let pidfds = self.children.iter().map(|child| &child.pidfd);
         let watched = [&self.node, &self.alarm].into_iter().chain(pidfds).chain([&self.socket]);
+        let listeners = self
+            .children
+            .iter()
+            .enumerate()
+            .filter_map(|(index, it)| Some((index, it.other_groups.descriptor()?)));
+        let (listening, listeners): (Vec<_>, Vec<_>) = listeners.unzip();
+        let (watched, socket) = (watched.chain(listeners), 2 + self.children.len());
         let mut watched: Vec<_> = watched.map(|fd| PollFd::new(fd, PollFlags::IN)).collect();
         let left = self.next_check.saturating_duration_since(Instant::now());
         let timeout = Timespec::try_from(left).ok().filter(|_| !self.children.is_empty());
         retry_on_intr(|| poll(&mut watched, timeout.as_ref()))?;
         Ok(match watched.iter().position(|fd| !fd.revents().is_empty()) {
             Some(0 | 1) => Wakeup::NodeLost,
-            Some(place) if place - 2 < self.children.len() => Wakeup::WorkerDied(place - 2),
-            Some(_) => Wakeup::Asked,
-            None => Wakeup::CheckDue,
+            Some(place) if place < socket => Wakeup::WorkerDied(place - 2),
+            Some(place) if place == socket => Wakeup::Asked,
+            Some(place) if !left.is_zero() => {
+                Wakeup::GroupComing { index: listening[place - socket - 1], events: watched[place].revents() }
+            }
+            _ => Wakeup::CheckDue,
         })
     }
 
@@ -222,8 +254,7 @@ impl<T: GroupTimer> ForkServer<T> {
     }
 
     fn adopt(&mut self, process: ProcessId, forked: Forked, lifeline: Option<Lifeline>) -> io::Result<()> {
-        let mut timer = T::new(forked.pid);
-        self.deadline.apply(&mut timer);
+        let timer = self.deadline.new_timer(forked.pid);
         let report = Report::Forked { process, pid: forked.pid.as_raw_pid().cast_unsigned() };
         let attached = [
             forked.channel.as_fd(),
@@ -239,6 +270,7 @@ impl<T: GroupTimer> ForkServer<T> {
             stopped_for: None,
             lifeline,
             timer,
+            other_groups: OtherGroups::new(forked.offers),
             remains: forked.remains,
         });
         sent
@@ -259,14 +291,16 @@ impl<T: GroupTimer> ForkServer<T> {
         Ok(())
     }
 
-    fn report_death(&mut self, child: Child<T>) -> io::Result<()> {
-        let Child { process, pid, lifeline, mut timer, remains, .. } = child;
+    fn report_death<W: GroupWatch>(&mut self, child: Child<T>) -> io::Result<()> {
+        let Child { process, pid, lifeline, mut timer, mut other_groups, remains, .. } = child;
+        other_groups.review::<W>(&remains);
         self.recent_remains.retain(|(died, _)| died.elapsed() < LEASE_WITH_SLACK);
         self.recent_remains.extend(remains.footprint.began().map(|_| (Instant::now(), remains)));
         timer.set(None)?;
         let status = waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
         match lifeline {
             Some([one, other]) if status.is_some_and(|it| it.exit_status() == Some(LEAVES_COMMANDS)) => {
+                other_groups.let_outlive_server::<W>();
                 let report = Report::Ended { process, exit: reap(pid) };
                 packets::send(&self.socket, &report, &[one.as_fd(), other.as_fd()])
             }
@@ -278,9 +312,10 @@ impl<T: GroupTimer> ForkServer<T> {
         packets::send(&self.socket, &Report::Ended { process, exit }, &[])
     }
 
-    fn bury_all(self) {
+    fn bury_all<W: GroupWatch>(mut self) {
         // They die side by side if all are killed before any is waited for.
         self.children.iter().for_each(|child| kill(child.pid));
+        self.children.iter_mut().for_each(|it| it.other_groups.review::<W>(&it.remains));
         let of_children = self.children.iter().map(|child| child.remains.clone());
         remains::clear_away(
             &self.recent_remains.into_iter().map(|(_, it)| it).chain(of_children).collect::<Vec<_>>(),
@@ -304,6 +339,8 @@ struct Forked {
     channel: UnixStream,
     turnstile: OwnedFd,
     crash_log: OwnedFd,
+    /// Where the worker offers the listener of its [`GroupWatch`].
+    offers: OwnedFd,
     remains: Remains,
 }
 
@@ -314,6 +351,7 @@ struct Newborn {
     turnstile: OwnedFd,
     /// Its first standard error: a file, which never blocks and which the node reads once the worker is dead.
     crash_log: OwnedFd,
+    offers: OwnedFd,
 }
 
 impl Birth {
@@ -322,26 +360,35 @@ impl Birth {
         let (_, turnstile) = Turnstile::create()?;
         let footprint = Footprint::map(&turnstile)?.into();
         let crash_log = memfd_create("tenure-crash-log", MemfdFlags::CLOEXEC)?;
+        let (offers, workers_offers) = packets::pair()?;
         let (node, server) = (getppid(), getpid());
         let Some(pid) = Pid::from_raw(fork()?.cast_signed()) else {
-            return Ok(Self::InWorker(Newborn { node, server, channel: worker_end, turnstile, crash_log }));
+            return Ok(Self::InWorker(Newborn {
+                node,
+                server,
+                channel: worker_end,
+                turnstile,
+                crash_log,
+                offers: workers_offers,
+            }));
         };
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).inspect_err(|_| {
             bury(pid);
         })?;
         let remains = Remains { worker: pid.as_raw_pid().cast_unsigned(), footprint };
-        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile, crash_log, remains }))
+        Ok(Self::InServer(Forked { pid, pidfd, channel: node_end, turnstile, crash_log, offers, remains }))
     }
 }
 
 impl Newborn {
-    fn settle(self, attached: Vec<OwnedFd>) -> io::Result<WorkerKit> {
+    fn settle<W: GroupWatch>(self, attached: Vec<OwnedFd>) -> io::Result<WorkerKit> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         rustix::stdio::dup2_stderr(&self.crash_log)?;
         if getppid() != Some(self.server) {
             return Err(io::Error::other("the fork server died while it forked this worker"));
         }
         setpgid(None, None)?;
+        other_groups::offer_listener::<W>(self.offers)?;
         // A sandbox may refuse either, and a worker does its job without them.
         let _ = nice(WORKER_NICENESS);
         let _ = fs::write("/proc/self/oom_score_adj", WORKER_OOM_SCORE);

@@ -11,6 +11,7 @@
 
 mod fork_server;
 mod frames;
+mod other_groups;
 pub mod packets;
 mod pass;
 pub mod tags;
@@ -19,6 +20,7 @@ pub(crate) use fork_server::WORKER_NICENESS;
 pub use fork_server::{GroupTimer, LEAVES_COMMANDS, Lifeline, WORKERS_TIMER_LAG, WorkerKit, serve_forks};
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};
 pub(crate) use frames::{READ_BYTES, take_frame};
+pub use other_groups::GroupWatch;
 pub use pass::Pass;
 use tenure_core::{Request, RequestId};
 

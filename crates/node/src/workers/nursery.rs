@@ -73,6 +73,8 @@ pub struct Launch {
     /// Where they keep it if they cannot use that.
     pub memory_code_folder: PathBuf,
     pub inherited: Inherited,
+    /// A driver's tasks may run whatever the driver could.
+    pub allows_setuid: bool,
     /// The node's listening socket.
     pub port: Arc<dyn AsFd + Send + Sync>,
 }
@@ -282,6 +284,7 @@ impl ForkServer {
             .env("TENURE_CODE_FOLDER", &launch.code_folder)
             .env("TENURE_MEMORY_CODE_FOLDER", &launch.memory_code_folder)
             .env("TENURE_ENVIRONMENT", environment)
+            .envs(launch.allows_setuid.then_some(("TENURE_ALLOW_SETUID", "1")))
             .env_remove("TENURE_NODE_PYTHON")
             .env("TENURE_PRELOAD", launch.preload.join(","))
             // A rebuild on another node must walk its sets in the same order.

@@ -43,20 +43,24 @@ impl Remains {
         find(std::slice::from_ref(self)).iter().for_each(|it| _ = it.kill());
     }
 
+    /// With an older tag, it may be a daemon's. Or a pool that an earlier task left in the group has started it for this attempt.
+    pub fn may_be_of_attempt(&self, process: &Process, tag: WorkerTag) -> bool {
+        self.footprint.began().is_some_and(|began| tag.0 == self.footprint.tag() || process.started() > began)
+    }
+
     /// Which of these processes must die.
     fn select(&self, tagged: &[(u32, WorkerTag)]) -> Vec<Process> {
-        let (latest, began) = (WorkerTag(self.footprint.tag()), self.footprint.began());
+        let latest = WorkerTag(self.footprint.tag());
         let (mut doomed, mut unclear, mut daemons) = (Vec::new(), Vec::new(), Vec::new());
         for &(pid, tag) in tagged.iter().filter(|(_, tag)| tag.has_same_worker(latest)) {
             // The tag is read again, so a pid that has been reused meanwhile is safe.
             let is_same = |_: &Process| tags::read(pid).is_some_and(|(_, it)| it == tag);
             let Some(process) = Process::read(pid).filter(is_same) else { continue };
-            match began {
+            match self.may_be_of_attempt(&process, tag) {
                 _ if process.group() == self.worker => doomed.push(process),
-                Some(_) if tag == latest => doomed.push(process),
-                // A daemon has started it, or a pool that an earlier task left in the group has done so for this attempt.
-                Some(began) if process.started() > began => unclear.push(process),
-                _ => daemons.push(process),
+                true if tag == latest => doomed.push(process),
+                true => unclear.push(process),
+                false => daemons.push(process),
             }
         }
         take_related(&mut daemons, &mut unclear, |daemon, it| {

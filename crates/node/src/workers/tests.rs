@@ -45,6 +45,7 @@ impl Rig {
             code_folder: "".into(),
             memory_code_folder: "".into(),
             inherited: Inherited::capture(),
+            allows_setuid: false,
             port: Arc::new(tempfile::tempfile().unwrap()),
         };
         Self { workers: Workers::new(launch, arena, Memory::discover()), events: Vec::new(), _dir: dir }

@@ -199,7 +199,7 @@ impl Tracker {
         let faults = unsafe {
             // A filter of system calls may kill the process that tries.
             if libc::sysconf(libc::_SC_PAGESIZE) != PAGE_BYTES as libc::c_long
-                || libc::prctl(libc::PR_GET_SECCOMP) > 0
+                || !crate::worker::is_unrestricted()
             {
                 return None;
             }

@@ -19,6 +19,7 @@ use tenure_node::wire::{self, Outbox, Pass, WorkerKit};
 use tenure_store::{Arena, Deadline, ForkGuard, Ring, Turnstile};
 
 use super::group_timer::GroupTimer;
+use super::group_watch::GroupWatch;
 use super::kill_timer::{self, KillTimer};
 use super::{Worker, footprint, lifeline, process};
 use crate::channel::Channel;
@@ -36,7 +37,8 @@ pub fn die_with_node() -> io::Result<()> {
 pub fn fork_workers(fork: &Bound<'_, PyAny>) -> io::Result<Option<Newborn>> {
     let fork = || fork.call0().and_then(|pid| pid.extract()).map_err(io::Error::other);
     let timer = KillTimer::new()?;
-    let Some(kit) = wire::serve_forks::<GroupTimer>(fork, lifeline::tie, |at| timer.set(at))? else {
+    let Some(kit) = wire::serve_forks::<GroupTimer, GroupWatch>(fork, lifeline::tie, |at| timer.set(at))?
+    else {
         return Ok(None);
     };
     // The channel ends first if the node has no use for this worker after all.
