@@ -115,13 +115,6 @@ def test_killing_a_submitted_job_ends_its_scripts_command(desk, prefix):
 
 OPEN_CASES = {
     "test_a_launch_that_was_replaced_does_not_write_to_the_finished_report[paused]": "system-2?",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[node_killed-in_a_new_session]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[node_killed-under_timeout]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[node_paused-in_a_new_session]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[time_limit-in_a_new_session]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[time_limit-under_timeout]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[worker_killed-in_a_new_session]": "system-1",
-    "test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file[worker_killed-under_timeout]": "system-1",
     "test_a_lost_launchs_solver_does_not_write_to_the_next_launchs_file[agent]": "system-3",
     "test_killing_a_submitted_job_ends_its_scripts_command[under_timeout]": "system-11",
 }

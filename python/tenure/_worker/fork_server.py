@@ -5,10 +5,12 @@ It imports what workers usually need, once, and starts no thread, so that it is 
 """
 
 import contextlib
+import fcntl
 import functools
 import gc
 import os
 import sys
+import termios
 
 from tenure import _native
 from tenure._code import parcels
@@ -27,6 +29,7 @@ def main() -> None:
     if descriptors := [int(argument) for argument in sys.argv[1:]]:  # This is a worker that has restarted.
         del sys.argv[1:]
         life.run(_native.Newborn.inherit(descriptors))
+    _leave_terminal()
     # A node runs a task on each core, so a pool of threads in each would only get in the way.
     for variable in ("OMP_NUM_THREADS", "POLARS_MAX_THREADS"):
         os.environ.setdefault(variable, "1")
@@ -38,6 +41,12 @@ def main() -> None:
     if newborn is not None:
         life.restart_if_needed(newborn, preloaded, _warm_up())
         life.run(newborn)
+
+
+def _leave_terminal() -> None:
+    """A worker would be a background job of the node's terminal, and a shell in a task would stop it."""
+    with contextlib.suppress(OSError), open("/dev/tty", "rb", 0) as terminal:
+        fcntl.ioctl(terminal, termios.TIOCNOTTY)
 
 
 def _serve_environment(installation: Installation) -> None:

@@ -21,6 +21,20 @@ from tenure._storage.folder import Folder
 
 FINISHED = b"finished"
 
+# It starts a node on which `seccomp` fails, as it does in some sandboxes.
+WITHOUT_SECCOMP = """
+import ctypes, os, platform, struct, sys
+
+number = {"x86_64": 317, "aarch64": 277}[platform.machine()]
+load, equals, answer, no_such_call, allow = 0x20, 0x15, 0x06, 0x50000 | 38, 0x7FFF0000
+steps = [(load, 0, 0, 0), (equals, 0, 1, number), (answer, 0, 0, no_such_call), (answer, 0, 0, allow)]
+program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, None, None, None) == 0  # PR_SET_NO_NEW_PRIVS
+assert prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(program))) == 0  # PR_SET_SECCOMP
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
 
 def is_confined():
     """Only a confined worker handles SIGSYS. Any process may have a filter, as in a container."""

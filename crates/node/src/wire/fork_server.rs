@@ -249,7 +249,9 @@ impl<T: GroupTimer> ForkServer<T> {
         let setting = Itimerspec { it_interval: Timespec::default(), it_value };
         timerfd_settime(&self.alarm, TimerfdTimerFlags::ABSTIME, &setting)?;
         self.deadline.since_boot = since_boot.map(|time| time + WORKERS_TIMER_LAG);
-        self.children.iter_mut().for_each(|child| self.deadline.apply(&mut child.timer));
+        for Child { timer, other_groups, .. } in &mut self.children {
+            other_groups.timers().chain([timer]).for_each(|timer| self.deadline.apply(timer));
+        }
         packets::send(&self.socket, &Report::TimerSet, &[])
     }
 
