@@ -80,7 +80,9 @@ def test_what_an_earlier_tasks_helper_starts_for_a_lost_attempt_has_exited(trace
     assert get(result) == "done"
 
 
-def test_a_finished_tasks_daemon_outlives_a_lost_attempt_and_its_node_and_can_begin_a_session(trace, tmp_path):
+def test_a_finished_tasks_daemon_outlives_a_lost_attempt_and_its_node_and_can_begin_a_session(
+    trace, tmp_path
+):
     def start():
         script = "read line < orders; setsid -w touch served"
         subprocess.Popen(["timeout", "100", "sh", "-c", script], cwd=tmp_path, start_new_session=True)

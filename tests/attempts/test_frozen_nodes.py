@@ -115,7 +115,9 @@ def test_subprocesses_of_a_frozen_node_run_no_more(cluster, freezer, tmp_path, o
     freeze_shells(cluster, freezer, tmp_path)
 
 
-def test_subprocesses_in_sessions_of_their_own_run_no_more(cluster, freezer, tmp_path, only_own_module_checked):
+def test_subprocesses_in_sessions_of_their_own_run_no_more(
+    cluster, freezer, tmp_path, only_own_module_checked
+):
     freeze_shells(cluster, freezer, tmp_path, start_new_session=True)
 
 
@@ -130,7 +132,9 @@ def freeze_shells(cluster, freezer, tmp_path, **options):
             return file.write_text("second")
         script = "exec 3<> gate; echo $0 >> starts; read line <&3; printf first > file"
         command = ["sh", "-c", script, str(psutil.Process(os.getppid()).ppid())]
-        return [it.wait() for it in [subprocess.Popen(command, cwd=tmp_path, **options) for _ in range(shells)]]
+        return [
+            it.wait() for it in [subprocess.Popen(command, cwd=tmp_path, **options) for _ in range(shells)]
+        ]
 
     cluster.add_nodes(2, resources={"shell": 1})
     cluster.start()
