@@ -1,0 +1,23 @@
+# callers-12: the order of a set that items share depends on the parts (open)
+
+A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
+
+## How it showed
+
+Several items are one set of 40 floats. With `chunksize=1` they list it as plain tasks do, and in a larger part some list it in another order. The sum differed for 4 of 30 such sets. A set's order is not a part of its value, but that sum is.
+
+`docs/batches.md` says that "No value depends on the parts' sizes" (P139).
+
+## Cause
+
+`Copier` in `_batches/copies.py` pickles a shared item once more. Each such trip inserts a set's members in their present order, which can change the order of those that collide. This comes from reading the code.
+
+## Proposed fix
+
+Give each item its copy by loading the stored pickle again, or copy a set with its table as it is.
+
+Until then, sort the set in the task.
+
+## Test
+
+The test is `test_a_set_that_items_share_has_one_order_whatever_the_parts` in `tests/batches/test_items_against_single_calls.py`.

@@ -1,0 +1,23 @@
+# callers-3: an item is not the object that its class and its methods' globals know (open)
+
+A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
+
+## How it showed
+
+`Side.BUY` is a key of `SIGNS`, which its method `sign` reads. `f.remote(Side.BUY)` gave 1, and `f.map([Side.BUY] * 2)` gave 0 for both items, with no error. `side == Side.BUY` is likewise true in a task and false in a batch. A fixed argument is right for a part's first item, and wrong for the rest once another fixed argument has changed.
+
+`docs/state.md` says that the call raises for such a key. The comparison with `==` is near the stated limit on identity, but `f.remote` gets it right, and the fixed argument's values depend on the parts (P139).
+
+## Cause
+
+`Packer` in `_batches/columns.py` pickles the items apart from `Fixed.definitions`, so the class and its globals have other copies. `_call_with_copies` in `_batches/running.py` loads the fixed arguments again while the class keeps the first copies. The check of keys misses a table that only an item's method mentions. This comes from reading the code.
+
+## Proposed fix
+
+Have `check_apart` raise if an item is reachable from the classes and globals that travel with it. Refuse such a fixed argument when it has to be loaded again.
+
+Until then, use an enum, or give the class an `__eq__` and a `__hash__`.
+
+## Test
+
+The test is `test_an_item_is_still_the_object_that_its_class_knows` in `tests/batches/test_items_against_single_calls.py`.

@@ -1,0 +1,132 @@
+"""An item of a batch gives what a call of its own gives, whatever else is in its part."""
+
+import itertools
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import numpy as np
+import pytest
+
+import tenure
+
+pytestmark = pytest.mark.usefixtures("only_own_module_checked")
+
+CALLS = {
+    "task": "[task.remote(SIDE) for _ in range(2)]",
+    "fixed": "tenure.remote(lambda _, side: ask(side)).map(range(2), side=SIDE, chunksize=2)",
+    "items": "task.map([SIDE] * 2)",
+    "fixed_beside_a_changed_one": "tenure.remote(lambda _, side, log: log.append(1) or ask(side))"
+    ".map(range(2), side=SIDE, log=[], chunksize=2)",
+}
+QUESTIONS = {"lookup": "side.sign()", "comparison": "int(side == Side.BUY)"}
+
+
+@pytest.mark.parametrize("question", QUESTIONS)
+@pytest.mark.parametrize("call", CALLS)
+def test_an_item_is_still_the_object_that_its_class_knows(script, call, question):
+    source = f"""
+        import tenure
+
+        class Side:
+            def sign(self):
+                return SIGNS.get(self, 0)
+
+        SIDE = Side.BUY = Side()
+        SIGNS = {{Side.BUY: 1}} if {question == "lookup"} else {{}}
+
+        def ask(side):
+            return {QUESTIONS[question]}
+
+        tenure.init(num_cpus=1)
+        task = tenure.remote(ask)
+        try:
+            print(tenure.get({CALLS[call]}))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("[1, 1]", "refused")
+
+
+def move_once(index, folder):
+    if index == 0:
+        os.chdir(folder)
+    return os.getcwd()
+
+
+@pytest.mark.parametrize("chunksize", [1, 3])
+def test_an_item_that_moves_does_not_move_the_next(local, tmp_path, chunksize):
+    batch = tenure.remote(move_once).map(range(3), folder=tmp_path, chunksize=chunksize)
+    assert tenure.get(batch)[1:] == [os.getcwd()] * 2
+
+
+@pytest.mark.parametrize("chunksize", [1, 2])
+def test_a_set_that_items_share_has_one_order_whatever_the_parts(local, chunksize):
+    draws, listed = random.Random(1), tenure.remote(lambda members: list(members))
+    sets = [{draws.random() for _ in range(40)} for _ in range(20)]
+    items = [it for it in sets for _ in range(2)]
+    assert tenure.get(listed.map(items, chunksize=chunksize)) == tenure.get([*map(listed.remote, items)])
+
+
+def add_in_place(total, other):
+    total = np.asarray(total, dtype=float)
+    total += other
+    return total
+
+
+@pytest.mark.parametrize("chunksize", [1, 2, 8])
+def test_a_reduction_that_adds_in_place_works_whatever_the_parts(local, chunksize):
+    pairs = tenure.remote(lambda it: [it, 1]).map(range(8), chunksize=chunksize)
+    try:
+        total = tenure.get(pairs.reduce(add_in_place)).tolist()
+    except ValueError:
+        total = "read-only"
+    assert total == [28, 8]
+
+
+class Trade:
+    def __init__(self, notional):
+        self.notional = notional
+
+    def __setstate__(self, state):
+        if state["notional"] < 0:
+            raise ValueError("The notional is negative.")
+        vars(self).update(state)
+
+
+@pytest.mark.parametrize("chunksize", [1, 3])
+def test_an_item_that_cannot_be_loaded_fails_alone(local, chunksize):
+    batch = tenure.remote(lambda it: it.notional).map([Trade(1), Trade(-2), Trade(3)], chunksize=chunksize)
+    assert [isinstance(it, ValueError) for it in batch.values(return_exceptions=True)] == [False, True, False]
+
+
+def stop_at_one(index, trace):
+    if index == 557:
+        trace.stop_at("gate")
+    return index
+
+
+@pytest.mark.parametrize("items", ["generator", "range"])
+def test_an_executors_map_yields_the_values_before_a_slow_call(local, trace, items):
+    indexes = range(580) if items == "range" else (it for it in range(580))
+    with tenure.Executor(2) as pool, ThreadPoolExecutor(1) as reader:
+        values = pool.map(stop_at_one, indexes, itertools.repeat(trace))
+        earlier = reader.submit(list, itertools.islice(values, 557))
+        trace.wait_for("gate")
+        has_come = bool(wait([earlier], timeout=10).done)
+        trace.open("gate")
+    assert has_come
+
+
+OPEN_CASES = {
+    **{
+        f"test_an_item_is_still_the_object_that_its_class_knows[{call}-{question}]": "callers-3"
+        for call in ("items", "fixed_beside_a_changed_one")
+        for question in QUESTIONS
+    },
+    "test_an_item_that_moves_does_not_move_the_next[3]": "callers-10",
+    "test_a_set_that_items_share_has_one_order_whatever_the_parts[2]": "callers-12",
+    "test_a_reduction_that_adds_in_place_works_whatever_the_parts[2]": "callers-15",
+    "test_an_item_that_cannot_be_loaded_fails_alone[3]": "callers-16",
+    "test_an_executors_map_yields_the_values_before_a_slow_call[range]": "callers-17?",
+}
