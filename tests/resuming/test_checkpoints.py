@@ -209,12 +209,28 @@ def test_the_run_that_the_first_release_saved_is_resumed(tmp_path):
     assert (launch.succeed(), launch.stderr) == ("resumed, and called 0 functions\n", "")
 
 
+@pytest.mark.by_version
+def test_format_1_is_used_where_it_has_covered_every_input(tmp_path):
+    copy = shutil.copytree(SAMPLE.with_name("format-1-handles"), tmp_path / "sample")
+    for also in ["half batch"], []:
+        launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
+        assert launch.succeed() == f"called {['of an actor', 'after an actor', *also]}\n"
+
+
+@pytest.mark.by_version
+def test_the_sample_of_format_2_is_resumed(tmp_path):
+    copy = shutil.copytree(SAMPLE.with_name("format-2"), tmp_path / "sample")
+    launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
+    assert launch.succeed() == "called ['error', 'half batch']\n"
+    assert launch.stderr == ""
+
+
 def test_a_run_of_a_later_format_is_refused(night, monkeypatch):
     night.write(SQUARES)
-    monkeypatch.setattr(documents, "VERSION", 2)
+    monkeypatch.setattr(documents, "VERSION", 3)
     os.mkdir(night.address)
     Path(night.address, "launch-1").write_bytes(documents.encode("launch-1", {}))
-    assert "has format 2, and this release of tenure reads formats up to 1" in night.fail()
+    assert "has format 3, and this release of tenure reads formats up to 2" in night.fail()
 
 
 BEHIND_A_HANDLE = {
@@ -277,7 +293,6 @@ def test_a_variable_that_was_changed_in_place_does_not_get_the_saved_result(nigh
     assert "area 4" not in later.stdout
 
 
-@pytest.mark.xfail(reason="An actor's state is not compared.", strict=True)
 def test_an_actor_with_another_state_does_not_get_the_saved_result(night):
     night.write("""
         @tenure.remote

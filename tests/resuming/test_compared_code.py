@@ -159,15 +159,7 @@ def test_a_run_does_not_mix_two_versions_of_a_package_on_the_nodes(
 
 
 OPEN_CASES = {
-    "test_a_launch_with_an_edited_module_does_not_get_the_old_value[below_the_runs_folder]": "resume-9",
-    "test_a_launch_with_an_edited_module_does_not_get_the_old_value[loaded_by_its_path]": "resume-9",
-    "test_a_launch_with_an_edited_module_does_not_get_the_old_value[on_a_path_that_the_function_adds]": "resume-9",
     "test_a_launch_with_an_edited_module_does_not_get_the_old_value[on_a_path_that_the_task_adds]": "resume-9",
-    "test_a_launch_with_an_edited_module_does_not_get_the_old_value[run_by_runpy]": "resume-9",
     "test_a_module_that_tasks_import_if_it_exists_is_compared[added]": "resume-9",
     "test_a_module_that_tasks_import_if_it_exists_is_compared[removed]": "resume-9",
-    "test_a_run_does_not_mix_two_versions_of_a_package_on_the_nodes[after_init]": "resume-11",
-    "test_a_run_does_not_mix_two_versions_of_a_package_on_the_nodes[after_init_of_a_refused_launch]": "resume-11",
-    "test_code_that_is_deployed_while_a_launch_starts_is_not_taken_for_what_ran[before_init-model.py]": "resume-10",
-    "test_code_that_is_deployed_while_a_launch_starts_is_not_taken_for_what_ran[before_init-night.py]": "resume-10",
 }

@@ -220,38 +220,3 @@ def test_a_run_resumes_after_a_launch_with_the_wrong_date_was_refused(night, tra
     if "2" in days:
         assert answer(night, DAY="2") == REFUSED
     assert answer(night, DAY="1") == "[1, 1]"
-
-
-OPEN_CASES = {
-    "test_a_launch_with_another_input_does_not_get_the_old_value[added_keyword]": "resume-6",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[added_positional]": "resume-6",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[attribute_of_a_function]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[attribute_of_a_set_subclass]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[attribute_of_an_array_subclass]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[bytes_io_argument]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[choice_of_two_definitions]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[choice_of_two_lambdas]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[class_attribute_that_ends_with_an_underscore]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[default_factory_of_a_dataclass]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[default_of_a_dataclass_with_slots]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[default_of_a_pydantic_model]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[formula_from_text]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[future_argument]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_in_the_body_of_an_inner_class]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_of_a_metaclass]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_of_a_setter]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_of_a_singledispatch_function]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_of_an_actor_that_the_function_creates]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[global_that_an_unused_method_assigns]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[handle_given_to_a_set_up]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[module_variable_by_a_relative_import]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[module_variable_by_getattr]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[module_variable_in_a_namespace_package]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[removed_keyword]": "resume-6",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[stream_argument]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[string_io_argument]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[variables_among_a_tasks_options]": "resume-8",
-    "test_a_launch_with_another_input_does_not_get_the_old_value[working_directory]": "resume-8",
-    "test_a_run_resumes_after_a_launch_with_the_wrong_date_was_refused[121]": "resume-25",
-    "test_the_argument_of_a_checkpoint_that_cannot_be_saved_is_compared[named]": "resume-12",
-}

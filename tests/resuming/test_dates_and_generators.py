@@ -72,11 +72,6 @@ def test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_s
 
 
 OPEN_CASES = {
-    "test_a_launch_with_another_quantlib_date_does_not_get_the_old_value[argument-date]": "user-1",
-    "test_a_launch_with_another_quantlib_date_does_not_get_the_old_value[argument-period]": "user-1",
-    "test_a_launch_with_another_quantlib_date_does_not_get_the_old_value[global-date]": "user-1",
-    "test_a_launch_with_another_quantlib_date_does_not_get_the_old_value[global-period]": "user-1",
     "test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_see[behind_a_cache]": "user-6",
     "test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_see[sobol]": "user-6",
-    "test_names_that_come_in_another_order_do_not_share_their_draws[another_order]": "user-4",
 }

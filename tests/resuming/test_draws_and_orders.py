@@ -155,18 +155,5 @@ def test_a_total_that_left_out_a_failed_checkpoint_follows_it_once_it_succeeds(n
 
 
 OPEN_CASES = {
-    "test_a_batch_over_a_set_keeps_each_result_with_its_item[DESKS]": "resume-3",
-    "test_a_half_saved_batch_has_one_value_of_a_random_input_inside_its_function[of_a_task]": "resume-4",
-    "test_a_half_saved_batch_has_one_value_of_a_random_input_inside_its_function[of_the_driver]": "resume-4",
-    "test_a_half_saved_batch_over_a_set_has_each_item_once[DESKS]": "resume-3",
-    "test_a_half_saved_batch_over_shuffled_trades_has_each_trade_once[None]": "resume-4",
-    "test_a_random_batch_with_a_failed_item_agrees_with_what_was_saved_from_it[3]": "resume-7",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[declared_local]": "resume-5",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[in_a_module_that_the_function_imports]": "resume-5",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[numpy_random_under_another_name]": "resume-5",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[pandas]": "resume-5",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[random_under_another_name]": "resume-5",
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[scipy]": "resume-5",
     "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[seed_sequence]": "resume-5",
-    "test_a_total_that_left_out_a_failed_checkpoint_follows_it_once_it_succeeds[fx]": "resume-7",
 }

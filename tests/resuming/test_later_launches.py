@@ -81,11 +81,3 @@ def test_a_launch_that_lacks_a_package_does_not_let_another_version_in(cluster, 
     if between:
         night.fail()  # An upgrade has removed the old version, and has yet to install the new one.
     assert answer(night.start(**having("2.0")), "ResumeError") in ("[2.0, 2.0]", REFUSED)
-
-
-OPEN_CASES = {
-    "test_a_launch_that_lacks_a_package_does_not_let_another_version_in[True]": "leads-14",
-    "test_a_resumed_run_has_one_version_of_a_random_scenario[generator_in_a_variable]": "leads-6",
-    "test_a_resumed_run_has_one_version_of_a_random_scenario[value_with_a_function]": "leads-6",
-    "test_a_resumed_run_has_one_version_of_a_random_scenario[value_with_a_handle]": "leads-6",
-}

@@ -152,20 +152,5 @@ def test_control_the_first_saved_run_is_resumed_extended_and_resumed_again(tmp_p
 
 
 OPEN_CASES = {
-    "test_a_modules_sentinel_in_a_saved_value_is_still_that_sentinel[object()]": "resume-14",
-    "test_a_saved_result_does_not_get_the_globals_of_its_neighbour_in_the_file[0]": "resume-2?",
-    "test_an_unchanged_program_resumes[argument_with_a_cached_property]": "resume-27",
-    "test_an_unchanged_program_resumes[checkpoint_that_picks_one_of_the_others]": "resume-27",
-    "test_an_unchanged_program_resumes[class_defined_after_the_first_checkpoint]": "resume-26",
     "test_an_unchanged_program_resumes[dict_made_from_a_set]": "resume-27",
-    "test_an_unchanged_program_resumes[handle_that_is_named_after_its_submission]": "resume-27",
-    "test_an_unchanged_program_resumes[module_on_a_later_path]": "resume-26",
-    "test_an_unchanged_program_resumes[numba_function]": "resume-27",
-    "test_an_unchanged_program_resumes[scipy_distribution_as_an_argument]": "resume-27",
-    "test_cancelling_a_saved_checkpoint_cancels_no_other[True]": "resume-26",
-    "test_the_methods_of_a_saved_put_value_have_the_globals_of_each_call[curve]": "resume-1",
-}
-
-EXPECTED_ERRORS = {
-    "test_cancelling_a_saved_checkpoint_cancels_no_other[True]": "TaskCancelledError",
 }

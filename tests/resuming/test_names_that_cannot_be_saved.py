@@ -39,9 +39,3 @@ def test_a_value_that_only_the_driver_can_load_holds_up_no_other_name(
     launch = night.start(TENURE_ADDRESS=cluster.address)
     trace.wait_for("end")
     assert comes_true(lambda: saved(night) >= 20, 20), launch.stderr
-
-
-OPEN_CASES = {
-    "test_a_name_that_mentions_an_unfinished_handle_holds_up_no_earlier_name[CURVES['quick']]": "resume-21",
-    "test_a_value_that_only_the_driver_can_load_holds_up_no_other_name[warehouse.Rows()]": "resume-22",
-}

@@ -122,3 +122,5 @@ if sys.version_info >= (3, 14):
         "test_on_3_14_a_function_that_a_task_wraps_keeps_its_annotations": "outside-3",
         "test_on_3_14_a_task_can_register_a_function_by_its_annotation": "outside-3",
     }
+
+EXPECTED_ERRORS = {"test_on_3_14_a_task_can_register_a_function_by_its_annotation": "TaskError(TypeError)"}

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any, TypeVar, overload
 
-from tenure._api import composite, session
+from tenure._api import composite, runs, session
 from tenure._api.composite import Composite, Stream
 from tenure._native import Client, ObjectRef
 from tenure._script_globals import puts
@@ -40,7 +40,10 @@ def get(refs: object, /, timeout: float | None = None) -> Any:
 
 def put(value: T) -> ObjectRef[T]:
     """Stores a value, so that many tasks can read it. It lasts while it is held and this process lives."""
-    return puts.put(session.client().put, value)
+    handle = puts.put(session.client().put, value)
+    if runs.launch is not None:
+        runs.launch.puts.add(hash(handle))
+    return handle
 
 
 def wait(

@@ -14,6 +14,8 @@ Resume = str | os.PathLike[str] | bool | None
 
 class Launch(Protocol):
     is_resumed: bool
+    puts: set[int]
+    """The hashes of the handles that `put` has returned."""
 
     def checkpoint(
         self, name: str, function: Callable[..., T], args: tuple[object, ...], kwargs: Mapping[str, object]

@@ -20,6 +20,10 @@ _held = ContextVar[dict[Batch[Any], list[Batch[Any]]] | None]("held", default=No
 """Each with the batches that it reads."""
 
 
+on_map = ContextVar[Callable[[Batch[Any], object], None] | None]("on_map", default=None)
+"""It is told of each map, with its function, its items and its fixed arguments."""
+
+
 class Parts:
     """Submits each part of a map when it is first asked for."""
 

@@ -59,6 +59,8 @@ def submit_map(
     parts = completing.Parts(submit_part, starts, [it for it in table if isinstance(it, Batch)])
     batch = Batch[Any](name, starts, parts, length, frozen.options.verify)
     batch._pace, batch._stored_items = pace, packer.stored
+    if (note := completing.on_map.get()) is not None:
+        note(batch, (function, originals, keywords))
     completing.submit_or_hold(batch, parts.inputs)
     return batch
 

@@ -2,48 +2,121 @@
 
 They are part of the stored format, so a value must have the same digest in every release. That is why they
 are not the runtime's other digests, which are compared only within one job and are free to change.
+
+**A digest says if any part of its value was not read**, and is then equal to no other.
 """
 
 import contextlib
 import copyreg
+import functools
 import io
 import marshal
 import pickle
 import random
-import socket
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain
 from pathlib import PurePath
-from types import FunctionType, MappingProxyType, MethodType, ModuleType
-from typing import Any
+from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
+from typing import Any, NamedTuple
 
+from tenure._actors.classes import ActorClass
+from tenure._api.remote import TaskFunction
 from tenure._api.results import get
 from tenure._batches.batch import Batch
-from tenure._decorator import RemoteFunction
 from tenure._inspection import modules
 from tenure._native import ObjectRef, checksum
 from tenure._per_worker.recipe import Recipe
 
+
+class Digest(NamedTuple):
+    value: str
+    """Functions and classes count by their names, and sets have no order."""
+    code: str = ""
+    """That of its functions. It is apart so that `resume_despite` can allow an edit."""
+    order: str = ""
+    """The order of its sets, which differs between processes."""
+    unread: str = ""
+    """A part that could not be read, as the user is told of it."""
+    is_unstable: bool = False
+    """Whether it can differ between two launches of a sound job. A difference is then no reason to refuse."""
+    has_functions: bool = False
+
+    @classmethod
+    def from_json(cls, stored: str | list[Any]) -> "Digest":
+        return cls(stored) if isinstance(stored, str) else cls(*stored)
+
+    def to_json(self) -> str | list[Any]:
+        return list(self) if any(self[1:]) else self.value
+
+    def equals(self, other: "Digest", compares_code: bool = True) -> bool:
+        is_read = not self.unread and not other.unread
+        return is_read and self.value == other.value and (self.code == other.code or not compares_code)
+
+
+Digests = dict[str, Digest]
 Handle = ObjectRef[Any] | Batch[Any]
-Mark = str | ObjectRef[str]
+Mark = Digest | ObjectRef[Digest]
 """What stands for the values behind some handles. See `handles`."""
 
+
+class Marked(NamedTuple):
+    mark: Mark
+    sources: frozenset[str] = frozenset()
+    """The checkpoints among the handles."""
+
+
+class OnlyInWorkers(NamedTuple):
+    """Among the definitions that a value has, it says that one of them is a task or an actor's class."""
+
+    definition: object
+
+
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
-_OF_ONE_PROCESS = (
-    io.IOBase,
-    socket.socket,
-    threading.Thread,
-    type(threading.Lock()),
-    type(threading.RLock()),
-)
+_LOCKS = type(threading.Lock()), type(threading.RLock())
+_READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period")}
+"""These have no pickle, and their `repr` is known to show all of them. Another's may be rounded or cut."""
 _VIEWS = tuple(map(type, ({}.keys(), {}.values(), {}.items())))
 _PIECE_BYTES = 1 << 20
 
 
 def is_own(module: object) -> bool:
     return module == "__main__" or (isinstance(module, str) and modules.is_job(module))
+
+
+def is_own_function(function: FunctionType) -> bool:
+    """So is one that no imported module has defined, as when `exec` or `runpy` has."""
+    name = function.__globals__.get("__name__")
+    return is_own(name) or modules.namespace_of(sys.modules.get(str(name))) is not function.__globals__
+
+
+def global_generators() -> dict[str, Any]:
+    """Any library may draw from these, as SciPy's and pandas' functions do."""
+    places = ("random", "_inst"), ("numpy.random.mtrand", "_rand")
+    return {module: it for module, name in places if (it := getattr(sys.modules.get(module), name, None))}
+
+
+def combine(*parts: Digest | Mapping[str, Digest]) -> Digest:
+    values = (it.value if isinstance(it, Digest) else {k: v.value for k, v in it.items()} for it in parts)
+    each = [digest for it in parts for digest in ([it] if isinstance(it, Digest) else it.values())]
+    return Digest(
+        Digester("").digest(tuple(values)).value,
+        joined([it.code for it in each]),
+        joined([it.order for it in each]),
+        max((it.unread for it in each), default=""),
+        any(it.is_unstable for it in each),
+        any(it.has_functions for it in parts if isinstance(it, Digest)),
+    )
+
+
+def joined(texts: list[str]) -> str:
+    return checksum(marshal.dumps(texts, 2))[:16] if any(texts) else ""
+
+
+@functools.lru_cache(maxsize=4096)
+def digest_of_code(code: CodeType) -> str:
+    return Digester("").digest(code).value
 
 
 def _is_generator(kind: type) -> bool:
@@ -67,10 +140,19 @@ class Digester:
         self._known: dict[int, tuple[object, object]] = {}
         self._meetings_in: dict[int, range] = {}
         """By `id`, for each value that has handles, the numbers of its meetings with those."""
-        self._resources = 0
+        self._functions: dict[str, list[str]] = {}
+        """By name, the code of each function that it has met. Lambdas share a name."""
+        self._orders: list[str] = []
+        self._unread = ""
+        self._is_unstable = False
 
-    def digest(self, value: object) -> str:
-        return self._hash([value])
+    def digest(self, value: object) -> Digest:
+        """All but the first field also cover the earlier values, with which this one may share parts."""
+        digest = self._hash([value])
+        if not (self._functions or self._orders or self._unread or self._is_unstable):
+            return Digest(digest)
+        code = joined([it for _, each in sorted(self._functions.items()) for it in each])
+        return Digest(digest, code, joined(self._orders), self._unread, self._is_unstable, bool(code))
 
     def _hash(self, parts: Iterable[object]) -> str:
         tokens = [it if type(type(it)) is type and type(it) in ATOMS else self._token(it) for it in parts]
@@ -84,12 +166,8 @@ class Digester:
     def _token(self, value: object) -> object:
         if (known := self._known.get(id(value))) is None:
             self._known[id(value)] = value, ()  # This stands for it inside itself.
-            resources, meetings, kind = self._resources, self._meetings, type(value)
-            token = self._hash(self._parts(value))
-            # A progress bar or a connection has times and ids that differ by launch, and mean nothing.
-            if self._resources > resources and not _is_data(kind):
-                token = kind.__name__
-            known = self._known[id(value)] = value, (token,)
+            meetings = self._meetings
+            known = self._known[id(value)] = value, (self._hash(self._parts(value)),)
             if self._meetings > meetings:
                 self._meetings_in[id(value)] = range(meetings, self._meetings)
         elif id(value) in self._meetings_in:
@@ -109,7 +187,13 @@ class Digester:
         if kind is dict or kind is MappingProxyType:
             return ["dict", *chain.from_iterable(list(value.items()))]
         if issubclass(kind, set | frozenset):
-            return [kind.__name__, *sorted(map(self.digest, list(value)))]
+            members = [self._hash([it]) for it in list(value)]
+            self._orders += [joined(members)] if members[1:] else []
+            return [kind.__name__, *sorted(members), *_attributes_beside(value, None)]
+        if kind is CodeType:
+            counts = value.co_argcount, value.co_posonlyargcount, value.co_kwonlyargcount, value.co_flags
+            names = value.co_names, value.co_varnames, value.co_freevars
+            return ["code", value.co_code, value.co_exceptiontable, value.co_consts, *counts, *names]
         if kind is pickle.PickleBuffer or kind is bytearray or kind is memoryview:
             data = pickle.PickleBuffer(value).raw() if kind is not memoryview else memoryview(bytes(value))
             return [checksum(bytes(data[at : at + _PIECE_BYTES])) for at in range(0, len(data), _PIECE_BYTES)]
@@ -119,54 +203,113 @@ class Digester:
             return ["path", str(value)]
         if kind is MethodType:
             return ["method", value.__func__, value.__self__]
-        if kind is RemoteFunction:
-            return ["remote", value._function.function]
         if str(kind.__module__).partition(".")[0] == "tenure":
-            self._note_handle(value)
-            return ["tenure"]  # Each launch has its own handles.
-        if issubclass(kind, _OF_ONE_PROCESS):
-            self._resources += 1
+            return self._parts_of_tenures(value)
+        if kind in _LOCKS:
+            self._is_unstable = True  # What a lock guards is often a cache or a counter.
+            return ["resource"]
+        if issubclass(kind, io.IOBase) and _is_only_written(value):
+            self._is_unstable = True  # As above. A progress bar has its stream, and its times.
             return ["resource"]
         if _is_generator(kind):
             self.generators.append(value)
-            if not self._reads_generators:
+            if not self._reads_generators or value in global_generators().values():
                 return ["generator"]
+            self._is_unstable = True
         return self._reduction(value)
+
+    def _parts_of_tenures(self, value: Any) -> list[object]:
+        if isinstance(value, TaskFunction | ActorClass):
+            self.definitions.append(OnlyInWorkers(value._function.function))
+        if isinstance(value, TaskFunction):
+            return ["remote", value._function.function, *value._options.runtime_env]
+        if isinstance(value, ActorClass):
+            return ["actor class", value._function.function, *value._options.task.runtime_env]
+        if type(value) not in (ObjectRef, Batch, Recipe):
+            return self._left_unread(value)
+        self._note_handle(value)
+        return ["tenure"]  # Each launch has its own handles.
+
+    def _left_unread(self, value: object) -> list[object]:
+        self._unread = f"an object of the class {type(value).__name__}"
+        return ["unreadable", type(value).__name__]
 
     def _note_handle(self, value: Any) -> None:
         if type(value) is ObjectRef and value._is_recipe():
             value = get(value)  # A task would be given the built object, which may be unreadable.
-        if type(value) in (ObjectRef, Batch, Recipe):
-            self.handles.append(value._call if type(value) is Recipe else value)
-            self._meetings += 1
+        self.handles.append(value._call if type(value) is Recipe else value)
+        self._meetings += 1
 
     def _name_of(self, definition: Any) -> list[object]:
         is_module = issubclass(type(definition), ModuleType)
         module = modules.namespace_of(definition).get("__name__") if is_module else definition.__module__
         if str(module).partition(".")[0] == "tenure":
             return ["tenure", definition.__name__]
-        # A library's wrapper has the job's function in its closure.
-        if is_own(module) or (type(definition) is FunctionType and definition.__closure__):
-            self.definitions.append(definition)
-        return ["name", module, None if is_module else definition.__qualname__]
+        parts = ["name", module, None if is_module else definition.__qualname__]
+        if type(definition) is not FunctionType:
+            is_followed = is_own(module) or module not in sys.modules or _is_namespace_package(definition)
+        elif is_followed := is_own_function(definition):
+            namesakes = self._functions.setdefault(f"{module}.{definition.__qualname__}", [])
+            parts += [len(namesakes)] if namesakes else []
+            namesakes.append(digest_of_code(definition.__code__))
+        else:
+            is_followed = bool(definition.__closure__)  # A library's wrapper has the job's function there.
+        self.definitions += [definition] if is_followed else []
+        return parts
 
     def _reduction(self, value: Any) -> list[object]:
         kind = type(value)
         if kind.__name__ == "_Environ":  # Each machine has its own. What the program sets in it is compared.
             return ["environment"]
+        if (kind.__module__, kind.__name__) in _READ_BY_TEXT:
+            return ["text", repr(value)]
+        if (kind.__module__, kind.__name__) == ("numba.core.registry", "CPUDispatcher"):
+            return [
+                "compiled",
+                value.py_func,
+                value.targetoptions,
+                value.locals,
+            ]  # Its pickle has a random id.
+        if kind is getattr(sys.modules.get("pandas"), "DataFrame", None):
+            value = value.copy()  # The copy's blocks do not depend on when each column was added.
+        if id(kind) not in self._known:
+            self._is_unstable |= _has_cached_property(kind)
         with contextlib.suppress(Exception):
             reduced = (copyreg.dispatch_table.get(kind) or (lambda it: it.__reduce_ex__(5)))(value)
             if isinstance(reduced, str):
                 return ["global", reduced, getattr(value, "__wrapped__", None)]
-            return ["object", *reduced[:3], *(list(it or ()) for it in reduced[3:5])]
-        # A native object, such as a date of QuantLib's, may show its value only in its text.
-        with contextlib.suppress(Exception):
-            if not (text := repr(value)).startswith("<"):
-                return ["text", text]
-        return ["unreadable", kind.__name__]
+            contents = (list(it or ()) for it in reduced[3:5])
+            return ["object", *reduced[:3], *contents, *_attributes_beside(value, (*reduced, None)[2])]
+        return self._left_unread(value)
 
 
-def _is_data(kind: type) -> bool:
-    return kind.__module__ in ("builtins", "collections", "functools", "types", "argparse") or is_own(
-        kind.__module__
-    )
+def _is_only_written(file: io.IOBase) -> bool:
+    return file.closed or not file.readable()
+
+
+def _is_namespace_package(definition: object) -> bool:
+    namespace = modules.namespace_of(definition)
+    return "__path__" in namespace and namespace.get("__file__") is None
+
+
+def _own_members(kind: type) -> dict[str, object]:
+    return {name: it for cls in kind.__mro__ if is_own(cls.__module__) for name, it in vars(cls).items()}
+
+
+def _has_cached_property(kind: type) -> bool:
+    return functools.cached_property in map(type, _own_members(kind).values())
+
+
+def _attributes_beside(value: object, state: object) -> list[object]:
+    """Those that the reducer of a library's class leaves out, since it does not know the job's subclass."""
+    if not is_own(type(value).__module__) or not (attributes := object.__getstate__(value)):
+        return []
+    if _names_in(attributes) <= _names_in(state):
+        return []
+    is_on_purpose = _own_members(type(value)).keys() & {"__getstate__", "__reduce__", "__reduce_ex__"}
+    return [] if is_on_purpose else [attributes]
+
+
+def _names_in(state: object) -> set[object]:
+    """An object with slots has a pair of dicts as its state."""
+    return {name for it in (state if type(state) is tuple else [state]) if type(it) is dict for name in it}

@@ -12,13 +12,14 @@ from typing import Any
 from tenure._resume.digests import Digester
 
 States = dict[str, bytes]
+Draws = dict[str, list[str]]
 
 
 def states_of(generators: Mapping[str, Any]) -> States:
     return {name: pickle.dumps(it.__getstate__(), 4) for name, it in generators.items()}
 
 
-def since(before: States, generators: Mapping[str, Any]) -> dict[str, list[str]] | None:
+def since(before: States, generators: Mapping[str, Any]) -> Draws | None:
     """For each that a call has drawn from, a digest of its state before, and its state now."""
     changed = {name: it for name, it in states_of(generators).items() if it != before[name]}
     return {
@@ -26,13 +27,35 @@ def since(before: States, generators: Mapping[str, Any]) -> dict[str, list[str]]
     } or None
 
 
-def repeat(draws: Mapping[str, list[str]], generators: Mapping[str, Any]) -> None:
+def digests_of(generators: Mapping[str, Any]) -> dict[str, str]:
+    return {name: _digest(it) for name, it in states_of(generators).items()}
+
+
+class Sequences:
+    """Tells the generators that this launch has seeded as an earlier one did from those with no seed."""
+
+    def __init__(self, starts: Mapping[str, set[str]]) -> None:
+        """`starts` has, for each generator, the digests of the states from which saved calls drew."""
+        self._starts, self._seeded = starts, set[str]()
+
+    def look_at(self, generators: Mapping[str, Any]) -> dict[str, str]:
+        """It must be called before every call, skipped or not. Returns the digests of their states."""
+        now = digests_of({name: generators[name] for name in self._starts.keys() & generators.keys()})
+        self._seeded.update(name for name, it in now.items() if it in self._starts[name])
+        return now
+
+    def are_in_step(self, draws: Draws, now: Mapping[str, str]) -> bool:
+        """If not, the names come in another order, and another of them would get these very draws."""
+        return all(now.get(name) == before for name, (before, _) in draws.items() if name in self._seeded)
+
+
+def repeat(draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str]) -> None:
     """A generator that has another state than it had then is not seeded, and is left alone."""
-    for name, state in states_of({name: generators[name] for name in draws if name in generators}).items():
-        if _digest(state) == draws[name][0]:
-            generators[name].__setstate__(pickle.loads(base64.b64decode(draws[name][1])))
+    for name, (before, after) in draws.items():
+        if now.get(name) == before:
+            generators[name].__setstate__(pickle.loads(base64.b64decode(after)))
 
 
 def _digest(state: bytes) -> str:
     """Equal states may have different pickles, which record which of their parts are one object."""
-    return Digester("").digest(pickle.loads(state))
+    return Digester("").digest(pickle.loads(state)).value

@@ -1,103 +1,144 @@
 """Compares the values behind the handles among a checkpoint's inputs, which may not be ready yet.
 
 A checkpoint's own handle counts by its name. Any other counts by a digest of its value, which a task makes.
-The driver waits for neither. A saved value is delivered by a task that follows the comparison, and so are
-the saved values that stem from it.
+As a rule the driver waits for neither. A saved value is delivered by a task that follows the comparison, and
+so are the saved values that stem from it.
 """
 
 import functools
 import threading
+import time
 from collections.abc import Callable, Hashable, Sequence
-from typing import Any
+from typing import Any, cast
 
 from tenure._api.results import get
 from tenure._batches.batch import Batch
+from tenure._batches.parts import Failure
 from tenure._decorator import RemoteFunction, remote
 from tenure._native import ObjectRef
-from tenure._resume.digests import Digester, Handle, Mark
-from tenure._resume.variables import Readings, Variables
-from tenure.exceptions import ResumeError
+from tenure._resume.digests import Digest, Digester, Handle, Mark, Marked, combine, joined
+from tenure._resume.readings import Marker, Readings
+from tenure._resume.variables import Variables
+from tenure.exceptions import ResumeError, TaskError, TenureError
+
+NOT_READY = Digest("", unread="a handle whose result was not ready")
+FAILED = Digest("", unread="a handle whose result has failed")
 
 _MOST_REMEMBERED = 10_000
 
 
 class Marks:
     def __init__(self, root: str) -> None:
-        self._digest = _as_task(functools.partial(_digest_of, root))
-        self._combine = _as_task(_combine)
-        self._named: dict[Hashable, Mark] = {}
+        self.root = root
+        self._digest = _as_task(functools.partial(_digest_of, root, None))
+        self._outcome = _as_task(functools.partial(outcome_of, root))
+        self._named: dict[Hashable, tuple[str, Mark]] = {}
         self._plain: dict[Hashable, Mark] = {}
         self._lock = threading.Lock()
 
-    def name(self, handle: Handle, mark: Mark) -> None:
-        self._named[_key(handle)] = mark
+    def name(self, handle: Handle, name: str, verdict: ObjectRef[Digest] | None) -> None:
+        """A handle that was known before stays what it was in a launch that skips this name's call."""
+        was_known = (key := _key(handle)) in self._named or key in self._plain
+        self._named[key] = name, Digest(name, is_unstable=was_known) if verdict is None else verdict
 
-    def of(self, handles: Sequence[Handle | str]) -> Mark:
-        marks = [it if isinstance(it, str) else self._of_one(it) for it in handles]
-        if len(marks) == 1:
-            return marks[0]
-        is_known = all(isinstance(it, str) for it in marks)
-        mark: Mark = _combine(*marks) if is_known else self._combine.remote(*marks)
-        return mark
+    def of(self, handles: Sequence[Handle | str]) -> Marked:
+        return merge([Marked(Digest(it)) if isinstance(it, str) else self._of_one(it) for it in handles])
 
-    def _of_one(self, handle: Handle) -> Mark:
+    def outcome(self, handle: ObjectRef[Any], is_part: bool) -> ObjectRef[Digest]:
+        """The digest that the index has for a result that cannot be saved."""
+        digest: ObjectRef[Digest] = self._outcome.remote(is_part, handle)
+        return digest
+
+    def _of_one(self, handle: Handle) -> Marked:
         if not (key := _key(handle)):
-            return "empty batch"
-        if (mark := self._named.get(key)) is not None:
-            return mark
+            return Marked(Digest("empty batch"))
+        if (named := self._named.get(key)) is not None:
+            return Marked(named[1], frozenset(named[:1]))
         with self._lock:
             if (mark := self._plain.pop(key, None)) is None:
                 mark = self._submit(handle)
             self._plain[key] = mark
             if len(self._plain) > _MOST_REMEMBERED:
                 del self._plain[next(iter(self._plain))]
-        return mark
+        return Marked(mark)
 
-    def _submit(self, handle: Handle) -> ObjectRef[str]:
+    def _submit(self, handle: Handle) -> ObjectRef[Digest]:
         if isinstance(handle, Batch):
-            return self._digest.map(handle).reduce(self._combine)
-        digest: ObjectRef[str] = self._digest.remote(handle)
+            return self._digest.map(handle).reduce(_combining)
+        digest: ObjectRef[Digest] = self._digest.remote(handle)
         return digest
 
 
-def compare(name: str, saved: Sequence[tuple[str, str]], marks: Sequence[Mark]) -> ObjectRef[str]:
+def merge(each: Sequence[Marked]) -> Marked:
+    if len(each) == 1:
+        return each[0]
+    known = [it.mark for it in each if isinstance(it.mark, Digest)]
+    mark = combine(*known) if len(known) == len(each) else _combining.remote(*(it.mark for it in each))
+    return Marked(mark, frozenset[str]().union(*(it.sources for it in each)))
+
+
+def compare(
+    name: str, saved: Sequence[tuple[Digest, str]], marks: Sequence[Mark], compares_code: bool
+) -> ObjectRef[Digest]:
     """A handle on the name, which raises if a mark differs. Each saved mark comes with its error's text."""
-    verdict: ObjectRef[str] = _comparing.remote(name, saved, *marks)
+    verdict: ObjectRef[Digest] = _comparing.remote(name, saved, compares_code, *marks)
     return verdict
 
 
-def after(verdict: Mark, loaded: ObjectRef[Any]) -> ObjectRef[Any]:
-    return loaded if isinstance(verdict, str) else _delivering.remote(verdict, loaded)
+def after(verdict: ObjectRef[Digest] | None, loaded: ObjectRef[Any]) -> ObjectRef[Any]:
+    return loaded if verdict is None else _delivering.remote(verdict, loaded)
+
+
+def with_variables(root: str, value: object, mark: Marker) -> Digest:
+    """It also covers the script's variables that a function in the value mentions, as a builder may.
+
+    `mark` must give digests, and not handles on them.
+    """
+    readings = Readings(root, mark, reads_generators=True)
+    digest, definitions, _, marked = readings.of("", value)
+    variables = Variables(definitions, readings)
+    marks = {name: cast(Digest, it.mark) for name, it in variables.marks.items()}
+    whole = combine(digest, cast(Digest, (marked or mark([])).mark), variables.of_script(), marks)
+    return whole._replace(code=joined([whole.code, variables.code().code]), order="")
+
+
+def outcome_of(root: str, is_part: bool, value: Any, deadline: float | None = None) -> Digest:
+    if is_part:
+        value = [of_error(it.error()).value if type(it) is Failure else [it] for it in value[0]]
+    try:
+        return _digest_of(root, deadline, value)
+    except TenureError:
+        return NOT_READY
+
+
+def of_error(error: TenureError) -> Digest:
+    if not isinstance(error, TaskError) or error.cause is None:
+        return FAILED
+    return Digester("").digest(("error", error.function_name, type(error.cause), error.cause.args))
 
 
 def _key(handle: Handle) -> Hashable:
     return tuple(it.binary() for it in handle._parts) if isinstance(handle, Batch) else handle.binary()
 
 
-def _digest_of(root: str, value: object) -> str:
-    """It also covers the script's variables that a function in the value mentions, as a builder may."""
+def _digest_of(root: str, deadline: float | None, value: object) -> Digest:
+    def of_handle(handle: Any) -> Digest:
+        if isinstance(handle, str):
+            return Digest(handle)
+        timeout = None if deadline is None else max(deadline - time.monotonic(), 0)
+        return _digest_of(root, deadline, get(handle, timeout=timeout))
 
-    def mark(handles: Sequence[Any]) -> str:
-        return _combine(*(it if isinstance(it, str) else _digest_of(root, get(it)) for it in handles))
-
-    digester = Digester(root)
-    digest = digester.digest(value)
-    variables = Variables(digester.definitions, Readings(root, mark))
-    return _combine(digest, mark(digester.handles), variables.of_script(), variables.marks)
+    return with_variables(root, value, lambda handles: Marked(combine(*map(of_handle, handles))))
 
 
-def _combine(*marks: object) -> str:
-    return Digester("").digest(marks)
-
-
-def _compare(name: str, saved: Sequence[tuple[str, str]], *marks: str) -> str:
+def _compare(name: str, saved: Sequence[tuple[Digest, str]], compares_code: bool, *marks: Digest) -> Digest:
     for (then, refusal), now in zip(saved, marks, strict=True):
-        if now != then:
+        if not now.equals(then, compares_code):
             raise ResumeError(refusal)
-    return name
+    return Digest(name)
 
 
-def _second(_verdict: str, value: object) -> object:
+def _second(_verdict: Digest, value: object) -> object:
     return value
 
 
@@ -105,6 +146,6 @@ def _as_task(function: Callable[..., Any]) -> RemoteFunction[Any]:
     return remote(name="compare_inputs")(function)
 
 
-_comparing = _as_task(_compare)
+_combining, _comparing = _as_task(combine), _as_task(_compare)
 # Unlike tenure's own function, a partial one carries the caller's state, which loading the value may need.
 _delivering = _as_task(functools.partial(_second))

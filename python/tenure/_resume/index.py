@@ -5,19 +5,37 @@ stem from a lost one, which might come out differently when it is computed again
 """
 
 import dataclasses
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from tenure._resume import documents, values
 from tenure._resume.documents import DamagedError
-from tenure._resume.inputs import Digests
+from tenure._resume.draws import Draws
 from tenure._resume.run import Claim
 from tenure._storage import Storage
 
 _READERS = 8
 
+Kind = Literal["", "put", "record"]
+"""Whether a value was `put` and is more than plain data, or has no list or array in it."""
+
 Items = tuple[int, int, int]
 """Of a part of a batch: where it starts and stops, and the batch's length."""
+
+
+Stored = dict[str, Any]
+"""Digests, as JSON has them."""
+
+
+class Stamp(NamedTuple):
+    """Where the index has something."""
+
+    segment: int
+    """It counts those of all launches."""
+    launch: str
+    """That launch's folder."""
+    is_format_1: bool
 
 
 class Entry(NamedTuple):
@@ -27,9 +45,16 @@ class Entry(NamedTuple):
     checksum: str
     common_inputs: str
     """The key of the digests that it shares with other names."""
-    own_inputs: Digests
-    draws: dict[str, list[str]] | None
+    own_inputs: Stored
+    draws: Draws | None
     items: Items | None = None
+    generation: int = 0
+    """How often a launch had set the name's saved value aside, and computed it again."""
+    imports: Sequence[str] = ()
+    """The job's modules that its call was the first to import."""
+    kind: Kind = ""
+    classes: list[str] | None = None
+    """Those of its file's that it needs. Format 1 does not say."""
 
     @property
     def place(self) -> values.Place:
@@ -43,17 +68,48 @@ class File(NamedTuple):
     entries: list[Entry]
 
 
+class Unsaved(NamedTuple):
+    """A result that became ready and could not be saved. Later names may stem from it."""
+
+    name: str
+    generation: int
+    items: Items | None
+    outcome: Any
+    """The digest of its value or its error, as JSON has it."""
+
+
+class Found(NamedTuple):
+    file: File
+    position: int
+    stamp: Stamp
+
+    @property
+    def entry(self) -> Entry:
+        return self.file.entries[self.position]
+
+
 @dataclasses.dataclass
 class Segment:
     files: list[File] = dataclasses.field(default_factory=list)
-    common_inputs: dict[str, Digests] = dataclasses.field(default_factory=dict)
+    common_inputs: dict[str, Stored] = dataclasses.field(default_factory=dict)
     manifest: dict[str, str] = dataclasses.field(default_factory=dict)
     """What the launch has added to its manifest since the last segment."""
+    unsaved: list[Unsaved] = dataclasses.field(default_factory=list)
+    late_inputs: dict[str, Stored] = dataclasses.field(default_factory=dict)
+    """By name, the digests that were not ready when this launch saved it."""
+    age_s: float = 0.0
+    """For how long the launch had run."""
+    is_refused: bool = False
+    """Whether the launch has turned out to differ from its run."""
 
     def extend(self, later: "Segment") -> None:
         self.files += later.files
         self.common_inputs |= later.common_inputs
         self.manifest |= later.manifest
+        self.unsaved += later.unsaved
+        self.late_inputs |= later.late_inputs
+        self.age_s = max(self.age_s, later.age_s)
+        self.is_refused |= later.is_refused
 
 
 def segment_path(folder: str, number: int) -> str:
@@ -64,10 +120,18 @@ class Index:
     """All that a launch inherits from the one before it."""
 
     def __init__(self, storage: Storage, last: Claim | None) -> None:
-        self.entries: dict[str, list[tuple[File, int]]] = {}
-        """By name, a file and a position among its entries. Only a batch has several."""
+        self.entries: dict[str, list[Found]] = {}
+        """By name, oldest first. A batch has several, and so has a name that was computed again."""
+        self.unsaved: dict[str, list[tuple[Unsaved, Stamp]]] = {}
+        self.generations: dict[str, int] = {}
+        """The latest of each name that has had more than one."""
         self.count = 0
-        self.common_inputs: dict[str, Digests] = {}
+        self.common_inputs: dict[str, Stored] = {}
+        self.late_inputs: dict[tuple[str, str], Stored] = {}
+        """By launch and name."""
+        self.draw_starts: dict[str, set[str]] = {}
+        self.refused_launches = set[str]()
+        self.longest_launch_s = 0.0
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
         self.damage: str | None = None
@@ -89,26 +153,51 @@ class Index:
         wanted = [(folder, number) for folder, count in counts for number in range(count)]
         readers = ThreadPoolExecutor(_READERS)
         try:
-            for (folder, number), segment in zip(wanted, readers.map(self._segment, wanted), strict=True):
-                for file in segment.files:
-                    self._enter(file)
+            for at, (segment, is_format_1) in enumerate(readers.map(self._segment, wanted)):
+                folder, number = wanted[at]
+                self._enter(segment, Stamp(at, folder, is_format_1))
                 self.common_inputs |= segment.common_inputs
                 self.manifest |= segment.manifest
                 self.segments[folder] = number + 1
         finally:
             readers.shutdown(cancel_futures=True)
 
-    def _enter(self, file: File) -> None:
-        self.count += len(file.entries)
-        for position, entry in enumerate(file.entries):
-            self.entries.setdefault(entry.name, []).append((file, position))
+    def latest(self, name: str) -> list[Found]:
+        """The name's saved value, or the saved parts of its batch."""
+        found = self.entries.get(name, [])
+        if generation := self.generations.get(name):
+            return [it for it in found if it.entry.generation == generation]
+        return found
 
-    def _segment(self, place: tuple[str, int]) -> Segment:
+    def _enter(self, segment: Segment, stamp: Stamp) -> None:
+        for file in segment.files:
+            for position, entry in enumerate(file.entries):
+                self._note_generation(entry)
+                self.entries.setdefault(entry.name, []).append(Found(file, position, stamp))
+                self.count += 1
+                for generator, (before, _) in entry.draws.items() if entry.draws else ():
+                    self.draw_starts.setdefault(generator, set()).add(before)
+        for unsaved in segment.unsaved:
+            self._note_generation(unsaved)
+            self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
+        self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
+        self.refused_launches |= {stamp.launch} if segment.is_refused else set()
+        self.longest_launch_s = max(self.longest_launch_s, segment.age_s)
+
+    def _note_generation(self, record: Entry | Unsaved) -> None:
+        if record.generation > self.generations.get(record.name, 0):
+            self.count -= len(self.latest(record.name))
+            self.generations[record.name] = record.generation
+
+    def _segment(self, place: tuple[str, int]) -> tuple[Segment, bool]:
+        """Also returns whether it has format 1."""
         try:
             fields = documents.read(self._storage, path := segment_path(*place))
         except FileNotFoundError:
             raise DamagedError(f"{self._storage.address}/{path} is missing") from None
-        return Segment(**fields | {"files": [self._file(*it) for it in fields["files"]]})
+        files = [self._file(*it) for it in fields["files"]]
+        unsaved = [Unsaved(*it) for it in fields.get("unsaved", ())]
+        return Segment(**fields | {"files": files, "unsaved": unsaved}), "unsaved" not in fields
 
     def _file(self, path: str, classes: list[str], rows: list[Any]) -> File:
         file = File(path, classes, [Entry(*it) for it in rows])

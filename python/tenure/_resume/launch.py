@@ -1,27 +1,25 @@
 """This driver's launch of a run."""
 
-import functools
 import os
 import threading
-from collections.abc import Callable, Container, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from tenure._api import runs
-from tenure._batches import completing
-from tenure._batches.batch import Batch
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._decorator import remote
-from tenure._native import Client, ObjectRef
-from tenure._resume import draws, handles, manifest, values
-from tenure._resume.digests import Handle, Mark
-from tenure._resume.index import Entry, Index
-from tenure._resume.inputs import InputReader, Inputs
+from tenure._native import Client
+from tenure._resume import handles, manifest, values
+from tenure._resume.checkpoints import Checkpoints
+from tenure._resume.comparison import Comparer
+from tenure._resume.index import Index, Segment
+from tenure._resume.inputs import InputReader
 from tenure._resume.lease import LeaseKeeper
 from tenure._resume.loader import Loader
 from tenure._resume.manifest import Manifest
 from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
-from tenure._resume.saver import Named, Saver
+from tenure._resume.saver import Saver
 from tenure._storage import open_address
 from tenure.exceptions import ResumeError
 
@@ -44,13 +42,19 @@ class Launch:
         runs.addresses.add(self._run.storage.address)
         self._names, self._lock = set[str](), threading.Lock()
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
-        self._loader = Loader(folder)
-        self._marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
-        self._reader = InputReader(root, self._marks)
+        marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
+        self._reader = InputReader(root, marks.of)
+        comparer = Comparer(client, self._run, self._index, self._despite, self._manifest.allows_other_code())
         self._lease = LeaseKeeper(
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
         )
-        self._saver = Saver(client, folder, self._manifest, self._lease.append, self._review)
+        self._saver = Saver(
+            client, folder, root, self._manifest, self._lease.append, self._review, comparer.warn_of_unread
+        )
+        self._checkpoints = Checkpoints(
+            self._index, self._reader, marks, comparer, Loader(folder), self._saver
+        )
+        self.puts = self._checkpoints.puts
 
     def _begin(self) -> Claim:
         run, last = self._run, self._run.last_claim()
@@ -96,83 +100,20 @@ class Launch:
                 )
             self._names.add(name)
         try:
-            inputs, generators = self._reader.read(function, args, kwargs)
-            call = functools.partial(function, *args, **kwargs)
-            if (saved := self._index.entries.get(name)) is None:
-                return self._call(name, call, inputs, generators, {}, name)
-            file, position = saved[0]
-            verdict = self._compare(entry := file.entries[position], inputs)
-            if entry.items is None:
-                result: Handle = handles.after(verdict, self._loader.handle(file, position))
-            else:
-                parts = {span: handles.after(verdict, it) for span, it in self._loader.parts(saved).items()}
-                length = entry.items[2]
-                if sum(map(len, parts)) < length:
-                    complete = functools.partial(self._complete, name, call, parts, length)
-                    return self._call(name, complete, inputs, generators, parts, verdict)
-                result = Batch(name, [it.start for it in parts], [*parts.values()], length)
-            if entry.draws:
-                draws.repeat(entry.draws, generators)
-            self._marks.name(result, verdict)
-            return result
-        except BaseException:
+            if self.is_resumed:
+                self._check_the_manifest()
+            return self._checkpoints.load_or_call(name, function, args, kwargs)
+        except BaseException as error:
             self._names.discard(name)
+            if isinstance(error, ResumeError) and error.differences:
+                self._lease.append(Segment(is_refused=True))
             raise
 
-    def _call(
-        self,
-        name: str,
-        call: Callable[[], object],
-        inputs: Inputs,
-        generators: Mapping[str, Any],
-        saved: Container[range],
-        verdict: Mark,
-    ) -> object:
-        before = draws.states_of(generators)
-        result = call()
-        drawn = draws.since(before, generators) if before else None
-        if isinstance(result, ObjectRef):
-            self._saver.add(Named(name, result, inputs, drawn))
-        elif isinstance(result, Batch):
-            for span, part in zip(result._spans(), result._parts, strict=True):
-                if span not in saved:
-                    self._saver.add(Named(name, part, inputs, drawn, (span.start, span.stop, len(result))))
-        else:
-            kind = type(result).__name__
-            raise TypeError(
-                f"The function of the checkpoint {name!r} must return a handle or a batch, not {kind}."
-            )
-        self._marks.name(result, verdict)
-        return result
-
-    def _complete(
-        self, name: str, call: Callable[[], object], parts: Mapping[range, Any], length: int
-    ) -> object:
-        if not isinstance(batch := completing.call_holding_back(call), Batch) or len(batch) != length:
-            raise ValueError(
-                f"The checkpoint {name!r} was a batch of {length:,} items, and is now {batch!r}. "
-                + self._run.how_to_start_afresh()
-            )
-        return completing.completed(batch, parts)
-
-    def _compare(self, saved: Entry, inputs: Inputs) -> Mark:
-        """Returns the name, or a handle on it if tasks have yet to compare some values."""
+    def _check_the_manifest(self) -> None:
+        """It comes before a new name too, whose saving would add this launch's packages to the run's."""
         if not self._has_checked_a_worker:
             self._check_a_worker()
         self._manifest.check_modules()
-        differences = inputs.differences(
-            key := saved.common_inputs, self._index.common_inputs[key], saved.own_inputs
-        )
-        if differences and (unlike := [it for it in differences if it not in self._despite]):
-            raise self._refusal(saved, unlike)
-        if not (left := [it for it in inputs.pending if it in saved.own_inputs and it not in self._despite]):
-            return saved.name
-        expected = [(saved.own_inputs[it], str(self._refusal(saved, [it]))) for it in left]
-        return handles.compare(saved.name, expected, [inputs.pending[it] for it in left])
-
-    def _refusal(self, saved: Entry, unlike: list[str]) -> ResumeError:
-        problem = f"The checkpoint {saved.name!r} was saved with other inputs: {'; '.join(unlike)}."
-        return manifest.refusal(self._run, problem, unlike)
 
     def finish(self) -> None:
         self._check_not_stopped()

@@ -1,17 +1,19 @@
-"""Submits the tasks that load saved values.
+"""Gives handles on saved values.
 
-One task loads a value's small neighbours too, whose handles wait here until their names come up. A task and a
-request for each of a million numbers would take far longer than the script's own loop.
+Each value is unpickled by a task of its own, which is submitted as its name comes up. So it has the classes,
+the globals and the search path of that moment. One task reads the bytes of small neighbours together, since a
+request to the storage for each of a million numbers would take far longer than the script's own loop.
 """
 
 import functools
 import threading
 from typing import Any
 
+from tenure._api.results import put
 from tenure._decorator import remote
 from tenure._native import ObjectRef
 from tenure._resume import values
-from tenure._resume.index import File
+from tenure._resume.index import Entry, File, Found
 from tenure._resume.saver import script_class
 
 _GROUP_NAMES, _GROUP_BYTES = 128, 1 << 20
@@ -21,36 +23,42 @@ class Loader:
     def __init__(self, folder: values.Folder) -> None:
         self._folder, self._lock = folder, threading.Lock()
         # Unlike tenure's own function, a partial one carries the caller's state, which an import may need.
-        self._load = remote(name="load_checkpoints")(functools.partial(values.load))
-        self._unclaimed: dict[tuple[str, int], ObjectRef[Any]] = {}
+        self._load, self._fetch, self._unpickle = (
+            remote(name="load_checkpoints")(functools.partial[Any](it))
+            for it in (values.load, values.fetch, values.unpickle)
+        )
+        self._unclaimed: dict[tuple[str, int], ObjectRef[bytes]] = {}
 
-    def handle(self, file: File, position: int) -> ObjectRef[Any]:
+    def handle(self, found: Found) -> ObjectRef[Any]:
+        (file, position, _), entry = found, found.entry
+        names = file.classes if entry.classes is None else entry.classes
+        classes = {it: cls for it in names if (cls := script_class(it)) is not None}
+        arguments = self._folder, entry.name, file.path, entry.place, entry.items is not None, classes
+        if entry.kind == "put":  # A task's result would have fixed globals, and copies of sentinels.
+            return put(values.load(*arguments))
         with self._lock:
             if (file.path, position) not in self._unclaimed:
-                self._submit(file, position)
-            return self._unclaimed.pop((file.path, position))
+                first, group = _group_of(file, position)
+                if len(group) == 1:
+                    return self._load.remote(*arguments)
+                fetch: Any = self._fetch.options(num_returns=len(group))
+                pickles = fetch.remote(self._folder, entry.name, file.path, [it.place for it in group])
+                self._unclaimed |= {(file.path, at): it for at, it in enumerate(pickles, first)}
+            data = self._unclaimed.pop((file.path, position))
+        return self._unpickle.remote(data, entry.items is not None, classes)
 
-    def parts(self, saved: list[tuple[File, int]]) -> dict[range, ObjectRef[Any]]:
+    def parts(self, saved: list[Found]) -> dict[range, ObjectRef[Any]]:
         """Those of a batch, in order, by their items."""
-        found = {
-            range(*items[:2]): self.handle(file, at)
-            for file, at in saved
-            if (items := file.entries[at].items)
-        }
+        found = {range(*items[:2]): self.handle(it) for it in saved if (items := it.entry.items)}
         return dict(sorted(found.items(), key=lambda it: it[0].start))
 
-    def _submit(self, file: File, position: int) -> None:
-        """Groups are made by halving, so they never overlap, in whatever order their names come up."""
-        length = _GROUP_NAMES
-        while True:
-            first = position - position % length
-            group = file.entries[first : first + length]
-            if length == 1 or sum(it.size for it in group) <= _GROUP_BYTES:
-                break
-            length //= 2
-        classes = {it: found for it in file.classes if (found := script_class(it)) is not None}
-        load = self._load.options(num_returns=len(group))
-        name, parts = file.entries[position].name, {at for at, it in enumerate(group) if it.items}
-        handles = load.remote(self._folder, name, file.path, [it.place for it in group], parts, classes)
-        for at, handle in enumerate(handles if group[1:] else [handles], first):
-            self._unclaimed[file.path, at] = handle
+
+def _group_of(file: File, position: int) -> tuple[int, list[Entry]]:
+    """Groups are made by halving, so they never overlap, in whatever order their names come up."""
+    length = _GROUP_NAMES
+    while True:
+        first = position - position % length
+        group = file.entries[first : first + length]
+        if length == 1 or sum(it.size for it in group) <= _GROUP_BYTES:
+            return first, group
+        length //= 2

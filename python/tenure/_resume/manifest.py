@@ -67,8 +67,17 @@ class Manifest:
         )
         self._compare({key: (old.get(key), self.entries.get(key)) for key in compared})
         self.entries |= {key: it for key, it in old.items() if _kind(key) in ("module", "worker_package")}
+        # A package may be missing for one launch, as during its upgrade.
+        self.entries = {key: it for key, it in old.items() if _kind(key) == "package"} | self.entries
         self._unchecked_modules = {_name(it) for it in old if _kind(it) == "module"}
         self.check_modules()
+
+    def allows_other_code(self) -> bool:
+        """Whether `resume_despite` names something that the code of the job's functions depends on."""
+        kinds = "script", "python", "module", "working_dir", "py_modules"
+        return any(
+            it in kinds or f"module {it}" in self.entries or it.endswith(".py") for it in self._despite
+        )
 
     def check_modules(self) -> None:
         """A skipped call imports nothing. A module's folder may join `sys.path` long after `init`, though."""

@@ -3,25 +3,27 @@
 It works in rounds. A round takes the results that have become ready, in that order, and gives those on each
 node to tasks that need no CPU, and so do not wait behind the job's work. Only when all of them are on the
 storage do their names go to the index, in one segment. No name can therefore overtake an earlier one.
+A result that cannot be saved goes there too, with only its digest.
 """
 
-import contextlib
 import functools
 import threading
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from tenure._decorator import RemoteFunction, remote
 from tenure._interpreter.main_module import script_globals
 from tenure._native import Client, ObjectRef
-from tenure._resume import values
-from tenure._resume.index import Entry, File, Items, Segment
+from tenure._resume import handles, values
+from tenure._resume.digests import Digest, Digests
+from tenure._resume.draws import Draws
+from tenure._resume.index import Entry, File, Items, Kind, Segment, Stored, Unsaved
 from tenure._resume.inputs import Inputs
 from tenure._resume.manifest import Manifest
-from tenure._resume.notices import warn
-from tenure.exceptions import ObjectLostError, TenureError
+from tenure._resume.notices import Reasons, warn
+from tenure.exceptions import NodeCrashedError, TaskTimeoutError, TenureError
 
 _POLL_S = 0.05
 _SHORTEST_ROUND_S, _LONGEST_ROUND_S = 0.2, 4.0
@@ -29,14 +31,20 @@ _SHORTEST_ROUND_S, _LONGEST_ROUND_S = 0.2, 4.0
 _ROUND_NAMES = 50_000
 _FILE_NAMES, _FILE_BYTES = 1000, 32 << 20
 _SAVES_PER_NODE = 2
-_MOST_WARNINGS = 10
+_TRIES_TOGETHER, _TRIES = 2, 6
+"""After so many saving tasks have failed, each of their values gets its own, and is then given up."""
+_INPUTS_S = 2.0
+"""For how long a round waits for the digests of its names' inputs. The rest follow in later segments."""
 
 
 class Named(NamedTuple):
     name: str
     handle: ObjectRef[Any]
     inputs: Inputs
-    draws: dict[str, list[str]] | None
+    draws: Draws | None
+    generation: int
+    imports: Sequence[str]
+    is_put: bool = False
     items: Items | None = None
 
 
@@ -54,16 +62,21 @@ class Saver:
         self,
         client: Client,
         folder: values.Folder,
+        root: str,
         manifest: Manifest,
         append: Callable[[Segment], None],
         each_poll: Callable[[], None],
+        warn_of_unread: Callable[[str, Digests], None],
     ) -> None:
         self._client, self._folder, self._manifest = client, folder, manifest
         self._append, self._each_poll = append, each_poll
         self._new = deque[Named]()
         self._ready = deque[Named]()
         self._common_inputs = set[str]()
-        self._reasons_given = set[str]()
+        self._root, self._warn_of_unread, self._start = root, warn_of_unread, time.monotonic()
+        self._unsavable = Reasons("is not saved, so each launch computes it again")
+        self._late: dict[str, Mapping[str, ObjectRef[Digest]]] = {}
+        """The saved names for which the index still lacks some digests."""
         # A partial function carries the driver's state, and one of tenure's own does not. Set-ups cost each
         # saving worker time, but a bucket's credentials, or the import of a value's class, may need them.
         with_state, without = _as_task(functools.partial(values.save)), _as_task(values.save)
@@ -113,46 +126,69 @@ class Saver:
             while (handle := completions.take(0)) is not None:
                 self._ready += waiting.pop(handle)
 
-        start = due = time.monotonic()
+        start = due = self._start
         is_last = False
         while not is_last:
             time.sleep(_POLL_S)
             is_last = self._is_leaving
             self._each_poll()
             collect()
-            while self._ready and (is_last or len(self._ready) >= _ROUND_NAMES or time.monotonic() >= due):
+            while (self._ready or (self._late and not is_last)) and (
+                is_last or len(self._ready) >= _ROUND_NAMES or time.monotonic() >= due
+            ):
                 now = time.monotonic()
                 due = now + min(max((now - start) / 10, _SHORTEST_ROUND_S), _LONGEST_ROUND_S)
                 self._save_round([self._ready.popleft() for _ in range(min(len(self._ready), _ROUND_NAMES))])
+        if self._late:
+            self._save_round([], _INPUTS_S)
 
-    def _save_round(self, unsaved: list[Named]) -> None:
+    def _save_round(self, unsaved: list[Named], wait_for_late_s: float = 0) -> None:
         segment, last_success, has_warned = Segment(), time.monotonic(), False
+        failures = Counter[ObjectRef[Any]]()
+        written: list[tuple[list[Named], values.Saved]] = []
         while unsaved:
             failed: list[Named] = []
-            for group, outcome in self._save(unsaved):
+            for group, outcome in self._save(self._groups_by_node(unsaved, failures, segment)):
                 if isinstance(outcome, values.Saved):
-                    self._enter(group, outcome, segment)
+                    written.append((group, outcome))
                     last_success = time.monotonic()
-                    continue
-                failed += group
-                if time.monotonic() - last_success > values.PATIENCE_S:
+                elif not isinstance(outcome, str | NodeCrashedError | TaskTimeoutError):
+                    failed += self._blame(group, outcome, failures, segment)
+                elif time.monotonic() - last_success > values.PATIENCE_S:
                     raise _StopSavingError(f"saving has failed for {values.PATIENCE_S:.0f} s: {outcome}")
-                if not has_warned:
-                    has_warned = True
-                    warn(f"Cannot save checkpoints at {self._folder.address}, and will try again: {outcome}")
+                else:
+                    failed += group
+                    if not has_warned:
+                        has_warned, address = True, self._folder.address
+                        warn(f"Cannot save checkpoints at {address}, and will try again: {outcome}")
             time.sleep(values.RETRY_S if failed else 0)
             unsaved = failed
-        if segment.files:
-            segment.manifest = self._manifest.take_additions()
+        self._enter_late_inputs(segment, wait_for_late_s)
+        known = self._ready_digests([it.inputs.pending for group, _ in written for it in group], _INPUTS_S)
+        for group, saved in written:
+            self._enter(group, saved, known, segment)
+        if segment.files or segment.unsaved or segment.late_inputs:
+            segment.manifest, segment.age_s = self._manifest.take_additions(), time.monotonic() - self._start
             self._append(segment)
 
-    def _save(self, unsaved: list[Named]) -> Iterator[tuple[list[Named], values.Saved | str]]:
+    def _blame(
+        self, group: list[Named], error: TenureError, failures: Counter[ObjectRef[Any]], segment: Segment
+    ) -> list[Named]:
+        """The task has failed, and the storage has not, so one of its values may be the cause.
+
+        Returns those that get another try.
+        """
+        failures.update({it.handle for it in group})
+        for named in (it for it in group if failures[it.handle] >= _TRIES):
+            reason = f"no task could save it ({str(getattr(error, 'cause', None) or error).rstrip('.')})"
+            self._enter_unsaved(named, values.Unsavable(reason, handles.FAILED), segment)
+        return [it for it in group if failures[it.handle] < _TRIES]
+
+    def _save(
+        self, queues: dict[int | None, list[list[Named]]]
+    ) -> Iterator[tuple[list[Named], values.Saved | str | TenureError]]:
         """Each saving task takes a worker and pins its values, so a node gets only a few at a time."""
-        task, queues, completions = (
-            self._tasks[0],
-            self._groups_by_node(unsaved),
-            self._client.completions(True),
-        )
+        task, completions = self._tasks[0], self._client.completions(True)
         running: dict[ObjectRef[Any], tuple[int | None, list[Named]]] = {}
 
         def submit_next(node: int | None) -> None:
@@ -162,10 +198,8 @@ class Saver:
                 if queues[node]:
                     group = queues[node].pop()
                     parts = {position for position, it in enumerate(group) if it.items}
-                    running[save := task.remote(self._folder, parts, *(it.handle for it in group))] = (
-                        node,
-                        group,
-                    )
+                    save = task.remote(self._folder, self._root, parts, *(it.handle for it in group))
+                    running[save] = node, group
                     completions.add(save)
 
         for node in [*queues] * _SAVES_PER_NODE:
@@ -176,21 +210,24 @@ class Saver:
             try:
                 [outcome] = self._client.get([done], None)
             except TenureError as error:
-                outcome = str(error)
+                outcome = error
                 self._tasks.rotate(self._tasks[0] is task)
             yield group, outcome
 
-    def _groups_by_node(self, unsaved: list[Named]) -> dict[int | None, list[list[Named]]]:
+    def _groups_by_node(
+        self, unsaved: list[Named], failures: Counter[ObjectRef[Any]], segment: Segment
+    ) -> dict[int | None, list[list[Named]]]:
         groups = defaultdict[int | None, list[list[Named]]](list)
         room: dict[int | None, int] = {}
         for named, place in zip(
             unsaved, self._client.whereabouts([it.handle for it in unsaved]), strict=True
         ):
             if place is None:
-                self._check_was_never_ready(named)
+                self._enter_unsaved(named, values.Unsavable(None, self._digest_of_error(named)), segment)
                 continue
             node, size = place
-            size = _FILE_BYTES if node is None else size  # It is being rebuilt, and may be large.
+            if node is None or failures[named.handle] >= _TRIES_TOGETHER:
+                size = _FILE_BYTES + 1  # It gets a task to itself. One that is being rebuilt may be large.
             if size > room.get(node, -1) or len(groups[node][-1]) == _FILE_NAMES:
                 groups[node].append([])
                 room[node] = _FILE_BYTES
@@ -198,42 +235,71 @@ class Saver:
             room[node] -= size
         return groups
 
-    def _check_was_never_ready(self, failed: Named) -> None:
-        """An error is not saved. But later names may stem from a value that was lost after it was read."""
-        with contextlib.suppress(TenureError):
-            try:
-                self._client.get([failed.handle], 0)
-            except ObjectLostError as error:
-                raise _StopSavingError(f"{failed.name!r} was lost before it was saved. {error}") from None
+    def _digest_of_error(self, failed: Named) -> Digest:
+        try:
+            self._client.get([failed.handle], _INPUTS_S)
+        except TenureError as error:
+            return handles.of_error(error)
+        return handles.FAILED
 
-    def _enter(self, group: list[Named], saved: values.Saved, segment: Segment) -> None:
+    def _enter(
+        self,
+        group: list[Named],
+        saved: values.Saved,
+        known: Mapping[ObjectRef[Any], Digest],
+        segment: Segment,
+    ) -> None:
         self._manifest.note_worker(saved.packages)
         entries, classes = [], set[str]()
         for position, (named, place) in enumerate(zip(group, saved.places, strict=True)):
             needed = saved.classes.get(position, {})
             for name in (name for name, it in needed.items() if script_class(name) is not it):
-                place = f"it contains a class {name} that the script does not have under that name"
-            own, pending = named.inputs.own, named.inputs.pending
-            if pending and isinstance(place, tuple):
-                try:
-                    own = own | dict(zip(pending, self._client.get([*pending.values()], None), strict=True))
-                except TenureError:
-                    place = "a handle among its inputs has failed, so no later launch could compare it"
-            if isinstance(place, str):
-                self._warn_of_unsavable(named.name, place)
-            if not isinstance(place, tuple):
+                reason = f"it contains a class {name} that the script does not have under that name"
+                place = values.Unsavable(reason, handles.FAILED)
+            if isinstance(place, values.Unsavable):
+                self._enter_unsaved(named, place, segment)
                 continue
+            key, common, own, pending = named.inputs
+            if pending:
+                own = own | {name: known[it] for name, it in pending.items() if it in known}
+                self._warn_of_unread(named.name, own)
+                if late := {name: it for name, it in pending.items() if it not in known}:
+                    own, self._late[named.name] = own | dict.fromkeys(late, handles.NOT_READY), pending
             classes.update(needed)
-            entries.append(Entry(named.name, *place, named.inputs.key, own, named.draws, named.items))
-            if named.inputs.key not in self._common_inputs:
-                self._common_inputs.add(named.inputs.key)
-                segment.common_inputs[named.inputs.key] = named.inputs.common
+            is_put = named.is_put and position not in saved.plain
+            kind: Kind = "put" if is_put else "record" if position in saved.records else ""
+            entry = Entry(named.name, *place, key, _stored(own), named.draws, named.items, named.generation)
+            entries.append(entry._replace(imports=named.imports, kind=kind, classes=sorted(needed)))
+            if key not in self._common_inputs:
+                self._common_inputs.add(key)
+                segment.common_inputs[key] = _stored(common)
         segment.files += [File(saved.path, sorted(classes), entries)] if entries else []
 
-    def _warn_of_unsavable(self, name: str, reason: str) -> None:
-        if reason not in self._reasons_given and len(self._reasons_given) < _MOST_WARNINGS:
-            self._reasons_given.add(reason)
-            warn(f"The checkpoint {name!r} is not saved, so each launch computes it again: {reason}.")
+    def _enter_unsaved(self, named: Named, why: values.Unsavable, segment: Segment) -> None:
+        segment.unsaved.append(Unsaved(named.name, named.generation, named.items, why.outcome.to_json()))
+        if why.reason is not None:
+            self._unsavable.warn(named.name, why.reason)
+
+    def _enter_late_inputs(self, segment: Segment, timeout_s: float) -> None:
+        known = self._ready_digests([*self._late.values()], timeout_s)
+        for name in [name for name, it in self._late.items() if all(map(known.__contains__, it.values()))]:
+            self._warn_of_unread(name, digests := {k: known[it] for k, it in self._late.pop(name).items()})
+            segment.late_inputs[name] = _stored(digests)
+
+    def _ready_digests(
+        self, pending: list[Mapping[str, ObjectRef[Digest]]], timeout_s: float
+    ) -> dict[ObjectRef[Any], Digest]:
+        wanted, known = [*{it for each in pending for it in each.values()}], {}
+        for handle in self._client.wait(wanted, len(wanted), timeout_s, True)[0] if wanted else ():
+            try:
+                [known[handle]] = self._client.get([handle], None)
+            except TenureError:
+                known[handle] = handles.FAILED
+        return known
+
+
+def _stored(digests: Digests) -> Stored:
+    return {name: it.to_json() for name, it in digests.items()}
 
 
 def _as_task(save: Callable[..., values.Saved | str]) -> RemoteFunction[ObjectRef[values.Saved | str]]:

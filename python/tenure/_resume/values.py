@@ -7,21 +7,30 @@ runtime's own pickler keeps more of some objects, so a value is saved only if it
 import io
 import os
 import pickle
+import pickletools
+import pkgutil
 import time
 from types import FunctionType
 from typing import Any, NamedTuple, cast
 
 from tenure import _native
 from tenure._batches.parts import Part
-from tenure._resume import manifest
+from tenure._resume import handles, manifest
+from tenure._resume.digests import Digest
 from tenure._resume.run import claim_path
 from tenure._storage import Storage, open_address
+from tenure._values import references
 from tenure.exceptions import ResumeError
 
 PATIENCE_S = 300.0
 """For how long storage may fail before saving stops, or a load raises."""
 
 RETRY_S = 1.0
+
+_INNER_HANDLES_S = 5.0
+"""For how long a saving task waits, in all, for the handles inside values of which it keeps only digests."""
+_SEQUENCES = frozenset({"APPENDS", "TUPLE", "BYTEARRAY8", "BINBYTES", "BINBYTES8"})
+"""The opcodes with which pickle writes a list, a long tuple or a buffer."""
 
 Place = tuple[int, int, str]
 """Where a value starts in its file, its size, and its checksum."""
@@ -40,10 +49,19 @@ class Folder(NamedTuple):
         return storage
 
 
+class Unsavable(NamedTuple):
+    reason: str | None
+    """It is `None` for an error, of which the user hears in any case."""
+    outcome: Digest
+
+
 class Saved(NamedTuple):
     path: str
-    places: list[Place | str | None]
-    """For each value, its place, or else why it cannot be saved. An error has `None`."""
+    places: list[Place | Unsavable]
+    plain: set[int]
+    """The positions of the values that have only built-in data and arrays."""
+    records: set[int]
+    """The positions of the values that have no list or array in them."""
     classes: dict[int, dict[str, type]]
     """By the position of a value, the script's classes that it needs."""
     packages: dict[str, str]
@@ -53,26 +71,29 @@ def _checksum(data: bytes) -> str:
     return _native.checksum(data)[:16]
 
 
-def save(folder: Folder, parts: set[int], *values: object) -> Saved | str:
+def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved | str:
     """Writes the values to one new file. If the storage fails, it returns why.
 
     `parts` has the positions of those that are parts of batches. Each is saved as the list of its items.
     """
-    saved = Saved(f"{folder.path}/values/{os.urandom(16).hex()}", [], {}, manifest.packages_here())
-    pickles, start = [], 0
+    saved = Saved(
+        f"{folder.path}/values/{os.urandom(16).hex()}", [], set(), set(), {}, manifest.packages_here()
+    )
+    pickles, start, deadline = [], 0, time.monotonic() + _INNER_HANDLES_S
     for position, value in enumerate(values):
-        if position in parts:
-            value, has_failures, _ = cast(Part, value)
-            if has_failures:
-                saved.places.append(None)
-                continue
+        is_part, data, reason = position in parts, None, None
+        items, has_failures, _ = cast(Part, value) if is_part else (value, False, None)
         try:
-            data, classes = _dump(value)
+            data, classes, is_plain = (None, {}, False) if has_failures else _dump(items)
         except MemoryError:
             raise
         except Exception as error:
-            saved.places.append(str(error) or type(error).__name__)
+            reason = str(error) or type(error).__name__
+        if data is None:
+            saved.places.append(Unsavable(reason, handles.outcome_of(root, is_part, value, deadline)))
             continue
+        saved.plain.update([position] if is_plain else [])
+        saved.records.update([position] if _is_record(data) else [])
         pickles.append(data)
         saved.places.append((start, len(data), _checksum(data)))
         saved.classes.update({position: classes} if classes else {})
@@ -85,9 +106,18 @@ def save(folder: Folder, parts: set[int], *values: object) -> Saved | str:
 
 
 def load(
-    folder: Folder, name: str, path: str, places: list[Place], parts: set[int], classes: dict[str, type]
+    folder: Folder, name: str, path: str, place: Place, is_part: bool, classes: dict[str, type]
 ) -> object:
-    """Loads a value, or several that are next to each other. `name` is that of the one that was asked for."""
+    return unpickle(cast(bytes, fetch(folder, name, path, [place])), is_part, classes)
+
+
+def unpickle(data: bytes, is_part: bool, classes: dict[str, type]) -> object:
+    value = _Unpickler(data, classes).load()
+    return (value, False, None) if is_part else value
+
+
+def fetch(folder: Folder, name: str, path: str, places: list[Place]) -> bytes | list[bytes]:
+    """Reads a pickle, or several that are next to each other. `name` is the one that was asked for."""
     deadline = time.monotonic() + PATIENCE_S
     while True:
         try:
@@ -105,9 +135,7 @@ def load(
             f"The checkpoint {name!r} is in {folder.address}/{path}, which is damaged or missing. Launch the "
             "script again. It will compute that value again, and all that were saved after it."
         )
-    loaded = [_Unpickler(it, classes).load() for it in pickles]
-    loaded = [(it, False, None) if position in parts else it for position, it in enumerate(loaded)]
-    return loaded if len(loaded) > 1 else loaded[0]
+    return pickles if len(pickles) > 1 else pickles[0]
 
 
 def intact(data: bytes, offset: int, places: list[Place]) -> list[bytes] | None:
@@ -124,7 +152,13 @@ def _read(storage: Storage, path: str, places: list[Place]) -> list[bytes] | Non
         return None
 
 
-def _dump(value: object) -> tuple[bytes, dict[str, type]]:
+def _is_record(data: bytes) -> bool:
+    if len(data) > 4096 or b"_frombuffer" in data or b"ndarray" in data:
+        return False
+    return not any(opcode.name in _SEQUENCES for opcode, _, _ in pickletools.genops(data))
+
+
+def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
     pickler = _Pickler(file := io.BytesIO())
     pickler.dump(value)
     data = file.getvalue()
@@ -132,7 +166,7 @@ def _dump(value: object) -> tuple[bytes, dict[str, type]]:
         value
     ):
         raise pickle.PicklingError("pickle does not keep all of it")
-    return data, pickler.classes
+    return data, pickler.classes, pickler.is_plain
 
 
 class _Pickler(pickle.Pickler):
@@ -149,12 +183,20 @@ class _Pickler(pickle.Pickler):
         if package == "tenure":
             what = "a handle" if kind is _native.ObjectRef else f"tenure's own {kind.__name__}"
             raise pickle.PicklingError(f"it contains {what}")
+        if kind is object:
+            self.is_plain = False
+            if (place := references.place_of(obj)) is None:
+                raise pickle.PicklingError(
+                    "it contains a plain object(), which would equal nothing once loaded"
+                )
+            return pkgutil.resolve_name, (":".join(place),)
         if not is_definition:
             self.is_plain &= (kind.__module__, kind.__name__) == (
                 "numpy",
                 "ndarray",
             ) or kind.__module__ == "numpy.dtypes"
         elif package == "__main__":
+            self.is_plain = False
             name = obj.__qualname__
             if kind is FunctionType or "<" in name or self.classes.setdefault(name, obj) is not obj:
                 raise pickle.PicklingError(

@@ -1,69 +1,56 @@
-"""Finds the variables that some functions mention, and those of the job's code that they lead to.
+"""Finds the variables that some functions mention, and those of the job's code that they lead to."""
 
-A variable is read again only when it has been assigned another object. So a large table costs time once,
-and a list to which a checkpoint's function appends does not differ just because earlier calls were skipped.
-"""
-
-import dis
+import dataclasses
+import enum
 import functools
 import sys
-import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from types import CellType, CodeType, FunctionType, ModuleType
+from collections.abc import Callable, Iterable
+from types import CellType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
-from tenure._decorator import RemoteFunction
 from tenure._inspection import declarations, modules
-from tenure._resume.digests import Digester, Handle, Mark, is_own
+from tenure._inspection.modules import ABSENT
+from tenure._resume.digests import (
+    Digest,
+    Digests,
+    Marked,
+    OnlyInWorkers,
+    digest_of_code,
+    is_own,
+    is_own_function,
+    joined,
+)
+from tenure._resume.readings import Readings
+from tenure._resume.uses import uses_in
 
-_ABSENT = object()
-
-
-class Reading(NamedTuple):
-    digest: str
-    definitions: list[Any]
-    generators: list[Any]
-    mark: Mark | None
-
-
-class Readings:
-    """The latest reading of each variable, by its dotted name."""
-
-    def __init__(self, root: str, mark: Callable[[Sequence[Handle | str]], Mark]) -> None:
-        self._root, self._mark = root, mark
-        self._latest: dict[str, tuple[object, Reading]] = {}
-        """Each with its value, or a weak reference to that if it can have one."""
-
-    def of(self, name: str, value: object) -> Reading:
-        if (known := self._latest.get(name)) is not None and _referent(known[0]) is value:
-            return known[1]
-        digester = Digester(self._root, reads_generators=False)
-        digest = digester.digest(value)
-        mark = self._mark(digester.handles) if digester.handles else None
-        reading = Reading(digest, digester.definitions, digester.generators, mark)
-        if type(value) not in (FunctionType, RemoteFunction):  # Their readings would keep them alive.
-            self._latest[name] = _Weak(value) if type(value).__weakrefoffset__ else value, reading
-        return reading
-
-    def drop_unused(self) -> None:
-        """A value that the program has dropped may have handles, whose results must be freed."""
-        holders = Counter(id(it[0]) for it in self._latest.values())
-        for name, it in list(self._latest.items()):
-            if _referent(it[0]) is _ABSENT or (
-                type(it[0]) is not _Weak and sys.getrefcount(it[0]) <= holders[id(it[0])] + 1
-            ):
-                del self._latest[name]
-
-
-class _Weak(weakref.ref[Any]):
-    """Unlike `weakref.ref` itself, it is never a variable's own value."""
-
-
-def _referent(kept: object) -> object:
-    if type(kept) is not _Weak:
-        return kept
-    return _ABSENT if (value := kept()) is None else value
+_DERIVED = frozenset(
+    f"__{it}__"
+    for it in [
+        *(
+            "abstractmethods",
+            "annotate_func",
+            "annotations",
+            "annotations_cache",
+            "attrs_props",
+            "class_vars",
+        ),
+        *("dataclass_fields", "dataclass_params", "doc", "firstlineno", "hash", "match_args", "module"),
+        *(
+            "orig_bases",
+            "parameters",
+            "protocol_attrs",
+            "signature",
+            "slotnames",
+            "slots",
+            "static_attributes",
+        ),
+        "type_params",
+    ]
+)
+"""The attributes of a class that follow from its text or from its others. All the rest are read."""
+_DERIVED_PREFIXES = "_abc_", "__pydantic_", "__tenure"
+_FUNCTIONS_OF_DESCRIPTORS = "fget", "fset", "fdel", "func", "__func__"
 
 
 class _Variable(NamedTuple):
@@ -75,121 +62,196 @@ class Variables:
     """Those that some definitions lead to, at one moment."""
 
     def __init__(self, definitions: Iterable[Any], readings: Readings) -> None:
-        self.digests: dict[str, str] = {}
+        self.digests: Digests = {}
         self.generators: dict[str, Any] = {}
-        self.marks: dict[str, Mark] = {}
-        self._readings, self._pending = readings, list(definitions)
+        self.local_generators: list[Any] = []
+        self.marks: dict[str, Marked] = {}
+        self.functions: list[FunctionType] = []
+        self.assigned = set[str]()
+        """Those that this very code may assign, as it does a counter or a cache."""
+        self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
+        self._is_in_workers = False
         self._variables: dict[str, _Variable] = {}
         self._modules: dict[str, dict[str, Any]] = {}
-        self._attributes, self._assigned, self._closures = set[str](), set[str](), Counter[str]()
+        self._attributes, self._closures, self._code = set[str](), Counter[str](), list[str]()
+        self._labels: dict[int, str] = {}
+        self._holders: dict[str, list[Any]] = {}
+        self._follow(list(definitions))
         seen: dict[int, object] = {}
-        while self._pending:
+        while self._pending or self._of_workers:
+            if not self._pending:
+                self._pending, self._of_workers, self._is_in_workers = self._of_workers, [], True
             if id(definition := self._pending.pop()) not in seen:
                 seen[id(definition)] = definition
                 self._visit(definition)
             if not self._pending:
                 self._read_modules()
-        # A counter or a cache that this very code assigns differs once calls are skipped.
-        for name in self._assigned:
-            self.digests.pop(name, None)
-            self.marks.pop(name, None)
-        self._add_global_generators()
 
-    def of_script(self) -> dict[str, str]:
-        return {name: it for name, it in self.digests.items() if name.startswith("__main__.")}
+    def of_script(self) -> Digests:
+        """Closures travel with their functions as the script's variables do, whichever module made them."""
+        return {name: it for name, it in self.digests.items() if name.startswith("__main__.") or "<" in name}
+
+    def code(self) -> Digest:
+        """That of all the functions, and which of them each variable has."""
+        held = [
+            f"{name} {self._labels[id(it)]}"
+            for name, definitions in self._holders.items()
+            for it in definitions
+            if id(it) in self._labels
+        ]
+        return Digest("", joined(sorted(self._code + held)))
 
     def are_unchanged(self) -> bool:
         return all(read() is value for read, value in self._variables.values())
 
+    def assigned_since(self) -> Digests:
+        found = {name: self._variables[name] for name in self.assigned & self._variables.keys()}
+        return {
+            name: self._readings.of(name, now).digest
+            for name, (read, then) in found.items()
+            if (now := read()) is not then and now is not ABSENT and not declarations.is_local(name)
+        }
+
+    def _follow(self, definitions: list[Any]) -> None:
+        """Tasks come last, so that all which the driver's own code can reach is known by then."""
+        remote = {id(it.definition) for it in definitions if type(it) is OnlyInWorkers}
+        for it in (it for it in definitions if type(it) is not OnlyInWorkers):
+            (self._of_workers if id(it) in remote else self._pending).append(it)
+
     def _visit(self, definition: Any) -> None:
-        if type(definition) is FunctionType:
-            self._visit_function(definition)
-        elif issubclass(type(definition), ModuleType):
+        if issubclass(type(definition), ModuleType):
             self._modules[modules.namespace_of(definition)["__name__"]] = modules.namespace_of(definition)
-        else:
+        elif type(definition) is not FunctionType:
             self._visit_class(definition)
+        elif is_own_function(definition):
+            self._visit_function(definition)
+        else:
+            self._visit_a_librarys_closure(definition)
+
+    def _label(self, function: FunctionType) -> str:
+        self._closures[own := f"{function.__globals__.get('__name__')}.{function.__code__.co_qualname}"] += 1
+        self._labels[id(function)] = own + (f"#{self._closures[own]}" if self._closures[own] > 1 else "")
+        return self._labels[id(function)]
 
     def _visit_function(self, function: FunctionType) -> None:
-        code, namespace = function.__code__, function.__globals__
-        module, uses = namespace.get("__name__"), _uses_in(code)
-        cells = dict(zip(code.co_freevars, function.__closure__ or (), strict=True))
-        if not is_own(module):
-            self._pending += (it for it in map(_contents, cells.values()) if type(it) is FunctionType)
-            return
-        self._closures[own := f"{module}.{code.co_qualname}"] += 1
-        own += f"#{self._closures[own]}" if self._closures[own] > 1 else ""
+        namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
+        module = namespace.get("__name__")
+        self.functions.append(function)
+        self._code.append(f"{own} {digest_of_code(function.__code__)}")
         self._attributes |= uses.names
-        self._assigned |= {f"{module}.{it}" for it in uses.assigned_globals}
-        self._assigned |= {f"{own}.{it}" for it in uses.assigned_cells}
-        self._pending += (sys.modules[it] for it in uses.imported if modules.is_job(it))
+        self.assigned |= {f"{module}.{it}" for it in uses.assigned_globals}
+        self.assigned |= {f"{own}.{it}" for it in uses.assigned_cells}
+        imported = uses.modules_imported_from(namespace.get("__package__"))
+        self._pending += (sys.modules[it] for it in imported if modules.is_job(it))
         for name in uses.read_globals:
-            self._add(f"{module}.{name}", functools.partial(namespace.get, name, _ABSENT))
-        for name, cell in cells.items():
+            self._add(f"{module}.{name}", functools.partial(namespace.get, name, ABSENT))
+        for name, cell in _cells_of(function).items():
             self._add(f"{own}.{name}", functools.partial(_contents, cell))
         for name in (it for it in ("__defaults__", "__kwdefaults__") if getattr(function, it)):
             self._add(f"{own}.{name}", functools.partial(getattr, function, name))
+        for name in (it for it in list(vars(function)) if not it.startswith("__")):
+            self._add(f"{own}.__dict__.{name}", functools.partial(vars(function).get, name, ABSENT))
+        passed = [modules.namespace_of(namespace.get(it)) for it in uses.passed_globals]
+        for whole in passed + [namespace] * ("globals" in uses.read_globals):
+            self._read_all_of(whole)
+
+    def _read_all_of(self, namespace: dict[str, Any]) -> None:
+        """Code that has a module itself, as `getattr` does, may read any of its variables."""
+        if is_own(module := namespace.get("__name__")):
+            for name in sorted(it for it in namespace.keys() - self._attributes if not it.startswith("__")):
+                self._add(
+                    f"{module}.{name}", functools.partial(namespace.get, name, ABSENT), is_unstable=True
+                )
+
+    def _visit_a_librarys_closure(self, function: FunctionType) -> None:
+        cells, own = _cells_of(function), self._label(function)
+        if "registry" in vars(function) and function.__globals__ is vars(functools):
+            self._add(f"{own}.registry", functools.partial(getattr, function, "registry"))
+            return  # The rest is the cache of `singledispatch`.
+        for name, cell in cells.items():
+            if type(contents := _contents(cell)) is FunctionType:
+                self._pending.append(contents)
+            else:
+                self._add(f"{own}.{name}", functools.partial(_contents, cell), is_unstable=True)
 
     def _visit_class(self, cls: type) -> None:
-        self._pending += (it for it in cls.__bases__ if is_own(it.__module__))
-        for name, value in list(vars(cls).items()):
-            if issubclass(type(value), property | functools.cached_property | classmethod | staticmethod):
-                inner = (getattr(value, it, None) for it in ("fget", "func", "__func__"))
-                self._pending += (it for it in inner if type(it) is FunctionType)
-            elif type(value) is FunctionType:
-                self._pending += [value] if not value.__code__.co_filename.startswith("<") else []
-            elif (
-                not name.startswith(("__", "_abc_"))
-                and not name.endswith("_")
-                and not hasattr(type(value), "__set__")
+        own, members = f"{cls.__module__}.{cls.__qualname__}", vars(cls)
+        self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(it.__module__))
+        for name, value in list(members.items()):
+            kind = type(value)
+            if (
+                name in _DERIVED
+                or name.startswith(_DERIVED_PREFIXES)
+                or _is_part_of_the_layout(cls, name, kind)
             ):
-                self._add(
-                    f"{cls.__module__}.{cls.__qualname__}.{name}", functools.partial(vars(cls).get, name)
-                )
+                continue
+            if issubclass(kind, property | functools.cached_property | classmethod | staticmethod):
+                self._follow_methods(getattr(value, it, None) for it in _FUNCTIONS_OF_DESCRIPTORS)
+            elif kind is FunctionType:
+                self._follow_methods([value])
+            else:
+                is_machinery = name.startswith("__") or hasattr(kind, "__set__")
+                self._add(f"{own}.{name}", functools.partial(members.get, name), is_unstable=is_machinery)
+        for name, field in (
+            members.get("__dataclass_fields__") or members.get("__pydantic_fields__", {})
+        ).items():
+            for part in ("default", "default_factory"):
+                if _is_unseen_default(value := getattr(field, part), members.get(name, ABSENT)):
+                    self._add(f"{own}.{name}.{part}", functools.partial(getattr, field, part))
+
+    def _follow_methods(self, found: Iterable[object]) -> None:
+        """A library generates some from the class's fields, which are read in their place."""
+        functions = (it for it in found if type(it) is FunctionType)
+        self._pending += (it for it in functions if not _is_generated(getattr(it, "__wrapped__", it)))
 
     def _read_modules(self) -> None:
         for module, namespace in sorted(self._modules.items()):
             for name in sorted(it for it in self._attributes & namespace.keys() if not it.startswith("__")):
-                self._add(f"{module}.{name}", functools.partial(namespace.get, name, _ABSENT))
+                self._add(f"{module}.{name}", functools.partial(namespace.get, name, ABSENT))
 
-    def _add(self, name: str, read: Callable[[], object]) -> None:
-        if name in self._variables or declarations.is_local(name):
+    def _add(self, name: str, read: Callable[[], object], is_unstable: bool = False) -> None:
+        if name in self._variables:
             return
         self._variables[name] = _Variable(read, value := read())
-        if value is not _ABSENT:
-            reading = self._readings.of(name, value)
-            self.digests[name] = reading.digest
-            if reading.mark is not None:
-                self.marks[name] = reading.mark
-            self._pending += reading.definitions
-            self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
+        if value is ABSENT:
+            return
+        is_local = declarations.is_local(name)
+        digest, definitions, generators, marked = self._readings.of(name, value, is_compared=not is_local)
+        self.generators |= {f"{name} {at}": it for at, it in enumerate(generators)}
+        if is_local:
+            self.local_generators += generators
+            return
+        if is_unstable or self._is_in_workers:  # A worker's copy of a set has an order of its own.
+            order = "" if self._is_in_workers else digest.order
+            digest = digest._replace(order=order, is_unstable=is_unstable or digest.is_unstable)
+        self.digests[name], self._holders[name] = digest, definitions
+        if marked is not None:
+            self.marks[name] = marked
+        self._follow(definitions)
 
-    def _add_global_generators(self) -> None:
-        for module, name in ("random", "_inst"), ("numpy.random.mtrand", "_rand"):
-            if "random" in self._attributes and (it := getattr(sys.modules.get(module), name, None)):
-                self.generators[module] = it
+
+def _is_part_of_the_layout(cls: type, name: str, kind: type) -> bool:
+    if issubclass(cls, enum.Enum) and (name[0] == name[-1] == "_" or kind is enum.property):
+        return True
+    return kind in (MemberDescriptorType, GetSetDescriptorType) or kind.__name__ == "_tuplegetter"
+
+
+def _is_unseen_default(value: object, attribute: object) -> bool:
+    is_missing = value is dataclasses.MISSING or type(value).__name__ == "PydanticUndefinedType"
+    return not is_missing and not any(value is it for it in (attribute, None, list, dict, set))
+
+
+def _is_generated(function: object) -> bool:
+    code = getattr(function, "__code__", None)
+    return code is not None and code.co_filename.startswith("<") and code.co_name.startswith("__")
+
+
+def _cells_of(function: FunctionType) -> dict[str, CellType]:
+    return dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
 
 
 def _contents(cell: CellType) -> object:
     try:
         return cell.cell_contents
     except ValueError:
-        return _ABSENT
-
-
-class _Uses(NamedTuple):
-    names: frozenset[str]
-    read_globals: list[str]
-    assigned_globals: list[str]
-    assigned_cells: list[str]
-    imported: list[str]
-
-
-@functools.lru_cache(maxsize=4096)
-def _uses_in(code: CodeType) -> _Uses:
-    codes = [code]
-    for each in codes:
-        codes += (it for it in each.co_consts if type(it) is CodeType)
-    steps = [step for it in codes for step in dis.get_instructions(it)]
-    operations = "LOAD_GLOBAL", "STORE_GLOBAL", "STORE_DEREF", "IMPORT_NAME"
-    found = (sorted({it.argval for it in steps if it.opname == name}) for name in operations)
-    return _Uses(frozenset(name for it in codes for name in it.co_names), *found)
+        return ABSENT

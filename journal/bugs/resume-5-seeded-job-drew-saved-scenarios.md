@@ -1,0 +1,21 @@
+# resume-5: a seeded job drew its saved scenarios again (narrowed)
+
+Found by a tester of saved runs.
+
+## How it showed
+
+A resumed job printed `[a, b, a, b]` for `[a, b, c, d]`.
+
+## Cause
+
+Global generators counted only if the code had the word `random`. Local ones, and those of modules that the call imported, were missed.
+
+## Fix
+
+Global generators are always watched, local variables are searched too, and a skipped call's imports are repeated. `SeedSequence.spawn` is still open, with user-6. It needs a record of what each call changes in place, and not a longer list of classes.
+
+[Version 2 of saved runs](../saved-runs-2.md) has the design and its costs.
+
+## Tests
+
+`seeded_job_does_not_draw`, in `tests/resuming/`.

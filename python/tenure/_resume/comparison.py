@@ -1,0 +1,158 @@
+"""Compares a name's inputs with those that it was saved with.
+
+**A saved value is used only if all its inputs were read, and are equal.** Otherwise there are two outcomes,
+and neither mixes two launches. A plain difference refuses the launch, since it is probably a mistake, as a
+restart after midnight is. For any other, the name is computed again.
+"""
+
+import time
+from collections.abc import Container
+from typing import NamedTuple
+
+from tenure._inspection import declarations
+from tenure._native import Client, ObjectRef
+from tenure._resume import format_1, handles, manifest
+from tenure._resume.digests import Digest, Digests, Mark
+from tenure._resume.index import Found, Index, Stored
+from tenure._resume.inputs import ARGUMENT, GENERATOR, HANDLES, STATE, Reach
+from tenure._resume.maps import ITEMS
+from tenure._resume.notices import Reasons
+from tenure._resume.run import Run
+from tenure.exceptions import GetTimeoutError, ResumeError, TenureError
+
+_LEAST_PATIENCE_S = 60.0
+
+
+class OutdatedError(Exception):
+    """A saved value cannot be used, so its name is computed again. The text says why."""
+
+
+class Agreement(NamedTuple):
+    verdict: ObjectRef[Digest] | None
+    """If tasks have yet to compare some values, it is ready once they have, and raises if those differ."""
+    reordered: str | None
+    """An input with a set whose order is not the same."""
+
+
+class Comparer:
+    def __init__(
+        self, client: Client, run: Run, index: Index, despite: Container[str], allows_other_code: bool
+    ) -> None:
+        self.run, self._client, self._index, self._despite = run, client, index, despite
+        self._compares_code = not allows_other_code
+        self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
+        """For how much longer this launch waits for digests. In that time it could compute all again."""
+        self.has_set_aside = False
+        """Whether it has computed a saved name again. Later inputs may then differ through no mistake."""
+        self._common: dict[str, Digests] = {}
+        self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
+
+    def compare(self, found: Found, reach: Reach) -> Agreement:
+        """Raises `OutdatedError` or `ResumeError` if they differ."""
+        entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
+        then.pop(ITEMS, None)
+        if is_format_1 := found.stamp.is_format_1:
+            then |= format_1.implied_inputs(entry, reach)
+        compares_code = self._compares_code and not is_format_1
+        may_refuse = not (
+            is_format_1 or self.has_set_aside or found.stamp.launch in self._index.refused_launches
+        )
+        pending = {name: it for name, it in inputs.pending.items() if not self._is_exempt(name)}
+        now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
+        self._check(entry.name, then, now, compares_code, may_refuse)
+        reordered = next((name for name, it in now.items() if then.get(name, it).order != it.order), None)
+        reordered = None if is_format_1 or reordered in self._despite else reordered
+        if not pending:
+            return Agreement(None, reordered)
+        if may_refuse and entry.kind != "put" and not any(then[it].is_unstable for it in pending):
+            expected = [(then[it], str(self._refusal(entry.name, [it]))) for it in pending]
+            return Agreement(
+                handles.compare(entry.name, expected, [*pending.values()], compares_code), reordered
+            )
+        now |= {name: self._awaited(it) for name, it in pending.items()}
+        if is_format_1 and any(now[it].has_functions for it in pending):
+            raise OutdatedError("the release that saved it did not read the functions behind its handles")
+        self._check(entry.name, then, now, compares_code, may_refuse)
+        return Agreement(None, reordered)
+
+    def has_same_items(self, found: Found, mark: Mark) -> bool:
+        then = self._saved_inputs(found).get(ITEMS)
+        return ITEMS in self._despite or (then is not None and self.is_same(mark, then))
+
+    def is_same(self, mark: Mark, then: Digest) -> bool:
+        return not then.unread and self._awaited(mark).equals(then, self._compares_code)
+
+    def warn_of_unread(self, name: str, digests: Digests) -> None:
+        for input_, digest in digests.items():
+            if digest.unread and input_ != ITEMS and not self._is_exempt(input_):
+                self._unread.warn(name, _cannot_compare(input_, digest.unread))
+
+    def _saved_inputs(self, found: Found) -> Digests:
+        entry = found.entry
+        if entry.common_inputs not in self._common:
+            self._common[entry.common_inputs] = _parsed(self._index.common_inputs[entry.common_inputs])
+        late = self._index.late_inputs.get((found.stamp.launch, entry.name), {})
+        return self._common[entry.common_inputs] | _parsed(entry.own_inputs | late)
+
+    def _check(self, name: str, then: Digests, now: Digests, compares_code: bool, may_refuse: bool) -> None:
+        if then == now and not any(it.unread for it in now.values()):
+            return
+        pairs = {it: [side[it] for side in (then, now) if it in side] for it in sorted({*then, *now})}
+        unlike = {
+            input_: sides
+            for input_, sides in pairs.items()
+            if not (sides[1:] and sides[0].equals(sides[1], compares_code)) and not self._is_exempt(input_)
+        }
+        if may_refuse and (plain := [input_ for input_, sides in unlike.items() if _is_plain(input_, sides)]):
+            raise self._refusal(name, plain)
+        for input_, sides in unlike.items():
+            if unread := max(it.unread for it in sides):
+                raise OutdatedError(_cannot_compare(input_, unread))
+            raise OutdatedError(f"{input_} is not known to be as it was. {_remedy(input_)}")
+
+    def _awaited(self, mark: Mark) -> Digest:
+        if isinstance(mark, Digest):
+            return mark
+        start = time.monotonic()
+        try:
+            digest: Digest = self._client.get([mark], max(self._patience_s, 0))[0]
+        except GetTimeoutError:
+            digest = handles.NOT_READY
+        except TenureError as error:
+            digest = handles.of_error(error)
+        self._patience_s -= time.monotonic() - start
+        return digest
+
+    def _is_exempt(self, input_: str) -> bool:
+        return any(it in self._despite or declarations.is_local(it) for it in {input_, _variable_of(input_)})
+
+    def _refusal(self, name: str, unlike: list[str]) -> ResumeError:
+        problem = f"The checkpoint {name!r} was saved with other inputs: {'; '.join(unlike)}."
+        return manifest.refusal(self.run, problem, unlike)
+
+
+def _parsed(stored: Stored) -> Digests:
+    return {name: Digest.from_json(it) for name, it in stored.items()}
+
+
+def _is_plain(input_: str, sides: list[Digest]) -> bool:
+    """Whether no sound job would differ so. A variable may be missing after a skipped call."""
+    if any(it.unread or it.is_unstable for it in sides):
+        return False
+    if len(sides) == 1:
+        return input_.startswith(ARGUMENT) or sides[0].value.startswith(STATE)
+    return sides[0].value != sides[1].value
+
+
+def _variable_of(input_: str) -> str:
+    if input_.startswith(GENERATOR):
+        return input_.removeprefix(GENERATOR).rpartition(" ")[0]
+    return input_.removeprefix(HANDLES)
+
+
+def _cannot_compare(input_: str, unread: str) -> str:
+    return f"{_variable_of(input_)} has {unread}, which cannot be compared. {_remedy(input_)}"
+
+
+def _remedy(input_: str) -> str:
+    return f'If no value depends on that, pass resume_despite=["{_variable_of(input_)}"] to init()'
