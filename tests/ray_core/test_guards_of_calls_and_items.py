@@ -181,10 +181,8 @@ OPEN_CASES = {
     "test_a_calls_answer_that_a_shutdown_has_cut_short_does_not_count": "design-1",
     "test_a_generator_methods_fallback_for_its_paused_driver_does_not_count": "design-2",
     "test_a_tasks_error_leaves_a_per_worker_generator_open": "design-4",
-    "test_an_item_whose_child_was_tied_to_a_node_outlives_that_node": "design-3",
 }
 
 EXPECTED_ERRORS = {
     "test_a_tasks_error_leaves_a_per_worker_generator_open": "StopIteration",
-    "test_an_item_whose_child_was_tied_to_a_node_outlives_that_node": "GetTimeoutError",
 }

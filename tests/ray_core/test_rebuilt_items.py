@@ -129,16 +129,9 @@ def test_control_results_of_items_that_are_read_at_once_share_their_generators_r
 
 
 OPEN_CASES = {
-    "test_a_result_is_rebuilt_from_an_item_whose_generator_was_retried_later": "actors-2",
-    "test_lost_items_are_rebuilt_however_their_generator_ended[cancelled]": "actors-2",
-    "test_lost_items_are_rebuilt_however_their_generator_ended[raised]": "actors-2",
     "test_preemption_fails_no_generator": "actors-15",
-    "test_results_of_items_that_are_read_one_by_one_share_their_generators_rebuild": "actors-22",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_result_is_rebuilt_from_an_item_whose_generator_was_retried_later": "GetTimeoutError",
-    "test_lost_items_are_rebuilt_however_their_generator_ended[cancelled]": "GetTimeoutError",
-    "test_lost_items_are_rebuilt_however_their_generator_ended[raised]": "GetTimeoutError",
     "test_preemption_fails_no_generator": "NondeterministicTaskError",
 }

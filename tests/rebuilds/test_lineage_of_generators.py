@@ -11,7 +11,7 @@ import tenure
 from support import MIB, RECLAIM_LIMIT_S
 from support.clusters import disk_bytes
 from support.scenes.disturbed_streams import total
-from support.tasks import finish, get
+from support.tasks import finish, gated, get
 from support.trace import eventually
 from tenure.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -95,6 +95,26 @@ def test_lost_items_of_a_generator_that_did_not_return_are_rebuilt(cluster, endi
 
 def test_control_lost_items_of_a_generator_that_returned_are_rebuilt(cluster):
     read_lost_items(cluster, "returns")
+
+
+@tenure.remote
+def relay(handles):
+    yield small(0)
+    yield from map(tenure.get, handles)
+    raise ValueError("there are no more")
+
+
+def test_a_generator_that_reads_later_results_is_rebuilt(cluster, trace):
+    [node] = cluster.start()
+    start = gated.remote(trace, "late", 1)
+    late = total.remote(*[load.remote(start) for _ in range(8)])
+    stream = relay.remote([late])
+    items = [next(stream)]
+    trace.open("late")
+    items.append(next(stream))
+    del late
+    lose_the_only_node(cluster, node)
+    assert [value[0] for value in tenure.get(items, timeout=REBUILD_LIMIT_S)] == [0, 8]
 
 
 @tenure.remote(backpressure=1)
@@ -234,19 +254,5 @@ def test_control_a_rebuild_through_tasks_fits_where_its_first_run_did(cluster):
 
 
 OPEN_CASES = {
-    "test_a_chain_of_generators_does_not_keep_all_its_dropped_arguments": "record-7",
     "test_a_rebuild_through_a_generator_fits_where_its_first_run_did": "record-8",
-    "test_a_result_made_from_a_generator_that_was_retried_is_rebuilt": "record-3",
-    "test_a_result_whose_child_was_tied_to_a_node_outlives_that_node": "record-2",
-    "test_lost_items_of_a_generator_that_did_not_return_are_rebuilt[cancelled]": "record-3",
-    "test_lost_items_of_a_generator_that_did_not_return_are_rebuilt[raises]": "record-3",
-    "test_the_history_behind_a_generator_is_rebuilt_once_for_many_reads": "record-6",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_chain_of_generators_does_not_keep_all_its_dropped_arguments": "480 MiB of dropped arguments to go",
-    "test_a_result_made_from_a_generator_that_was_retried_is_rebuilt": "GetTimeoutError",
-    "test_a_result_whose_child_was_tied_to_a_node_outlives_that_node": "GetTimeoutError",
-    "test_lost_items_of_a_generator_that_did_not_return_are_rebuilt[cancelled]": "GetTimeoutError",
-    "test_lost_items_of_a_generator_that_did_not_return_are_rebuilt[raises]": "GetTimeoutError",
 }

@@ -137,8 +137,6 @@ def test_control_a_long_sleep_does_not_fail_a_task_whose_result_is_kept(cluster)
 
 OPEN_CASES = {
     "test_a_long_sleep_does_not_fail_a_generator_whose_items_are_kept": "record-9",
-    "test_a_stream_of_handles_does_not_mix_two_attempts": "record-1",
-    "test_a_stream_of_its_own_puts_does_not_mix_two_attempts": "record-1",
     "test_preemption_does_not_fail_a_generator_whose_items_are_kept": "record-9",
 }
 

@@ -70,6 +70,8 @@ pub(in crate::owner) fn replaces_inputs(
 pub(in crate::owner) fn on_submitted(state: &mut OwnerState, template: &Template) {
     let doubt = if !template.verify {
         Some("a child with verify=False")
+    } else if template.required_node().is_some() {
+        Some("a child that may run only on one node")
     } else {
         template.timeout.map(|_| "a child with a time limit")
     };

@@ -79,21 +79,28 @@ fn replicate_if_due(
 
 /// A rebuild's outputs have been accepted. While more lost results may yet be read, those that other recipes name too are
 /// archived like replicas. Otherwise results that share a history, and are read one by one, would each replay all of it.
-pub(in crate::owner) fn on_rebuilt(state: &mut OwnerState, seq: TaskSeq, cx: &Context) {
+pub(in crate::owner) fn on_rebuilt(
+    state: &mut OwnerState,
+    rebuilt: impl IntoIterator<Item = Seq>,
+    cx: &Context,
+) {
     state.is_lost_stale = true;
     take_steps(LOST_REVIEWED_AT_ONCE, || review_lost(state, cx));
-    if state.lost.is_empty() && state.presuming.is_empty() {
+    if !may_read_more_losses(state) {
         return;
     }
-    let OwnerState { results, tasks, .. } = state;
-    for result in tasks.task(seq).outputs(seq) {
+    for result in rebuilt {
         let is_shared = |entry: &&mut Entry| {
             entry.output.is_some() && entry.holds == entry.task_holds && entry.retains > entry.task_holds
         };
-        if let Some(stored) = results.get_mut(result).filter(is_shared).and_then(Entry::stored_mut) {
+        if let Some(stored) = state.results.get_mut(result).filter(is_shared).and_then(Entry::stored_mut) {
             stored.is_replicated = true;
         }
     }
+}
+
+pub(in crate::owner) fn may_read_more_losses(state: &OwnerState) -> bool {
+    !state.lost.is_empty() || !state.presuming.is_empty()
 }
 
 /// Call it on every tick, and before a rebuild. The results on a node that has been silent for too long to have stalled count as lost from now on,

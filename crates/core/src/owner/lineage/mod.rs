@@ -59,19 +59,21 @@ impl Lineage {
 }
 
 /// What each of a task's results will keep alive. An ancestor's weight is split among its retainers.
+#[derive(Clone, Copy)]
 pub(super) struct Weight {
     pub recipe_bytes: u32,
     pub kept_bytes: u32,
 }
 
-pub(super) fn weigh(state: &OwnerState, seq: TaskSeq) -> Weight {
+/// A generator's item shares the weight with the items before it, since no others need follow.
+pub(super) fn weigh(state: &OwnerState, seq: TaskSeq, result: Seq) -> Weight {
     let task = state.tasks.get(seq).expect("it has a run");
     let ancestors =
         task.handles().iter().filter_map(|&handle| Some((handle.seq, state.results.own(handle)?)));
     let inherited: u64 = ancestors.clone().map(|(_, it)| u64::from(it.lineage_bytes / it.retains)).sum();
     let kept = state.results.kept_share(ancestors.map(|(seq, _)| seq), task.is_doubted());
-    let for_each_result =
-        |bytes: u64| (bytes / u64::from(task.template.returns)).try_into().unwrap_or(u32::MAX);
+    let shares = task.template.returns.max(state.results.get(result).and_then(|it| it.output).unwrap_or(0));
+    let for_each_result = |bytes: u64| (bytes / u64::from(shares)).try_into().unwrap_or(u32::MAX);
     Weight { recipe_bytes: for_each_result(task.bytes() + inherited), kept_bytes: for_each_result(kept) }
 }
 
@@ -128,7 +130,7 @@ fn weigh_again(state: &mut OwnerState, seq: Seq) -> usize {
     // One that has been cut, or whose cut has failed, weighs nothing and must not be cut again.
     let has_weight = state.results.entry(seq).kept_bytes > 0;
     let Some(task) = state.results.task_of(seq).filter(|_| has_weight) else { return 0 };
-    let kept_bytes = weigh(state, task).kept_bytes;
+    let kept_bytes = weigh(state, task, seq).kept_bytes;
     state.results.entry(seq).change(|it| it.kept_bytes = kept_bytes);
     state.tasks.task(task).handles().len()
 }

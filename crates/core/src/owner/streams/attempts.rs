@@ -7,6 +7,9 @@ use std::collections::VecDeque;
 
 use super::keeping::{self, Unready};
 use super::{RunningDigest, items, reading};
+use crate::owner::copies::replicas;
+use crate::owner::lineage::pacing;
+use crate::owner::results::entry::{Entry, Value};
 use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending::RunEnd;
@@ -23,6 +26,9 @@ const WINDOW: u32 = 16 << 10;
 /// A rebuild also makes the lost items that are held among this many after its last. A reader that asks for them one at a time
 /// would otherwise have the generator start again for each.
 const LOOK_AHEAD: u32 = 1024;
+
+/// Among a generator's first so many items, a rebuild makes all that other rebuilds may need.
+const LEAST_SPARE: u32 = 64;
 
 #[derive(Clone, Debug)]
 pub(super) struct Feed {
@@ -103,6 +109,9 @@ pub(in crate::owner) fn on_retrying(state: &mut OwnerState, call: TaskSeq, servi
 fn detach(state: &mut OwnerState, task: TaskSeq, services: &mut Services) -> Option<Feed> {
     let feed = state.streams.feeds.remove(&task)?;
     keeping::undo(state, task, &feed, services);
+    if feed.needed.is_some() && state.tasks.phase(task).is_some() {
+        pacing::on_begun(state, task);
+    }
     Some(feed)
 }
 
@@ -208,12 +217,24 @@ pub(super) fn is_lost(state: &OwnerState, item: Seq, services: &Services) -> boo
         .is_some_and(|it| it.holds > 0 && it.output.is_some() && !it.is_available(&services.cx))
 }
 
+/// Whether nothing holds the item, but the rebuild of a lost result that has yet to be read may need it.
+pub(super) fn may_be_needed(state: &OwnerState, item: Seq) -> bool {
+    let is_missing = |it: &Entry| it.holds == 0 && it.output.is_some() && matches!(it.value, Value::Absent);
+    replicas::may_read_more_losses(state)
+        && state.results.get(item).is_some_and(|it| is_missing(it) && !it.is_superseded())
+}
+
 fn extend_rebuild(state: &mut OwnerState, task: TaskSeq, services: &Services) {
     let Some(&Feed { needed: Some(needed), .. }) = state.streams.feeds.get(&task) else { return };
     let last_wanted = state.streams.wanted_of(task).next_back();
     let needed = needed.max(last_wanted.map_or(0, |item| task.index_of_item(item) + 1));
+    // Items that nothing holds at most double the work. Reads in order then start the generator again only at each doubling.
+    let spare = last_wanted.map_or(0, |item| task.index_of_item(item).saturating_mul(2).max(LEAST_SPARE));
+    let spare_until = task.item(spare.min(ITEMS_LIMIT));
     let later = state.results.iter_from(task.item(needed)).map(|(item, _)| item).take(LOOK_AHEAD as usize);
-    let lost = later.take_while(|&it| it < task.item(ITEMS_LIMIT)).filter(|&it| is_lost(state, it, services));
+    let lost = later
+        .take_while(|&it| it < task.item(ITEMS_LIMIT))
+        .filter(|&it| is_lost(state, it, services) || (it < spare_until && may_be_needed(state, it)));
     let needed = lost.last().map_or(needed, |item| task.index_of_item(item) + 1);
     let feed = state.streams.feeds.get_mut(&task).expect("it was just found");
     feed.needed = Some(needed);
@@ -224,6 +245,10 @@ fn extend_rebuild(state: &mut OwnerState, task: TaskSeq, services: &Services) {
 
 /// Call it after each item.
 pub(super) fn on_received(state: &mut OwnerState, task: TaskSeq, index: u32, services: &mut Services) {
+    // It may now read results that were first made after its first item, so those must not wait behind it.
+    if index == 0 && state.streams.feeds.get(&task).is_some_and(|feed| feed.needed.is_some()) {
+        pacing::on_ended(state, task);
+    }
     if index.is_multiple_of(LOOK_AHEAD / 4) {
         extend_rebuild(state, task, services);
     }

@@ -2,8 +2,9 @@
 
 use std::slice;
 
-use super::{attempts, keeping, reading};
-use crate::owner::copies::{self, doubted};
+use super::{ItemDigest, attempts, keeping, reading};
+use crate::owner::copies::{self, doubted, replicas};
+use crate::owner::lineage::pacing::FirstRun;
 use crate::owner::lineage::verifying;
 use crate::owner::results::entry::Stage;
 use crate::owner::retries::failing;
@@ -32,7 +33,7 @@ pub(in crate::owner) fn on_item(
     if stream.is_some_and(|stream| index >= stream.ready) {
         add(state, runner, item, services);
     } else {
-        feed.digest.add(item.output.digest);
+        feed.digest.add(ItemDigest::of(&item.output));
         let differs =
             stream.is_some_and(|stream| feed.received == stream.ready && feed.digest != stream.digest);
         restore_if_lost(state, runner, item, services);
@@ -59,6 +60,8 @@ fn add(state: &mut OwnerState, runner: NodeId, item: &StreamItem, services: &mut
     doubted::on_outputs(state, outputs, item.reach);
     verifying::note_platform(state, runner, outputs, item.reach, services);
     if item.index == 0 {
+        // This moment is after all its inputs and before all its readers, however and whenever the generator ends.
+        state.tasks.task(task).first_run = FirstRun::new(outputs, 0, services.cx.now);
         // A retry must match these items, as a rebuild must.
         state.tasks.task(task).made_on = services.placement.policy.platforms().of(runner);
         verifying::prefer_own_platform(state, task, services);
@@ -90,18 +93,24 @@ fn restore_if_lost(state: &mut OwnerState, runner: NodeId, item: &StreamItem, se
     let (task, result, output) = (item.task.seq, item.task.seq.item(item.index), &item.output);
     let is_same_copy = item.copy().is_some_and(|copy| state.results.stored_as(copy).is_some());
     state.streams.wanted.remove(&result);
-    if is_same_copy || !attempts::is_lost(state, result, services) {
+    let is_lost = attempts::is_lost(state, result, services);
+    if is_same_copy || !(is_lost || attempts::may_be_needed(state, result)) {
         return keep_if_same(state, runner, item, services);
     }
     let entry = state.results.entry(result);
     if output.inner.is_empty() && (entry.is_unverified || entry.stage == Stage::Finished(Some(output.digest)))
     {
         entry.stage = Stage::Finished(Some(output.digest));
+        state.results.hold(result);
         state.results.set(result, ending::value(output, runner), &mut services.cx);
+        state.results.release(result);
+        replicas::on_rebuilt(state, [result], &services.cx);
         state.waiters.wake(result);
     } else {
-        let failure = verifying::failure(state, task, result, runner, (output, item.reach), services);
-        failing::fail_rebuild(state, result, &failure, services);
+        if is_lost {
+            let failure = verifying::failure(state, task, result, runner, (output, item.reach), services);
+            failing::fail_rebuild(state, result, &failure, services);
+        }
         keep_if_same(state, runner, item, services);
     }
 }

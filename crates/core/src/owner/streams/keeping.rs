@@ -3,18 +3,21 @@
 //! One that has no recipe is first fetched to the owner's node, which is listed for the handles inside it. If its attempt ends
 //! before that, the item and all after it are forgotten, and the next attempt makes them anew.
 
+use super::ItemDigest;
 use super::attempts::{self, Feed};
 use crate::owner::copies::securing;
+use crate::owner::lineage;
 use crate::owner::results::entry::{Stage, Value};
 use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
+use crate::owner::tasks::ending;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Unavailable};
-use crate::{AttemptId, Cause, Digest, ResultId, StreamItem, TaskSeq};
+use crate::{AttemptId, Cause, ResultId, StreamItem, TaskSeq};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unready {
-    digest: Digest,
+    digest: ItemDigest,
     has_recipe: bool,
     is_listed: bool,
     fetch: Fetch,
@@ -34,7 +37,8 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
     let &StreamItem { task, attempt, index, ref output, .. } = item;
     let result = task.seq.item(index);
     state.results.entry(result).stage = Stage::Securing(output.digest);
-    let mut unready = Unready { digest: output.digest, has_recipe, is_listed: true, fetch: Fetch::Done };
+    let mut unready =
+        Unready { digest: ItemDigest::of(output), has_recipe, is_listed: true, fetch: Fetch::Done };
     if !output.inner.is_empty() {
         let borrowed = state.results.contain(result, &output.inner, services);
         unready.is_listed =
@@ -45,7 +49,7 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
         unready.fetch = fetch(state, task.seq, (attempt, index), services);
     }
     state.streams.feeds.get_mut(&task.seq).expect("it has just yielded").unready.push_back(unready);
-    make_ready(state, task.seq);
+    make_ready(state, task.seq, services);
 }
 
 fn fetch(
@@ -58,27 +62,23 @@ fn fetch(
     if takes_time { Fetch::UnderWay } else { Fetch::Done }
 }
 
-fn make_ready(OwnerState { streams, results, tasks, waiters, .. }: &mut OwnerState, task: TaskSeq) {
-    let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task)) else {
-        return;
-    };
-    while let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done }) =
-        feed.unready.front()
+fn make_ready(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
+    while let OwnerState { streams, waiters, .. } = state
+        && let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task))
+        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done }) =
+            feed.unready.front()
     {
         feed.unready.pop_front();
-        let entry = results.entry(task.item(stream.ready));
-        entry.stage = Stage::Finished(Some(digest));
-        if !has_recipe {
-            entry.output = None;
-            tasks.lose_dependent(task, results);
-        }
+        let item = task.item(stream.ready);
         // Only the stream's reader can be waiting for a new item, and only for the first that it has not taken.
         if stream.taken == stream.ready {
-            waiters.wake(task.item(stream.ready));
+            waiters.wake(item);
             streams.closing.extend(stream.is_closed.then_some(task));
         }
         stream.digest.add(digest);
         stream.ready += 1;
+        let recipe = has_recipe.then(|| lineage::weigh(state, task, item));
+        ending::make_ready(state, task, item, recipe, services);
     }
 }
 
@@ -105,7 +105,7 @@ pub(in crate::owner) fn on_listed(
         return failing::on_too_late(state, task, handle, services);
     }
     unready.is_listed = true;
-    make_ready(state, task);
+    make_ready(state, task, services);
     attempts::grant_credit(state, task, services);
 }
 
@@ -126,7 +126,7 @@ pub(in crate::owner) fn on_fetched(
             return failing::fail(state, task, failure, services);
         }
     };
-    make_ready(state, task);
+    make_ready(state, task, services);
     attempts::grant_credit(state, task, services);
 }
 
@@ -145,7 +145,7 @@ pub(super) fn fetch_again(state: &mut OwnerState, task: TaskSeq, services: &mut 
         let fetch = fetch(state, task, which, services);
         unready(state, task, which).expect("it was just found").fetch = fetch;
     }
-    make_ready(state, task);
+    make_ready(state, task, services);
     attempts::grant_credit(state, task, services);
 }
 

@@ -17,8 +17,10 @@ pub(super) mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use self::attempts::Feed;
-use crate::{Seq, StreamEnd, TaskSeq};
+use crate::{Output, Seq, StreamEnd, TaskSeq};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Streams {
@@ -51,10 +53,20 @@ struct Stream {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct RunningDigest(u128);
 
+/// Of an item's value and the handles inside it. The value's own digest says only where those are, and not which they are.
+#[derive(Clone, Copy, Debug)]
+struct ItemDigest(u128);
+
+impl ItemDigest {
+    fn of(Output { digest, inner, .. }: &Output) -> Self {
+        let both = postcard::to_stdvec(&(digest, inner)).expect("a Vec takes any ids");
+        Self(xxh3_128(&both))
+    }
+}
+
 impl RunningDigest {
-    fn add(&mut self, item: crate::Digest) {
-        let both = [self.0.to_le_bytes(), u128::from(item.0).to_le_bytes()];
-        self.0 = xxhash_rust::xxh3::xxh3_128(both.as_flattened());
+    fn add(&mut self, item: ItemDigest) {
+        self.0 = xxh3_128([self.0.to_le_bytes(), item.0.to_le_bytes()].as_flattened());
     }
 }
 

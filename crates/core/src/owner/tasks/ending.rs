@@ -10,7 +10,7 @@ use crate::owner::copies::seconds::{self, Goal};
 use crate::owner::copies::{self, deferring, doubted, hedging, replicas, securing};
 use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::lineage::pacing::{self, FirstRun};
-use crate::owner::lineage::{self, nested_reads, verifying};
+use crate::owner::lineage::{self, Weight, nested_reads, verifying};
 use crate::owner::results::entry::{Stage, Stored, Value};
 use crate::owner::results::exceptions;
 use crate::owner::retries::rule::Reason;
@@ -73,13 +73,14 @@ pub(in crate::owner) fn on_ended(
             } else {
                 overlaps::on_accepting(state, ended, services);
                 let is_rebuild = state.tasks.run(seq).is_rebuild;
-                if !is_rebuild {
+                if !is_rebuild && !state.tasks.task(seq).is_generator() {
                     state.tasks.task(seq).first_run = FirstRun::new(outputs, ran_us, services.cx.now);
                 }
                 accept(state, runner, ended, outputs, (reach, read), services);
                 replicas::on_made(state, seq, runner, (outputs, ran_us), services);
                 if is_rebuild {
-                    replicas::on_rebuilt(state, seq, &services.cx);
+                    let rebuilt = state.tasks.task(seq).outputs(seq);
+                    replicas::on_rebuilt(state, rebuilt, &services.cx);
                 }
             }
             if can_be_followed {
@@ -304,30 +305,44 @@ pub(in crate::owner) fn commit(state: &mut OwnerState, seq: TaskSeq, services: &
     if is_doubted && !is_rebuild {
         state.tasks.mark_doubted(seq, &mut state.results);
     }
-    let weight = lineage::weigh(state, seq);
+    let recipe = (!gives_up_recipe).then(|| lineage::weigh(state, seq, seq.first_output()));
     for result in state.tasks.task(seq).outputs(seq) {
         state.waiters.wake(result);
-        let Some(entry) = state.results.get_mut(result) else { continue };
-        let Stage::Securing(digest) = entry.stage else { continue };
-        entry.stage = Stage::Finished(Some(digest));
-        if gives_up_recipe || matches!(entry.value, Value::Inline(_)) {
-            crate::owner::views::note_dropped_recipe(state, result, &mut services.cx);
-            let entry = state.results.entry(result);
-            entry.output = None;
-            entry.change(|it| {
-                (it.lineage_bytes, it.kept_bytes) = (0, if it.inner.is_some() { it.kept_bytes } else { 0 })
-            });
-            state.tasks.lose_dependent(seq, &mut state.results);
-        } else {
-            entry.change(|it| (it.lineage_bytes, it.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes));
-            lineage::on_ready(state, result, services);
+        if make_ready(state, seq, result, recipe, services) {
+            state.results.release(result);
         }
-        state.results.release(result);
     }
     if let Phase::Securing { attempt, .. } = phase {
         followers::decide(state, seq, attempt, services);
     }
     end_run(state, seq, RunEnd::Succeeded, services);
+}
+
+/// Makes an output or an item ready, if it is being secured, and returns whether it was. `recipe` is the weight of its
+/// recipe, unless it gives that up.
+pub(in crate::owner) fn make_ready(
+    state: &mut OwnerState,
+    task: TaskSeq,
+    result: Seq,
+    recipe: Option<Weight>,
+    services: &mut Services,
+) -> bool {
+    let Some(entry) = state.results.get_mut(result) else { return false };
+    let Stage::Securing(digest) = entry.stage else { return false };
+    entry.stage = Stage::Finished(Some(digest));
+    if let Some(weight) = recipe.filter(|_| !matches!(entry.value, Value::Inline(_))) {
+        entry.change(|it| (it.lineage_bytes, it.kept_bytes) = (weight.recipe_bytes, weight.kept_bytes));
+        lineage::on_ready(state, result, services);
+    } else {
+        crate::owner::views::note_dropped_recipe(state, result, &mut services.cx);
+        let entry = state.results.entry(result);
+        entry.output = None;
+        entry.change(|it| {
+            (it.lineage_bytes, it.kept_bytes) = (0, if it.inner.is_some() { it.kept_bytes } else { 0 })
+        });
+        state.tasks.lose_dependent(task, &mut state.results);
+    }
+    true
 }
 
 /// Stops the attempts that are still out, and counts the run.

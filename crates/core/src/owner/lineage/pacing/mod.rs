@@ -4,6 +4,7 @@
 //! ancestor is made only once. But if each started as soon as it could, every leaf of the history would be in the stores
 //! at the same time. So the rebuilds stand in a *line*, in the order in which their first runs ended. That order is known
 //! to fit, and has every task after all that it needs, so the *head* of the line never waits for one behind it.
+//! A generator counts as having ended at its first item, in its first run and in a rebuild.
 //!
 //! A rebuild whose inputs are ready starts if any of these holds:
 //!
@@ -157,7 +158,7 @@ fn recipe(state: &OwnerState, task: TaskSeq) -> &Task {
     state.tasks.get(task).expect("it has a run")
 }
 
-/// A rebuild has begun, and joins the line.
+/// A rebuild has begun, or a generator's is to start again. It joins the line.
 pub(in crate::owner) fn on_begun(state: &mut OwnerState, seq: TaskSeq) {
     let place = place_of(state, seq);
     state.pacing.line.insert(place);
@@ -252,7 +253,7 @@ fn give_turn(state: &mut OwnerState, seq: TaskSeq) {
     }
 }
 
-/// A rebuild has ended, with or without a value.
+/// A rebuild has ended, with or without a value, or has yielded its first item. It leaves the line.
 pub(in crate::owner) fn on_ended(state: &mut OwnerState, seq: TaskSeq) {
     let (place, start) = (place_of(state, seq), start_of(state, seq));
     let pacing = &mut state.pacing;
