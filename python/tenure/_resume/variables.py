@@ -45,7 +45,7 @@ _DERIVED = frozenset(
             "slots",
             "static_attributes",
         ),
-        "type_params",
+        *("classdictcell", "non_callable_proto_members", "type_params"),
     ]
 )
 """The attributes of a class that follow from its text or from its others. All the rest are read."""
