@@ -10,7 +10,7 @@ from types import SimpleNamespace as Event
 
 import judge
 from faults import DEATHS, DRIVERS, NODES
-from judge import MEMBERS, STALL_S, Judge, driver_of, move_of
+from judge import MEMBERS, Judge, driver_of, move_of
 
 IDS = [
     *judge.IDS,
@@ -35,7 +35,6 @@ IDS += ["R1", "R2", "R3", "J1", "H1", "P1", "P2", "P3", "G1"]
 EXACT = {"batch": "T1", "failing batch": "T2", "stream": "S1", "export": "W2", "old answers": "A4"}
 EXACT |= {"crowd": "P2", "gpus": "G1"}
 LEASE_S = 25
-SECOND_COPY_S = 15  # Two nodes that are lost this close together may take both copies of a kept result.
 SAVED_S = (
     10  # The documents say that results are saved every 4 s, and that the last few seconds may be repeated.
 )
@@ -115,19 +114,7 @@ class FeatureJudge(Judge):
             values = {r.outcome for r in reads if is_value(r)}
             self.check("K1", len(values) <= 1, reads[-1].end, f"{key} had the values {sorted(values)}")
             for r in (r for r in reads if not is_value(r)):
-                is_excused = r.outcome == "NondeterministicTaskError" and self.lost_two(draws[key], r.end)
-                self.notes["reads of a kept result failed after two nodes were lost together"] += is_excused
-                self.check("K1", is_excused, r.end, described(r))
-
-    def lost_two(self, draws: list[Event], end: float) -> bool:
-        """Whether a node that made the value failed afterwards, and another at about the same time."""
-        for draw in draws:
-            others = [node for node in NODES if node != draw.member]
-            for f in self.during([draw.member], draw.time, end):
-                slack = SECOND_COPY_S + sum(h.end - h.time for h in self.during(["head"], draw.time, end))
-                if self.during(others, max(draw.time, f.time - slack), min(end, f.time + slack)):
-                    return True
-        return False
+                self.check("K1", False, r.end, described(r))
 
     def exports(self) -> None:
         for e in self.all["inspected"]:
@@ -155,10 +142,7 @@ class FeatureJudge(Judge):
                 "A3", take_turns(e.pid for e in own), own[-1].time, f"{key} ran in two processes at once"
             )
             self.notes["actors restarted"] += len({e.pid for e in own}) > 1
-        # A job that has been declared dead may still call its own actor, after another has taken the name.
-        named = [
-            e for e in events if e.name and not self.silent(driver_of(e.key)[0], e.time - 5, e.time, STALL_S)
-        ]
+        named = [e for e in events if e.name]
         replaced = set()
         for before, after in (pair for pair in pairwise(named) if pair[0].pid != pair[1].pid):
             replaced.add(before.pid)
