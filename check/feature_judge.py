@@ -109,7 +109,6 @@ class FeatureJudge(Judge):
             )
 
     def kept_results(self) -> None:
-        draws = grouped(self.all["drawn"], "key")
         for key, reads in grouped(self.requests["kept"], "key").items():
             values = {r.outcome for r in reads if is_value(r)}
             self.check("K1", len(values) <= 1, reads[-1].end, f"{key} had the values {sorted(values)}")
