@@ -156,6 +156,4 @@ OPEN_CASES = {
     "test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task[raises]": "leads-8",
     "test_a_finished_tasks_thread_finishes_its_file[other_node_dies]": "leads-9",
     "test_a_finished_tasks_thread_finishes_its_file[shutdown]": "leads-9",
-    "test_a_paused_attempt_finishes_its_file_though_the_winner_had_many_children[3000]": "leads-2",
-    "test_a_plain_cancel_does_not_kill_an_attempt_that_has_a_backup[True]": "leads-16",
 }

@@ -63,6 +63,8 @@ struct Rival {
     is_repeated: bool,
     /// It is confined, and another attempt has won. It is revoked at once, or its orphans would be freed if this node died.
     has_lost: bool,
+    /// It is ordinary, and a confined attempt has won. It may be writing a file that the winner has skipped, as a rebuild would.
+    is_beaten: bool,
     /// Its runner has nothing left of it, so no lease from this node matters, even if that runner is this node.
     has_only_orphans: bool,
     state: State,
@@ -139,6 +141,7 @@ impl Placement {
                 has_children: false,
                 is_repeated: false,
                 has_lost: false,
+                is_beaten: false,
                 has_only_orphans: false,
                 state: State::Outstanding,
                 loss: None,
@@ -190,6 +193,7 @@ impl Placement {
         for (key, rival) in self.rivals.of(task) {
             match rival.state {
                 State::Outstanding if is_wanted(key.1) => {}
+                State::Outstanding if rival.is_beaten && !self.has_lease_ended(rival, cx) => {}
                 State::Outstanding if !self.has_lease_ended(rival, cx) => {
                     // It is probably a follower that is about to be handed back, which is not worth a worker.
                     self.let_end_by(cx.now + HICCUP, rival.runner, key, cx.now);
@@ -309,8 +313,17 @@ impl Placement {
         self.rivals.confined.insert(key, runner);
     }
 
-    pub fn has_confined(&self, task: TaskId) -> bool {
+    fn has_confined(&self, task: TaskId) -> bool {
         self.rivals.confined.range(of_task(task)).next().is_some()
+    }
+
+    pub fn is_confined(&self, key: Key) -> bool {
+        self.rivals.confined.contains_key(&key)
+    }
+
+    /// A confined attempt has returned before this ordinary one.
+    pub fn on_beaten(&mut self, key: Key) {
+        self.rivals.all.entry(key).and_modify(|it| it.is_beaten = true);
     }
 
     /// Frees the descendants of a confined attempt that has outlasted its rivals. The task's own parent must not be confined.
@@ -514,6 +527,7 @@ impl Placement {
             (State::GivenUp(at), _) if cx.now - at >= SUSPECT_AFTER => true,
             (State::Void { due, .. }, _) if due - cx.now >= SUSPECT_AFTER => true,
             (_, Some(loss)) => !self.sweeps.may_soon_clear(loss),
+            (State::Outstanding, None) if rival.is_beaten => true,
             (_, None) => {
                 cx.suspicion.is_suspect(rival.runner)
                     && self.rivals.grant(rival.runner).refused.is_none_or(|at| cx.now - at >= PING_AFTER)

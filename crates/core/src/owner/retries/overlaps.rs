@@ -133,8 +133,12 @@ pub(in crate::owner) fn on_accepting(state: &mut OwnerState, winner: Ended, serv
     state.tasks.task(task.seq).has_finished_confined |= leases.has_confined_parent(task);
     let due = cx.now + repeats::patience(state, task.seq, &placement.policy);
     let Run { attempts, confined, .. } = state.tasks.run(task.seq);
-    for &(node, attempt) in attempts.iter().filter(|(_, it)| confined.contains(it)) {
-        placement.let_end_by(due, node, (task, attempt), cx.now);
+    for &(node, attempt) in attempts.iter() {
+        if confined.contains(&attempt) {
+            placement.let_end_by(due, node, (task, attempt), cx.now);
+        } else {
+            placement.on_beaten((task, attempt));
+        }
     }
     for attempt in confined.drain(..).filter(|&it| it != winner.id) {
         placement.on_confined_lost((task, attempt), cx);
@@ -154,16 +158,13 @@ pub(in crate::owner) fn await_revocations(
 }
 
 /// If the run has failed, a confined attempt that is still out is killed. An ordinary one may finish, since it may be in the
-/// middle of its files, unless it keeps the children of the attempt that has counted from writing theirs.
+/// middle of a file that the winner has found and skipped. The winner's children and a rebuild stay confined meanwhile.
 pub(in crate::owner) fn on_run_ended(task: TaskId, run: &Run, Services { cx, placement, .. }: &mut Services) {
     placement.on_run_ended(task);
     for &(node, attempt) in &run.attempts {
         placement.supersede(node, attempt, task, cx);
-        if run.confined.contains(&attempt) {
+        if run.confined.contains(&attempt) || placement.is_confined((task, attempt)) {
             placement.give_up((task, attempt), cx);
         }
-    }
-    if placement.has_confined(task) {
-        run.attempts.iter().for_each(|&(_, attempt)| placement.give_up((task, attempt), cx));
     }
 }
