@@ -107,9 +107,55 @@ def test_control_a_later_task_counts_each_part_once_with_no_kill(local, trace, t
     assert total_of_parts(trace, tmp_path / "parts", is_killed=False) == 5
 
 
-OPEN_CASES = {
-    "test_a_later_task_does_not_count_a_killed_workers_draft": "attempts-4",
-    "test_an_archive_that_output_has_written_names_its_member_after_the_file": "attempts-24",
-    "test_others_cannot_read_the_draft_of_a_private_file": "attempts-7",
-    "test_output_gives_no_other_group_access_to_a_file_that_it_replaces": "attempts-6",
-}
+def write_a_part_slowly_at_first(trace, path):
+    with tenure.output(path) as draft:
+        draft.write_text("5")
+        if trace.note("begun") == 1:
+            trace.stop_at("writing")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_no_draft_is_left_when_a_task_has_finished_without_its_first_node(pair, trace, tmp_path, fault):
+    (folder := tmp_path / "parts").mkdir()
+    written = tenure.remote(write_a_part_slowly_at_first).remote(trace, folder / "part.csv")
+    name = trace.wait_for("writing").node
+    getattr(next(it for it in pair if it.name == name), fault)()
+    tenure.get(written, timeout=80)
+    assert os.listdir(folder) == ["part.csv"]
+
+
+def test_no_draft_is_left_by_a_task_that_never_runs_again(local, trace, tmp_path):
+    (folder := tmp_path / "parts").mkdir()
+    written = tenure.remote(max_retries=0)(write_a_part_slowly_at_first).remote(trace, folder / "part.csv")
+    os.kill(trace.wait_for("writing").pid, signal.SIGKILL)
+    with pytest.raises(tenure.exceptions.WorkerCrashedError):
+        get(written)
+    assert os.listdir(folder) == []
+
+
+def test_the_draft_of_a_dead_job_goes_when_its_file_is_next_written(script, tmp_path):
+    (folder := tmp_path / "parts").mkdir()
+    script(f"""
+        import os, tenure
+        with tenure.output({str(folder / "part.csv")!r}) as draft:
+            draft.write_text("5")
+            os._exit(0)
+        """).succeed()
+    assert len(list(folder.rglob("*.csv"))) == 1
+    with tenure.output(folder / "part.csv") as draft:
+        draft.write_text("5")
+    assert os.listdir(folder) == ["part.csv"]
+
+
+def test_a_file_that_is_written_beside_the_draft_appears_beside_the_output(tmp_path):
+    (folder := tmp_path / "maps").mkdir()
+    with tenure.output(folder / "sites.shp") as draft:
+        draft.write_text("shapes")
+        draft.with_suffix(".shx").write_text("index")
+    assert sorted(os.listdir(folder)) == ["sites.shp", "sites.shx"]
+
+
+def test_many_tasks_may_write_one_file_at_once(pair, tmp_path):
+    (folder := tmp_path / "cache").mkdir()
+    get([export.remote(folder / "curve", "same") for _ in range(400)])
+    assert os.listdir(folder) == ["curve"]

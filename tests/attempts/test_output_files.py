@@ -27,7 +27,7 @@ def names_in(folder):
 
 def test_the_file_appears_only_when_the_block_ends(folder):
     with tenure.output(str(folder / "rows.csv.gz")) as draft:
-        assert (draft.parent, draft.suffixes[-2:], draft.exists()) == (folder, [".csv", ".gz"], False)
+        assert (draft.parents[2], draft.name, draft.exists()) == (folder, "rows.csv.gz", False)
         draft.write_text("rows")
         assert not (folder / "rows.csv.gz").exists()
     assert names_in(folder) == ["rows.csv.gz"]
@@ -120,7 +120,7 @@ def test_a_missing_folder_is_named_before_the_work(folder):
 def test_a_draft_that_was_made_a_folder_is_refused_and_kept(folder):
     with pytest.raises(IsADirectoryError, match="one file"), tenure.output(folder / "rows") as draft:
         draft.mkdir()
-    assert names_in(folder) == [draft.name]
+    assert names_in(folder) == [draft.parents[1].name] and draft.is_dir()
 
 
 # In tasks
@@ -177,7 +177,7 @@ def test_a_next_try_that_skips_a_file_which_is_there_finds_no_part_of_one(pair, 
         return tenure.get(export.remote())
 
     assert tenure.get(parent.remote(), timeout=80) == "whole"
-    assert sorted(it.read_text() for it in folder.iterdir()) == ["wh", "whole"], "a kill leaves the draft"
+    assert names_in(folder) == ["export"]
 
 
 def test_an_attempt_that_wakes_after_its_task_has_finished_leaves_the_file_whole(cluster, folder, trace):

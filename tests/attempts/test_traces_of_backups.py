@@ -74,9 +74,3 @@ def test_a_pause_leaves_no_duplicate_of_a_file_that_is_written_by_a_rename(pair,
 
 def test_control_no_duplicate_is_left_by_a_pause_that_starts_no_second_attempt(pair, trace, tmp_path):
     assert total_after_a_pause(pair, trace, tmp_path / "dataset", 0) == 5
-
-
-OPEN_CASES = {
-    "test_a_pause_leaves_no_duplicate_of_a_file_that_is_written_by_a_rename": "attempts-3",
-    "test_three_long_tasks_among_short_ones_run_once_on_sound_nodes": "attempts-5?",
-}

@@ -2,19 +2,29 @@
 
 Each attempt of a task writes a draft of its own, and renames it when it is whole. Attempts need no agreement
 on which of them may do that, because every whole file of a deterministic task is as good as any other.
+
+The draft of `FOLDER/NAME` is `FOLDER/.tenure-draft-HASH/JOB-TASK-RANDOM/NAME`. Some readers search hidden
+folders too, so no lost draft may stay. A node removes those of its dead workers, and whoever next publishes
+the file removes those of a dead node's.
 """
 
 import contextlib
 import errno
+import fcntl
 import os
+import shutil
 import stat
 from collections.abc import Iterator
 from pathlib import Path
 
-from tenure._native import DRAFT_PREFIX
+from tenure._native import DRAFT_PREFIX, Worker, checksum
 
-_KEPT_CHARACTERS = 50
-"""A draft's name ends with this much of the file's, since the whole might make it too long."""
+_LOCK = f"{DRAFT_PREFIX}lock"
+"""An empty file beside each draft, which is locked for as long as its writer lives."""
+
+_ACL = "system.posix_acl_access"
+
+_own_folders: set[Path] = set()
 
 
 @contextlib.contextmanager
@@ -24,20 +34,29 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
     with tenure.output("prices.parquet") as draft:
         table.to_parquet(draft)
 
-    The draft is in the same folder and has the same suffix. Close it within the block. If the block raises,
-    the draft is removed and `path` is left as it was.
+    The draft has the same name, in a hidden folder beside the file. Close it within the block. If the block
+    raises, the draft is removed and `path` is left as it was.
     """
     target = Path(os.path.realpath(path))  # A link is written through, as it is by `open`.
     _check_target(target)
-    name = Path(path).name[-_KEPT_CHARACTERS:]
-    draft = target.with_name(f"{DRAFT_PREFIX}{os.urandom(8).hex()}-{name}")
+    job, task = Worker.task_across_attempts() or (os.urandom(8).hex(), "0")
+    folder = _make_folder(target, f"{job}-{task}-{os.urandom(8).hex()}")
+    draft = folder / Path(path).name
     try:
-        yield draft
-        _publish(draft, target)
-    except BaseException:
-        with contextlib.suppress(OSError):
-            draft.unlink()
-        raise
+        with open(folder / _LOCK, "xb") as lock:
+            with contextlib.suppress(OSError):  # Where nobody can lock it, nobody takes it for lost.
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            try:
+                yield draft
+                _publish(draft, target)
+            except BaseException:
+                if not folder.exists():  # Another attempt has removed it, and the task must not see that.
+                    Worker.end_if_confined()
+                raise
+    finally:
+        if not os.path.isdir(draft):
+            _remove(folder)
+        _note(folder, is_unfinished=False)
 
 
 def _check_target(target: Path) -> None:
@@ -47,17 +66,70 @@ def _check_target(target: Path) -> None:
         raise OSError(errno.EINVAL, "tenure.output can replace only a regular file", str(target))
 
 
+def _make_folder(target: Path, name: str) -> Path:
+    """One user's drafts of one file share a parent, so they are found without listing a large folder."""
+    key = checksum(b"%d/%s" % (os.geteuid(), os.fsencode(target.name)))
+    while True:
+        folder = target.with_name(DRAFT_PREFIX + key) / name
+        with contextlib.ExitStack() as unless_made:
+            _note(folder, is_unfinished=True)
+            unless_made.callback(_note, folder, is_unfinished=False)
+            try:
+                os.mkdir(folder.parent, 0o700)
+                is_new = True
+            except FileExistsError:
+                is_new = False
+            try:
+                if is_new or _is_own_folder(folder.parent):
+                    os.mkdir(folder, 0o700)
+                    unless_made.pop_all()
+                    return folder
+                key = os.urandom(8).hex()
+            except OSError as error:  # Another writer may have just removed the parent.
+                if error.errno not in (errno.ENOENT, errno.ESTALE):
+                    raise
+
+
+def _is_own_folder(path: Path) -> bool:
+    status = path.lstat()
+    return stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
+
+
+def _note(folder: Path, *, is_unfinished: bool) -> None:
+    (_own_folders.add if is_unfinished else _own_folders.discard)(folder)
+    Worker.note_draft(folder, is_unfinished)
+
+
+def _remove(folder: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    with contextlib.suppress(OSError):
+        folder.parent.rmdir()
+
+
 def _publish(draft: Path, target: Path) -> None:
+    try:
+        lost = list(_lost_drafts(draft.parent))
+        _move_into_place(draft, target)
+    except FileNotFoundError:
+        if draft.parent.exists() or not target.is_file():
+            raise
+        return  # Another attempt of this task has published the file, and removed this draft.
+    for folder in lost:
+        with contextlib.suppress(OSError):  # Its writer, if that lives, finds all of it or none.
+            _remove(folder.rename(draft.with_name(DRAFT_PREFIX + folder.name)))
+
+
+def _move_into_place(draft: Path, target: Path) -> None:
     if draft.is_dir():
         message = "tenure.output is for one file, but a folder was made at its draft, and is left there"
         raise IsADirectoryError(errno.EISDIR, message, str(draft))
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
-    _keep_private(draft, target)
-    # Without this, a power cut could leave the new name on a file whose bytes never reached the disk.
-    _sync(draft)
-    os.replace(draft, target)
+    # Some formats have an index or a header in a second file. The one that was asked for comes last.
+    for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
+        _replace(draft.with_name(name), target.with_name(name))
+    _replace(draft, target)
     try:
         _sync(target.parent)
     except OSError as error:
@@ -66,12 +138,53 @@ def _publish(draft: Path, target: Path) -> None:
             raise
 
 
+def _lost_drafts(own: Path) -> Iterator[Path]:
+    job, task, _ = own.name.split("-")
+    for other in {*own.parent.iterdir()} - _own_folders:
+        with contextlib.suppress(OSError):
+            if not {*os.listdir(other)} - {_LOCK}:
+                continue
+            if other.name.startswith(f"{job}-{task}-"):
+                # An ordinary attempt knows that the other is dead or confined. A confined one must wait.
+                Worker.end_if_confined()
+                yield other
+            elif not other.name.startswith(f"{job}-"):
+                with open(other / _LOCK, "r+b") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                yield other
+
+
+def _replace(draft: Path, target: Path) -> None:
+    if draft.is_file():
+        with contextlib.suppress(FileNotFoundError):
+            _keep_private(draft, target)
+        # Without this, a power cut could leave the new name on a file whose bytes never reached the disk.
+        _sync(draft)
+    os.replace(draft, target)
+
+
 def _keep_private(draft: Path, target: Path) -> None:
-    """Gives the group and others no access that they lack to the file which is being replaced."""
-    with contextlib.suppress(FileNotFoundError):
-        mode = stat.S_IMODE(draft.stat().st_mode)
-        if excess := mode & ~target.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO):
-            draft.chmod(mode & ~excess)
+    """Gives nobody but its writer any access that they lack to the file which is being replaced."""
+    old, new = target.stat(), draft.stat()
+    allowed = old.st_mode
+    try:
+        if new.st_gid != old.st_gid:
+            os.chown(draft, -1, old.st_gid)
+        if (acl := _acl_of(target)) != _acl_of(draft):
+            os.setxattr(draft, _ACL, acl) if acl else os.removexattr(draft, _ACL)
+    except OSError:  # The bits now stand for other people, so only what everybody had is safe.
+        common = 0 if _acl_of(target) else old.st_mode >> 3 & old.st_mode & stat.S_IRWXO
+        allowed = common << 3 | common
+    mode = new.st_mode & (allowed | ~(stat.S_IRWXG | stat.S_IRWXO))
+    if mode != draft.stat().st_mode:
+        draft.chmod(stat.S_IMODE(mode))
+
+
+def _acl_of(path: Path) -> bytes:
+    try:
+        return os.getxattr(path, _ACL)
+    except OSError:
+        return b""
 
 
 def _sync(path: Path) -> None:

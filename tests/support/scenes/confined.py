@@ -10,6 +10,7 @@ import signal
 import socket
 import sqlite3
 import subprocess
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -139,6 +140,8 @@ HARMFUL = {
     "clear the append flag": overwrite_through_an_append,
     "remove": lambda folder: (folder / "file").unlink(),
     "rename": lambda folder: (folder / "file").rename(folder / "other"),
+    "fill a new file": lambda folder: open(folder / "other", "xb", buffering=0).write(b"x"),
+    "temporary file": lambda folder: tempfile.mkstemp(dir=folder),
     "make a folder": lambda folder: (folder / "other").mkdir(),
     "database": lambda folder: sqlite3.connect(folder / "other").execute("create table rows(value)"),
     "lock": lambda folder: fcntl.flock(os.open(folder / "file", os.O_RDONLY), fcntl.LOCK_EX),

@@ -358,7 +358,9 @@ pub enum Argument {
 /// The kernel ends a confined worker at any system call that could spoil another attempt's work. These are the exceptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Confinement {
-    /// Whether it may create a file that is not there. A backup may not, since it can be killed before it has filled that.
+    /// Whether it may append, print and use `tenure.output`. A backup that its task has not asked for must leave no trace.
+    pub may_write: bool,
+    /// Whether it may create an empty file with `O_EXCL`. A backup may not, since the first attempt could then fail to.
     pub may_create_files: bool,
     /// A task with `backup=True` has said that its requests to servers may be made twice at once.
     pub may_connect: bool,

@@ -138,7 +138,7 @@ impl Newborn {
         ForkGuard::for_new_socket().close_on_fork(&channel);
         process::keep_freed_memory();
         kill_timer::follow(Deadline::map(&turnstile)?)?;
-        footprint::open(&turnstile)?;
+        footprint::open(&turnstile, self.job.id)?;
         let [_, spill] = arena.descriptors();
         let own_descriptors = [channel.as_raw_fd(), spill.as_raw_fd()];
         let channel = Channel::over_socket(channel, Ring::map(&turnstile)?);

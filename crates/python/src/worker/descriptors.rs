@@ -81,7 +81,10 @@ impl Pipes {
         match (&self.readers[stream]).read(data) {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Ok(0) | Err(_) => return false,
-            Ok(count) => self.send(self.lines.write(&data[..count], stream == 1), stream),
+            Ok(count) => {
+                super::confinement::end_if(|it| !it.may_write);
+                self.send(self.lines.write(&data[..count], stream == 1), stream);
+            }
         }
         self.lines.show_progress(stream == 1, || self.activity.printer(stream == 1, &self.channel));
         true

@@ -2,15 +2,25 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use tenure_core::JobId;
 use tenure_node::since_boot;
 use tenure_node::wire::tags::WorkerTag;
 use tenure_store::Footprint;
 
-/// A process that a task has forked has it too, and must leave it alone.
-static FOOTPRINT: OnceLock<Footprint> = OnceLock::new();
+struct Own {
+    footprint: Footprint,
+    pid: u32,
+    job: JobId,
+    lineage: AtomicU64,
+    drafts: Mutex<Vec<PathBuf>>,
+}
+
+static OWN: OnceLock<Own> = OnceLock::new();
 
 /// Tags a new worker. The tag outlasts an `exec`.
 pub fn tag(turnstile: impl AsFd, job: JobId) -> io::Result<()> {
@@ -21,12 +31,14 @@ pub fn tag(turnstile: impl AsFd, job: JobId) -> io::Result<()> {
     Ok(())
 }
 
-pub fn open(turnstile: impl AsFd) -> io::Result<()> {
-    FOOTPRINT.set(Footprint::map(turnstile)?).expect("a worker starts once");
+pub fn open(turnstile: impl AsFd, job: JobId) -> io::Result<()> {
+    let (footprint, pid) = (Footprint::map(turnstile)?, std::process::id());
+    OWN.get_or_init(|| Own { footprint, pid, job, lineage: AtomicU64::default(), drafts: Mutex::default() });
     Ok(())
 }
 
-pub fn begin_attempt() {
+pub fn begin_attempt(lineage: u64) {
+    OWN.get().inspect(|own| own.lineage.store(lineage, Relaxed));
     own().set_began(Some(since_boot()));
 }
 
@@ -38,6 +50,26 @@ pub fn end_attempt(has_had_subprocess: bool) {
     }
 }
 
+/// Names for the job and the running task, which all the attempts of that task have.
+pub fn task_across_attempts() -> Option<(String, String)> {
+    let own = unless_forked().filter(|it| it.footprint.began().is_some())?;
+    Some((format!("{:x}", own.job.driver().0), format!("{:x}", own.lineage.load(Relaxed))))
+}
+
+pub fn note_draft(folder: PathBuf, is_unfinished: bool) {
+    if let Some(own) = unless_forked() {
+        let mut drafts = own.drafts.lock();
+        drafts.retain(|it| *it != folder);
+        drafts.extend(is_unfinished.then_some(folder));
+        own.footprint.set_drafts(&drafts);
+    }
+}
+
+/// `None` in a driver, and in a process that a task has forked.
+fn unless_forked() -> Option<&'static Own> {
+    OWN.get().filter(|it| it.pid == std::process::id())
+}
+
 fn own() -> &'static Footprint {
-    FOOTPRINT.get().expect("the worker has started")
+    &OWN.get().expect("the worker has started").footprint
 }

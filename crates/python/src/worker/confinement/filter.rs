@@ -39,7 +39,7 @@ const ALWAYS: &[&[c_long]] = &[
     &[SYS_pread64, SYS_preadv, SYS_lseek, SYS_FADVISE, SYS_readahead, SYS_getdents64, SYS_readlinkat],
     &[SYS_fstat, SYS_newfstatat, SYS_statx, SYS_statfs, SYS_fstatfs, SYS_faccessat, SYS_faccessat2],
     &[SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr],
-    &[SYS_inotify_init1, SYS_inotify_add_watch, SYS_inotify_rm_watch, SYS_fsync, SYS_fdatasync, SYS_close],
+    &[SYS_inotify_init1, SYS_inotify_add_watch, SYS_inotify_rm_watch, SYS_fsync, SYS_fdatasync],
     // Waiting, and channels within the process, such as that of an `asyncio` loop.
     &[SYS_ppoll, SYS_pselect6, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2],
     &[SYS_eventfd2, SYS_pipe2, SYS_socketpair, SYS_getsockname, SYS_getpeername, SYS_getsockopt],
@@ -50,8 +50,8 @@ const ALWAYS: &[&[c_long]] = &[
     &[SYS_time, SYS_alarm, SYS_pause, SYS_getpgrp, SYS_getrlimit, SYS_arch_prctl],
 ];
 
-/// Puts the filter on every thread, and so on all that they start.
-pub fn install(barred: &BarredDescriptors, terms: Confinement) -> seccompiler::Result<()> {
+/// Puts the filter on every thread, and so on all that they start. `marker` is the descriptor of [`markers`](super::markers).
+pub fn install(barred: &BarredDescriptors, marker: u32, terms: Confinement) -> seccompiler::Result<()> {
     // The flags of `clone3` are in memory, where a filter cannot see them. The C library falls back on `clone`.
     let no_clone3 = (
         BTreeMap::from([(SYS_clone3, Vec::new())]),
@@ -59,7 +59,7 @@ pub fn install(barred: &BarredDescriptors, terms: Confinement) -> seccompiler::R
         SeccompAction::Errno(ENOSYS as u32),
     );
     for (rules, otherwise, on_match) in
-        [no_clone3, (allowed(barred, terms).0, SeccompAction::Trap, SeccompAction::Allow)]
+        [no_clone3, (allowed(barred, marker, terms).0, SeccompAction::Trap, SeccompAction::Allow)]
     {
         let filter = SeccompFilter::new(rules, otherwise, on_match, std::env::consts::ARCH.try_into()?)?;
         seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?;
@@ -67,7 +67,7 @@ pub fn install(barred: &BarredDescriptors, terms: Confinement) -> seccompiler::R
     Ok(())
 }
 
-fn allowed(barred: &BarredDescriptors, terms: Confinement) -> Rules {
+fn allowed(barred: &BarredDescriptors, marker: u32, terms: Confinement) -> Rules {
     let mut rules = Rules::default();
     ALWAYS.concat().into_iter().for_each(|call| rules.allow(call, []));
     REVIEWED.concat().into_iter().for_each(|call| rules.allow(call, [is_exactly(5, APPROVED)]));
@@ -75,6 +75,7 @@ fn allowed(barred: &BarredDescriptors, terms: Confinement) -> Rules {
     #[cfg(target_arch = "x86_64")]
     rules.allow_opening(SYS_open, 1, terms);
     rules.allow_descriptors(barred);
+    rules.allow(SYS_close, is_none_of(0, &BTreeSet::from([marker])));
     rules.allow_own_process();
     if terms.may_connect {
         rules.allow_connecting(barred);
@@ -98,10 +99,9 @@ impl Rules {
 
     fn allow_opening(&mut self, call: c_long, flags: u8, terms: Confinement) {
         self.allow(call, [has_bits(flags, O_ACCMODE | O_TRUNC | O_CREAT, O_RDONLY)]);
-        // A descriptor that could also read could be mapped, and the file then overwritten.
-        self.allow(call, [has_bits(flags, O_ACCMODE | O_TRUNC | O_APPEND, O_WRONLY | O_APPEND)]);
-        if terms.may_create_files {
-            self.allow(call, [has_bits(flags, O_CREAT | O_EXCL, O_CREAT | O_EXCL)]);
+        if terms.may_write {
+            // A descriptor that could also read could be mapped, and the file then overwritten.
+            self.allow(call, [has_bits(flags, O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL, O_WRONLY | O_APPEND)]);
         }
     }
 

@@ -32,11 +32,11 @@ impl OwnFiles {
         files.map(|file| Ok(identity(&file?))).collect::<io::Result<_>>().map(Self)
     }
 
-    pub fn barred_descriptors(&self) -> io::Result<BarredDescriptors> {
+    pub fn barred_descriptors(&self, may_append: bool) -> io::Result<BarredDescriptors> {
         let mut barred = BarredDescriptors::default();
         for entry in fs::read_dir("/proc/self/fd")? {
             let descriptor = entry?.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
-            match self.classify(descriptor, &mut barred) {
+            match self.classify(descriptor, may_append, &mut barred) {
                 // Another thread has closed it.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 outcome => outcome?,
@@ -45,7 +45,7 @@ impl OwnFiles {
         Ok(barred)
     }
 
-    fn classify(&self, descriptor: u32, barred: &mut BarredDescriptors) -> io::Result<()> {
+    fn classify(&self, descriptor: u32, may_append: bool, barred: &mut BarredDescriptors) -> io::Result<()> {
         let link = format!("/proc/self/fd/{descriptor}");
         let (file, path) = (fs::metadata(&link)?, fs::read_link(&link)?);
         let name = path.to_string_lossy();
@@ -60,7 +60,9 @@ impl OwnFiles {
         let only_appends = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_WRONLY | libc::O_APPEND;
         let is_stream = file.file_type().is_socket() || file.file_type().is_fifo();
         barred.reading.extend(is_stream.then_some(descriptor));
-        barred.writing.extend((is_stream || !(only_reads || only_appends)).then_some(descriptor));
+        barred
+            .writing
+            .extend((is_stream || !(only_reads || (may_append && only_appends))).then_some(descriptor));
         Ok(())
     }
 }

@@ -7,11 +7,13 @@
 
 mod filter;
 mod inherited;
+mod markers;
 mod review;
 
 use std::error::Error;
 use std::io;
 use std::os::fd::RawFd;
+use std::sync::OnceLock;
 
 use pyo3::prelude::*;
 use rustix::process::{Resource, Rlimit, setrlimit};
@@ -19,21 +21,29 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use self::inherited::OwnFiles;
 pub use self::review::call_unconfined;
 
+/// Those under which this process is confined.
+static TERMS: OnceLock<tenure_core::Confinement> = OnceLock::new();
+
+/// Ends a confined process as a forbidden system call would.
+pub fn end_if(is_forbidden: fn(&tenure_core::Confinement) -> bool) {
+    if TERMS.get().is_some_and(is_forbidden) {
+        review::end_process();
+    }
+}
+
 pub struct Confinement {
     own_files: OwnFiles,
-    is_entered: bool,
 }
 
 impl Confinement {
     /// `own` are the descriptors that the runtime itself writes to. Call it before a task could have replaced one.
     pub fn new(own: impl IntoIterator<Item = RawFd>) -> io::Result<Self> {
-        Ok(Self { own_files: OwnFiles::new(own)?, is_entered: false })
+        Ok(Self { own_files: OwnFiles::new(own)? })
     }
 
     /// There is no way back. If this returns false, the worker must run no task at all.
     pub fn enter(&mut self, py: Python<'_>, terms: tenure_core::Confinement) -> bool {
-        self.is_entered = self.is_entered || self.install(py, terms).is_ok();
-        self.is_entered
+        TERMS.get().is_some() || (self.install(py, terms).is_ok() && TERMS.set(terms).is_ok())
     }
 
     fn install(&self, py: Python<'_>, terms: tenure_core::Confinement) -> Result<(), Box<dyn Error>> {
@@ -42,11 +52,15 @@ impl Confinement {
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         // Otherwise a late import would rename a file into `__pycache__`.
         py.import("sys")?.setattr("dont_write_bytecode", true)?;
-        let barred = self.own_files.barred_descriptors()?;
+        let mut barred = self.own_files.barred_descriptors(terms.may_write)?;
+        let marker = markers::reserve_descriptor()?;
+        barred.writing.insert(marker);
         review::handle_traps()?;
-        filter::install(&barred, terms)?;
+        filter::install(&barred, marker, terms)?;
         // Another thread may have opened or mapped a file just before the filter went on.
-        if !barred.includes(&self.own_files.barred_descriptors()?) || inherited::has_shared_mapping()? {
+        if !barred.includes(&self.own_files.barred_descriptors(terms.may_write)?)
+            || inherited::has_shared_mapping()?
+        {
             return Err("the process can write to a file in a way that the filter would not see".into());
         }
         Ok(())

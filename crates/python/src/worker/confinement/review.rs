@@ -1,7 +1,7 @@
 //! Handles the system calls that the filter has stopped. Most end the process.
 //!
 //! A filter cannot read a path, but this handler can. It lets a task do as it likes with a draft of `tenure.output`, which no
-//! other attempt knows of, and lets the runtime keep the job's code on the node's disk. It makes such a call again, with
+//! other attempt writes, and lets the runtime keep the job's code on the node's disk. It makes such a call again, with
 //! [`APPROVED`] as an extra argument that only the filter looks at.
 //!
 //! All of this runs in a signal handler, so it takes no lock and allocates nothing.
@@ -15,6 +15,8 @@ use libc::*;
 use pyo3::prelude::*;
 use tenure_node::wire::DRAFT_PREFIX;
 
+use super::{TERMS, markers};
+
 /// Any number will do that is not in a register by chance.
 pub const APPROVED: u64 = 0x9d3c_71e5_b8a2_46f1;
 
@@ -22,9 +24,9 @@ pub const APPROVED: u64 = 0x9d3c_71e5_b8a2_46f1;
 #[rustfmt::skip]
 pub const REVIEWED: &[&[c_long]] = &[
     &[SYS_openat, SYS_mkdirat, SYS_unlinkat, SYS_RENAMEAT, SYS_renameat2, SYS_symlinkat, SYS_fchmodat, SYS_utimensat],
-    &[SYS_ftruncate, SYS_fallocate, SYS_fchmod, SYS_fchown, SYS_flock, SYS_fcntl, SYS_linkat],
+    &[SYS_ftruncate, SYS_fallocate, SYS_fchmod, SYS_fchown, SYS_flock, SYS_fcntl, SYS_linkat, SYS_fchownat],
     #[cfg(target_arch = "x86_64")]
-    &[SYS_open, SYS_creat, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_symlink, SYS_chmod, SYS_link],
+    &[SYS_open, SYS_creat, SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_symlink, SYS_chmod, SYS_link, SYS_chown],
 ];
 
 /// The `libc` crate lacks it for aarch64.
@@ -65,7 +67,7 @@ pub fn handle_traps() -> io::Result<()> {
 }
 
 /// The signal is blocked while its handler runs, so the kernel answers another forbidden call by killing with `SIGSYS`.
-fn end_process() -> ! {
+pub fn end_process() -> ! {
     // SAFETY: this would only change how the process takes a signal.
     unsafe { signal(SIGSYS, SIG_DFL) };
     std::process::abort()
@@ -89,7 +91,7 @@ extern "C" fn on_trap(_signal: c_int, _info: *mut siginfo_t, context: *mut c_voi
         } else if makes_existing_folder(call, arguments) {
             -c_long::from(EEXIST)
         } else {
-            end_process()
+            handle_marker(call, arguments).unwrap_or_else(|| end_process())
         };
         *result = outcome as _;
         *__errno_location() = errno_before;
@@ -114,11 +116,8 @@ fn registers(context: &mut mcontext_t) -> (c_long, [usize; 5], &mut u64) {
 /// # Safety
 /// The arguments must be valid for the call.
 unsafe fn is_harmless(call: c_long, [first, second, ..]: [usize; 5]) -> bool {
-    let path = |address: usize| match address {
-        0 => b"",
-        // SAFETY: it is used only for an argument that the call takes as a path.
-        _ => unsafe { CStr::from_ptr(address as _) }.to_bytes(),
-    };
+    // SAFETY: it is used only for an argument that the call takes as a path.
+    let path = |address| unsafe { path_at(address) };
     let may_open = |path: &[u8]| is_draft(path) || path == b"/dev/null";
     let is_semaphore = |address: usize| path(address).starts_with(b"/dev/shm/sem.");
     match call {
@@ -126,14 +125,16 @@ unsafe fn is_harmless(call: c_long, [first, second, ..]: [usize; 5]) -> bool {
         #[cfg(target_arch = "x86_64")]
         SYS_link | SYS_unlink if is_semaphore(first) => true,
         SYS_openat => may_open(path(second)),
-        SYS_unlinkat | SYS_RENAMEAT | SYS_renameat2 | SYS_fchmodat | SYS_utimensat => is_draft(path(second)),
+        SYS_unlinkat if !path(second).contains(&b'/') && is_open_draft(first as c_int) => true,
+        SYS_unlinkat | SYS_mkdirat | SYS_fchownat | SYS_RENAMEAT | SYS_renameat2 | SYS_fchmodat
+        | SYS_utimensat => is_draft(path(second)),
         SYS_ftruncate | SYS_fallocate | SYS_fchmod | SYS_fchown | SYS_flock | SYS_fcntl => {
             is_open_draft(first as c_int)
         }
         #[cfg(target_arch = "x86_64")]
         SYS_open | SYS_creat => may_open(path(first)),
         #[cfg(target_arch = "x86_64")]
-        SYS_unlink | SYS_rename | SYS_chmod => is_draft(path(first)),
+        SYS_unlink | SYS_rename | SYS_chmod | SYS_chown | SYS_mkdir | SYS_rmdir => is_draft(path(first)),
         _ => false,
     }
 }
@@ -153,8 +154,34 @@ unsafe fn makes_existing_folder(call: c_long, [first, second, ..]: [usize; 5]) -
     unsafe { faccessat(parent, path as _, F_OK, 0) == 0 }
 }
 
+/// The result of a call that opens or closes one of the [`markers`].
+///
+/// # Safety
+/// The arguments must be valid for the call.
+unsafe fn handle_marker(call: c_long, [a, b, c, d, _]: [usize; 5]) -> Option<c_long> {
+    let [path, flags, mode] = match call {
+        SYS_close => return markers::close(),
+        SYS_openat if a as c_int == AT_FDCWD => [b, c, d],
+        #[cfg(target_arch = "x86_64")]
+        SYS_open => [a, b, c],
+        _ => return None,
+    };
+    TERMS.get().filter(|it| it.may_create_files)?;
+    // SAFETY: the call takes it as a path.
+    markers::open(unsafe { path_at(path) }, flags as c_int, mode)
+}
+
+/// # Safety
+/// The address must be null, or that of a string which outlives the result.
+unsafe fn path_at<'a>(address: usize) -> &'a [u8] {
+    // SAFETY: the caller's promise.
+    if address == 0 { b"" } else { unsafe { CStr::from_ptr(address as _) }.to_bytes() }
+}
+
+/// Whether it is a folder of drafts or is in one, and this process may write drafts.
 fn is_draft(path: &[u8]) -> bool {
-    path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(DRAFT_PREFIX.as_bytes()))
+    let mut names = path.rsplit(|&byte| byte == b'/').take_while(|&name| name != b"..");
+    TERMS.get().is_some_and(|it| it.may_write) && names.any(|name| name.starts_with(DRAFT_PREFIX.as_bytes()))
 }
 
 fn is_open_draft(descriptor: c_int) -> bool {
