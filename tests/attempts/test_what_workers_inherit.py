@@ -225,7 +225,5 @@ def test_control_a_task_that_runs_a_plain_shell_ends_when_its_driver_has_a_termi
 
 
 OPEN_CASES = {
-    "test_a_task_can_stop_its_forked_helper_with_sigint": "attempts-22",
     "test_a_task_that_redirects_descriptor_1_has_its_prints_in_the_file": "attempts-23",
-    "test_a_tasks_own_watchdog_interrupts_it": "attempts-22",
 }

@@ -1,11 +1,14 @@
 """A job's logs and reports are whole when it ends."""
 
+import gzip
 import os
 import textwrap
 
 import pytest
 
+import tenure
 from support.processes import command
+from support.trace import eventually
 
 # Logs and files
 
@@ -35,6 +38,59 @@ def test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job(scrip
         time.sleep(2)
         """).succeed()
     assert log.read_text().count("priced") == 20
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_path, is_local):
+    log = tmp_path / "audit.gz"
+    (tmp_path / "audit_trail.py").write_text(
+        f"import functools, gzip\n__tenure_local__ = ['log']\n"
+        f"log = functools.cache(lambda: gzip.open({str(log)!r}, 'at'))\n"
+        "def price(trade):\n    print('priced', trade, file=log())\n"
+    )
+    if not is_local:
+        cluster.add_nodes(1)
+        cluster.wait_for_nodes()
+    source = """
+        import tenure, audit_trail
+        tenure.init()
+        tenure.get([tenure.remote(audit_trail.price).remote(it) for it in range(20)])
+        """
+    script(source, **({} if is_local else {"TENURE_ADDRESS": cluster.address})).succeed()
+    eventually(lambda: gzip.decompress(log.read_bytes()).count(b"priced") == 20, "every line", 15)
+
+
+def test_what_an_actor_has_written_is_there_when_its_call_returns(local, tmp_path):
+    @tenure.remote
+    class Audit:
+        def __init__(self):
+            self.file = open(tmp_path / "audit.log", "a")  # noqa: SIM115
+
+        def note(self):
+            self.file.write("priced")
+
+    audit = Audit.remote()
+    tenure.get(audit.note.remote())
+    assert (tmp_path / "audit.log").read_text() == "priced"
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_a_workers_set_up_clears_a_folder_only_if_that_is_declared(script, tmp_path, is_declared):
+    (folder := tmp_path / "out").mkdir()
+    program = script(f"""
+        import pathlib, tenure
+        def clear(folder):
+            for file in folder.iterdir():
+                file.unlink()
+        if {is_declared}:
+            tenure.local("__main__.__setup__")
+        tenure.init(num_cpus=1)
+        tenure.setup(clear, folder := pathlib.Path({str(folder)!r}))
+        (folder / "book").write_text("rows")
+        tenure.get(tenure.remote(int).remote())
+        """)
+    assert (program.exit_code() == 0, (folder / "book").exists()) == (is_declared, not is_declared)
+    assert is_declared or 'tenure.local("__main__.__setup__")' in program.stderr
 
 
 @pytest.mark.parametrize("mode", ["w", "a"], ids=["fresh_log", "control"])
@@ -95,8 +151,5 @@ def test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to(
 
 OPEN_CASES = {
     "test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to[link]": "user-9",
-    "test_a_workers_set_up_does_not_empty_the_drivers_log[fresh_log]": "user-7",
     "test_what_a_package_logs_in_a_task_reaches_the_driver[null_handler]": "user-8",
-    "test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job[buffering_handler]": "user-3",
-    "test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job[open_file]": "user-3",
 }

@@ -202,7 +202,7 @@ class Worker:
                 return
             self._complete()
             function, args, kwargs = set_up.call.load()
-            with history.setting_up():
+            with history.setting_up(), file_guard.repeating_set_up(set_up.name, function):
                 function(*args, **kwargs)
         except Exception as error:
             error.add_note(f"A worker was repeating tenure.setup({set_up.name}, ...), before this task.")

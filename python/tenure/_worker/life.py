@@ -28,6 +28,7 @@ from tenure._interpreter import main_module, signals, worker_environment
 from tenure._native import LEAVES_COMMANDS, Newborn, Worker
 from tenure._state import proof, surroundings
 from tenure._values import digests, task_errors, trust  # noqa: F401 (the pickler is loaded before the fork)
+from tenure._worker import open_files
 from tenure._worker.preload import LoadedFiles, Preloaded
 
 INTERRUPT = signal.SIGSTKFLT
@@ -77,6 +78,7 @@ def run(newborn: Newborn) -> NoReturn:
         setup = Setup.decode(newborn.setup)
         worker_environment.enter(newborn.variables, newborn.gpus)
         worker = newborn.start()
+        open_files.watch()
         files = setup.apply(worker.client, lambda error: task_errors.pack(error)[0], _refuse_unless_local)
         _prepare(worker, setup)
         must_finish = worker.serve(_has_work, pool_worker.has_this_worker, files)
@@ -86,6 +88,7 @@ def run(newborn: Newborn) -> NoReturn:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
             worker_exit.finish_threads()
             worker_exit.finish()
+        open_files.close()
         code = LEAVES_COMMANDS if pool_worker.has_this_worker() and _hand_over_commands() else 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
@@ -127,6 +130,7 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
         numpy_random.seed()
     _handle_interrupts(worker)
+    _handle_own_sigint(worker)
     if not os.environ.get("PYTHONBREAKPOINT"):
         sys.breakpointhook = _refuse_breakpoint
 
@@ -186,6 +190,22 @@ def _handle_interrupts(worker: Worker) -> None:
 
     main, sys.unraisablehook = threading.get_ident(), on_discarded
     signal.signal(INTERRUPT, interrupt)
+
+
+def _handle_own_sigint(worker: Worker) -> None:
+    """A task may interrupt itself or a process that it has forked. A SIGINT from outside is for the node."""
+
+    def interrupt(number: int, frame: FrameType | None) -> None:
+        if _is_running(worker):
+            raise KeyboardInterrupt
+
+    def restore_default() -> None:
+        if signal.getsignal(signal.SIGINT) is interrupt:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+
+    signal.signal(signal.SIGINT, interrupt)
+    Worker.ignore_sigint_from_outside()
+    os.register_at_fork(after_in_child=restore_default)
 
 
 def _is_running(worker: Worker) -> bool:

@@ -157,6 +157,7 @@ impl IncomingCall {
     fn succeed(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
         let (py, session, method) = (value.py(), &self.client.get().session, self.method()?);
         session.channel.check_open()?;
+        worker::flush_open_files(py)?;
         let values = worker::split_outputs(method.name, method.num_returns as usize, value);
         let mut inner = SmallVec::new();
         let ending = match worker::seal_outputs(session, method.name, values, Encoded::new)? {
@@ -184,6 +185,8 @@ impl IncomingCall {
             py.detach(|| session.channel.send(Request::Actor(ActorRequest::Retrying(self.turn))));
             return Ok(true);
         }
+        // The call's own error matters more.
+        let _ = worker::flush_open_files(py);
         let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
         let mut inner = SmallVec::new();
         self.end(

@@ -65,6 +65,10 @@ pub fn note_draft(folder: PathBuf, is_unfinished: bool) {
     }
 }
 
+pub fn set_has_files_to_close(has_some: bool) {
+    unless_forked().inspect(|own| own.footprint.set_has_files_to_close(has_some));
+}
+
 /// `None` in a driver, and in a process that a task has forked.
 fn unless_forked() -> Option<&'static Own> {
     OWN.get().filter(|it| it.pid == std::process::id())

@@ -15,6 +15,25 @@ pub fn signal_interrupt() {
     kill_process(getpid(), INTERRUPT_SIGNAL).expect("a process may signal itself");
 }
 
+/// Python's handler is then called only for a `SIGINT` that this process has sent to itself.
+pub fn ignore_sigint_from_outside() -> std::io::Result<()> {
+    extern "C" fn on_signal(number: libc::c_int, info: *mut libc::siginfo_t, _context: *mut libc::c_void) {
+        // SAFETY: the kernel passes a valid `info`, and both calls may be made in a signal handler.
+        unsafe {
+            if !info.is_null() && (*info).si_pid() == libc::getpid() {
+                pyo3::ffi::PyErr_SetInterruptEx(number);
+            }
+        }
+    }
+    // SAFETY: zeros are a valid `sigaction`, and the handler has the signature that `SA_SIGINFO` asks for.
+    super::kill_timer::check(unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = on_signal as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGINT, &raw const action, std::ptr::null_mut())
+    })
+}
+
 /// A number that grows whenever this process reaps a child, since every process has had page faults.
 pub fn faults_of_reaped_children() -> libc::c_long {
     // SAFETY: `rusage` holds only integers, and `getrusage` writes nothing else.

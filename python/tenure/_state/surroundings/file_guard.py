@@ -2,6 +2,7 @@
 
 The caller has run that import already, and may have written to the file since. `local("MODULE.__import__")`
 lifts the guard. Making the module or its package local does not, since that must not cost anybody a file.
+A repeated set-up is guarded in the same way, and `local("MODULE.__setup__")` lifts that.
 """
 
 import contextlib
@@ -28,6 +29,8 @@ class _Guarded(threading.local):
     def __init__(self) -> None:
         self.module: str | None = None
         self.plugin: str | None = None
+        self.set_up: str | None = None
+        """The function of that module which is being repeated, if it is not the import."""
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
 
@@ -36,11 +39,16 @@ _thread = _Guarded()
 
 
 @contextlib.contextmanager
-def guarding(module: str | None, callers: native_writes.Unguarded | None) -> Iterator[None]:
+def guarding(
+    module: str | None, callers: native_writes.Unguarded | None, set_up: str | None = None
+) -> Iterator[None]:
     """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
-    if module is not None and f"{module}.__import__" in declarations.in_force.local:
+    if (
+        module is not None
+        and f"{module}.{'__setup__' if set_up else '__import__'}" in declarations.in_force.local
+    ):
         module = None
-    outer = _thread.module, _thread.made
+    outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
     try:
         if module is not None:
@@ -49,9 +57,19 @@ def guarding(module: str | None, callers: native_writes.Unguarded | None) -> Ite
         with contextlib.nullcontext() if _thread.plugin is None else _guarding_native_code(module, callers):
             yield
     finally:
-        _thread.module, _thread.made = outer
+        _thread.module, _thread.made, _thread.set_up = outer
         if outer[1] is None:
             databases.release_shared()
+
+
+@contextlib.contextmanager
+def repeating_set_up(name: str, function: object) -> Iterator[None]:
+    with guarding(getattr(function, "__module__", None) or "__main__", None, name):
+        try:
+            yield
+        except Exception as error:
+            note_failure(error)
+            raise
 
 
 @contextlib.contextmanager
@@ -127,7 +145,8 @@ def _check_change(path: str, event: str) -> None:
         return
     if not _NOT_DATA.search(path) and _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
-        if is_data and event in _HARMS:
+        is_lock = is_data and _thread.set_up and event == "open" and path.endswith(".lock")
+        if is_data and event in _HARMS and not is_lock:
             _refuse(f"{_HARMS[event]} {path}")
 
 
@@ -137,7 +156,14 @@ def _check_command(event: str, args: tuple[Any, ...]) -> None:
 
 
 def _refuse(harm: str, module: str | None = None) -> NoReturn:
-    module = str(module or _thread.module)
+    is_set_up, module = module is None and _thread.set_up, str(module or _thread.module)
+    if is_set_up:
+        refusal.refuse(
+            f"A worker that repeats tenure.setup({_thread.set_up}, ...) would {harm}. Do that in the driver, "
+            'outside the set-up, and open a shared log with "a". If it is meant to happen in each process, '
+            f'add tenure.local("{module}.__setup__").',
+            [module],
+        )
     refusal.refuse(
         f"The caller has imported {module}, and a worker that imports it again would {harm}. Do that in a "
         "function, and not at import. If it is meant to happen in each process, add "

@@ -1,0 +1,118 @@
+"""Empties the buffers of the files that tasks leave open, such as a module's log.
+
+A script's exit would do that. But a worker is usually killed, and a task that has finished does not run again.
+So they are flushed before each outcome is sent. An archive is whole only once it is closed, so a worker that
+has one open is asked to exit instead.
+"""
+
+import contextlib
+import fcntl
+import gc
+import io
+import logging
+import os
+import stat
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from tenure._native import Worker, add_audit_hook
+
+_PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+
+_ARCHIVES = {
+    ("tarfile", "TarFile"): "fileobj",
+    ("zipfile", "ZipFile"): "fp",
+    ("gzip", "GzipFile"): "fileobj",
+    ("bz2", "BZ2File"): "_fp",
+    ("lzma", "LZMAFile"): "_fp",
+    ("compression.zstd", "ZstdFile"): "_fp",
+}
+"""For each class, the attribute that has the file which it writes to."""
+
+_has_opened = False
+_known: set[tuple[int, int]] = set()
+"""The descriptors that were open for writing at the last look, each with its inode."""
+
+_to_flush: list[weakref.ref[Any]] = []
+_to_close: list[weakref.ref[Any]] = []
+"""Each comes before the one that it writes to."""
+
+
+def watch() -> None:
+    _known.update(_written_descriptors())
+    add_audit_hook(["open"], _note_opening)
+
+
+def flush() -> None:
+    """Raises what a write has, as on a full disk."""
+    if (handlers := sys.modules.get("logging.handlers")) is not None:
+        for handler in _alive(vars(logging)["_handlerList"]):
+            # One that is not flushed as it closes is meant to drop its records, unless an error follows.
+            if type(handler) is getattr(handlers, "MemoryHandler", None) and handler.flushOnClose:
+                handler.flush()
+    if _has_opened:
+        _find_files()
+    for file in _alive(_to_flush) if _to_flush else ():
+        with contextlib.suppress(ValueError):  # It has been closed.
+            file.flush()
+
+
+def close() -> None:
+    flush()
+    for file in _alive(_to_close):
+        file.close()
+
+
+def _note_opening(_event: str, args: tuple[Any, ...]) -> None:
+    global _has_opened
+    if args[2] & os.O_ACCMODE:
+        _has_opened = True
+
+
+def _alive(references: list[weakref.ref[Any]]) -> list[Any]:
+    return [it for it in (reference() for reference in references[:]) if it is not None]
+
+
+def _written_descriptors() -> Iterator[tuple[int, int]]:
+    with contextlib.suppress(OSError):  # A task may have left no descriptor to list them with.
+        for descriptor in map(int, os.listdir("/proc/self/fd")):
+            with contextlib.suppress(OSError):
+                status = os.fstat(descriptor)
+                if stat.S_ISREG(status.st_mode) and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE:
+                    yield descriptor, status.st_ino
+
+
+def _find_files() -> None:
+    """Python keeps no list of its files. Searching every object is slow, so it waits until one is left open."""
+    global _has_opened, _known
+    _has_opened = False
+    before, _known = _known, set(_written_descriptors())
+    inner = {getattr(sys.modules.get(module), name, None): it for (module, name), it in _ARCHIVES.items()}
+    inner = {kind: it for kind, it in inner.items() if isinstance(kind, type)}
+    inner |= {io.TextIOWrapper: "buffer", io.BufferedWriter: "raw", io.BufferedRandom: "raw"}
+    # A file that has been closed and opened again may have its old descriptor.
+    if _known <= before and all(_layers(it(), inner) for it in (*_to_flush, *_to_close)):
+        return
+    kinds: list[Any] = [*inner]
+    for kind in kinds:
+        kinds.extend(type.__subclasses__(kind))
+    wanted = set(map(id, kinds))
+    stacks = [_layers(it, inner) for it in gc.get_objects() if id(type(it)) in wanted]
+    stacks = sorted(filter(None, stacks), key=len, reverse=True)
+    archived = {id(it[-1]) for it in stacks if not all(isinstance(layer, _PLAIN) for layer in it[:-1])}
+    _to_flush[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) not in archived]
+    _to_close[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
+    Worker.set_has_files_to_close(bool(_to_close))
+
+
+def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
+    """The file and all that it writes through. It is empty unless that ends in an open file on a disk."""
+    layers = [file]
+    with contextlib.suppress(AttributeError, ValueError, StopIteration):
+        while not isinstance(file, io.FileIO):
+            layers.append(file := getattr(file, next(inner[it] for it in type(file).__mro__ if it in inner)))
+        if any(descriptor == file.fileno() for descriptor, _ in _known):
+            return layers
+    return []
