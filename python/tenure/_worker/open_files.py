@@ -1,12 +1,13 @@
 """Empties the buffers of the files that tasks leave open, such as a module's log.
 
-A script's exit would do that. But a worker is usually killed, and a task that has finished does not run again.
+A script's exit would do that. But a worker is usually killed, and a finished task does not run again.
 So they are flushed before each outcome is sent. An archive is whole only once it is closed, so a worker that
 has one open is asked to exit instead.
 """
 
 import contextlib
 import fcntl
+import functools
 import gc
 import io
 import logging
@@ -17,7 +18,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from tenure._native import Worker, add_audit_hook
+from tenure._native import Worker, add_audit_hook, call_unconfined
 
 _PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 
@@ -62,6 +63,9 @@ def flush() -> None:
 def close() -> None:
     flush()
     for file in _alive(_to_close):
+        # Other workers may be appending their own last bytes to it. Closing it ends the lock.
+        with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
+            call_unconfined(functools.partial(fcntl.flock, file, fcntl.LOCK_EX))
         file.close()
 
 
@@ -85,7 +89,7 @@ def _written_descriptors() -> Iterator[tuple[int, int]]:
 
 
 def _find_files() -> None:
-    """Python keeps no list of its files. Searching every object is slow, so it waits until one is left open."""
+    """Python keeps no list of its files. The search for them is slow, so it waits until one is left open."""
     global _has_opened, _known
     _has_opened = False
     before, _known = _known, set(_written_descriptors())

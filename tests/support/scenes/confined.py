@@ -140,7 +140,7 @@ HARMFUL = {
     "clear the append flag": overwrite_through_an_append,
     "remove": lambda folder: (folder / "file").unlink(),
     "rename": lambda folder: (folder / "file").rename(folder / "other"),
-    "fill a new file": lambda folder: open(folder / "other", "xb", buffering=0).write(b"x"),
+    "fill a new file": lambda folder: open(folder / "other", "xb", buffering=0).write(b"x"),  # noqa: SIM115
     "temporary file": lambda folder: tempfile.mkstemp(dir=folder),
     "make a folder": lambda folder: (folder / "other").mkdir(),
     "database": lambda folder: sqlite3.connect(folder / "other").execute("create table rows(value)"),

@@ -118,13 +118,14 @@ fn registers(context: &mut mcontext_t) -> (c_long, [usize; 5], &mut u64) {
 unsafe fn is_harmless(call: c_long, [first, second, ..]: [usize; 5]) -> bool {
     // SAFETY: it is used only for an argument that the call takes as a path.
     let path = |address| unsafe { path_at(address) };
-    let may_open = |path: &[u8]| is_draft(path) || path == b"/dev/null";
     let is_semaphore = |address: usize| path(address).starts_with(b"/dev/shm/sem.");
+    let may_open =
+        |address| is_draft(path(address)) || path(address) == b"/dev/null" || is_semaphore(address);
     match call {
         SYS_linkat | SYS_unlinkat if is_semaphore(second) => true,
         #[cfg(target_arch = "x86_64")]
         SYS_link | SYS_unlink if is_semaphore(first) => true,
-        SYS_openat => may_open(path(second)),
+        SYS_openat => may_open(second),
         SYS_unlinkat if !path(second).contains(&b'/') && is_open_draft(first as c_int) => true,
         SYS_unlinkat | SYS_mkdirat | SYS_fchownat | SYS_RENAMEAT | SYS_renameat2 | SYS_fchmodat
         | SYS_utimensat => is_draft(path(second)),
@@ -132,7 +133,7 @@ unsafe fn is_harmless(call: c_long, [first, second, ..]: [usize; 5]) -> bool {
             is_open_draft(first as c_int)
         }
         #[cfg(target_arch = "x86_64")]
-        SYS_open | SYS_creat => may_open(path(first)),
+        SYS_open | SYS_creat => may_open(first),
         #[cfg(target_arch = "x86_64")]
         SYS_unlink | SYS_rename | SYS_chmod | SYS_chown | SYS_mkdir | SYS_rmdir => is_draft(path(first)),
         _ => false,
