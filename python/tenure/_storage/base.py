@@ -2,7 +2,7 @@
 
 import abc
 from collections.abc import Sequence
-from typing import Self
+from typing import BinaryIO, Self
 
 Bytes = bytes | bytearray | memoryview
 
@@ -17,6 +17,10 @@ class Storage(abc.ABC):
     def under(self, path: str) -> Self:
         return type(self)(f"{self.address.rstrip('/')}/{path}")
 
+    def identity(self) -> str | None:
+        """It changes when the address leads to other files, as after a mount. `None` if it leads nowhere."""
+        return self.address
+
     @abc.abstractmethod
     def read(self, path: str, start: int = 0, size: int | None = None) -> bytes:
         """A file, or a part of it that is shorter if the file ends first. Raises `FileNotFoundError`."""
@@ -24,6 +28,10 @@ class Storage(abc.ABC):
     @abc.abstractmethod
     def write(self, path: str, *pieces: Bytes) -> None:
         """Makes or replaces a file, and any folders that it needs."""
+
+    @abc.abstractmethod
+    def upload(self, path: str, source: BinaryIO) -> None:
+        """Like `write`, for an open file that may be larger than memory."""
 
     @abc.abstractmethod
     def create(self, path: str, data: bytes) -> None:

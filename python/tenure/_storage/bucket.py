@@ -5,10 +5,11 @@ import contextlib
 import errno
 import functools
 import os
+import re
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
+from typing import Any, BinaryIO
 
 from tenure._storage.base import Bytes, Storage
 
@@ -18,6 +19,7 @@ except ImportError as error:
     raise ImportError("An s3:// address needs s3fs on every machine: pip install 'tenure[s3]'.") from error
 
 _DELETIONS_PER_REQUEST = 1000
+_KINDS_KEPT = FileNotFoundError, FileExistsError, PermissionError
 
 
 class Bucket(Storage):
@@ -36,6 +38,10 @@ class Bucket(Storage):
     def write(self, path: str, *pieces: Bytes) -> None:
         with self._at(path) as (s3, key):
             s3.pipe_file(key, b"".join(pieces))
+
+    def upload(self, path: str, source: BinaryIO) -> None:
+        with self._at(path) as (s3, key):
+            s3.put_file(f"/proc/self/fd/{source.fileno()}", key)
 
     def create(self, path: str, data: bytes) -> None:
         with self._at(path) as (s3, key):
@@ -68,13 +74,16 @@ class Bucket(Storage):
     @contextlib.contextmanager
     def _at(self, path: str) -> Iterator[tuple[Any, str]]:
         """Gives the file system and the key, and turns the client's many kinds of error into `OSError`."""
-        address = f"{self.address}/{path}".rstrip("/")
+        # A key is UTF-8, and a file's name need not be.
+        escaped = re.sub("[\udc80-\udcff]", lambda it: f"%{ord(it[0]) & 0xFF:X}", path)
+        address = f"{self.address}/{escaped}".rstrip("/")
         try:
             yield _file_system(os.getpid()), address.removeprefix("s3://")
-        except OSError as error:
-            raise type(error)(f"{address}: {error.strerror or error}") from error
         except Exception as error:
-            raise OSError(f"{address}: {error}") from error
+            # The client's own classes take other arguments, even those that are an `OSError`.
+            kind = next((it for it in _KINDS_KEPT if isinstance(error, it)), OSError)
+            why = getattr(error, "strerror", None) or str(error) or type(error).__name__
+            raise kind(f"{address}: {why}") from error
 
 
 class _Inline(ThreadPoolExecutor):

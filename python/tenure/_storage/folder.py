@@ -1,18 +1,29 @@
 """Files in a folder. fsspec's local files are not used, because it neither syncs them nor their folders."""
 
 import contextlib
+import errno
+import functools
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import BinaryIO
 
 from tenure._native import DRAFT_PREFIX
+from tenure._storage.access import PRIVATE_FILE, PRIVATE_FOLDER, Access
 from tenure._storage.base import Bytes, Storage
 
 # A confined attempt may rename only a draft with the first prefix. Saved runs may have some with the second.
 _DRAFT_PREFIXES = (DRAFT_PREFIX, ".draft-")
+_PIECE_BYTES = 1 << 20
 
 
 class Folder(Storage):
+    def identity(self) -> str | None:
+        with contextlib.suppress(FileNotFoundError):
+            status = os.stat(self.address)
+            return f"{status.st_dev} {status.st_ino}"
+        return None
+
     def read(self, path: str, start: int = 0, size: int | None = None) -> bytes:
         with open(os.path.join(self.address, path), "rb") as file:
             file.seek(start)
@@ -20,6 +31,13 @@ class Folder(Storage):
 
     def write(self, path: str, *pieces: Bytes) -> None:
         self._publish(path, pieces, os.replace)
+
+    def upload(self, path: str, source: BinaryIO) -> None:
+        _make_folder(self.address)
+        size, disk = os.fstat(source.fileno()).st_size, shutil.disk_usage(self.address)
+        if disk.total and size > disk.free:  # Trying would fill the disk for every other job.
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self._publish(path, (source.read(_PIECE_BYTES) for _ in range(0, size, _PIECE_BYTES)), os.replace)
 
     def create(self, path: str, data: bytes) -> None:
         self._publish(path, [data], os.link)
@@ -35,15 +53,17 @@ class Folder(Storage):
         target = os.path.join(self.address, path)
         while os.path.lexists(target):
             with contextlib.suppress(FileNotFoundError):  # Another process is removing it too.
-                (shutil.rmtree if os.path.isdir(target) else os.remove)(target)
+                is_folder = os.path.isdir(target) and not os.path.islink(target)
+                (shutil.rmtree if is_folder else os.remove)(target)
 
-    def _publish(self, path: str, pieces: Sequence[Bytes], move: Callable[[str, str], None]) -> None:
+    def _publish(self, path: str, pieces: Iterable[Bytes], move: Callable[[str, str], None]) -> None:
         target = os.path.join(self.address, path)
         folder = os.path.dirname(target)
         _make_folder(folder)
-        draft = os.path.join(folder, DRAFT_PREFIX + os.urandom(8).hex())
+        draft = _draft_in(folder)
         try:
-            with open(draft, "xb") as file:
+            with open(draft, "xb", opener=functools.partial(os.open, mode=PRIVATE_FILE)) as file:
+                Access.below(folder).grant(file.fileno())
                 file.writelines(pieces)
                 file.flush()
                 os.fsync(file)
@@ -58,14 +78,40 @@ def _make_folder(folder: str) -> None:
     """A new folder is lost in a power cut unless its parent is synced, so `os.makedirs` is not enough."""
     if not os.path.isdir(folder):
         _make_folder(parent := os.path.dirname(folder))
-        with contextlib.suppress(FileExistsError):
-            os.mkdir(folder)
+        if (access := Access.below(parent)).is_private:
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(folder, PRIVATE_FOLDER)
+        else:
+            _make_shared_folder(folder, access)
         _sync(parent)
 
 
-def _sync(folder: str) -> None:
-    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+def _make_shared_folder(folder: str, access: Access) -> None:
+    """Another user must never find it closed, even if this process dies."""
+    os.mkdir(draft := _draft_in(os.path.dirname(folder)), PRIVATE_FOLDER)
     try:
+        with _opened(draft, os.O_NOFOLLOW) as descriptor:
+            access.grant(descriptor)
+        os.rename(draft, folder)
+    except OSError:
+        os.rmdir(draft)
+        if not os.path.isdir(folder):
+            raise
+
+
+def _draft_in(folder: str) -> str:
+    return os.path.join(folder, DRAFT_PREFIX + os.urandom(8).hex())
+
+
+def _sync(folder: str) -> None:
+    with _opened(folder) as descriptor:
         os.fsync(descriptor)
+
+
+@contextlib.contextmanager
+def _opened(folder: str, flags: int = 0) -> Iterator[int]:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY | flags)
+    try:
+        yield descriptor
     finally:
         os.close(descriptor)
