@@ -1,6 +1,5 @@
 """`tenure runs`, which lists the runs at an address or prunes them. It is given its options as JSON."""
 
-import contextlib
 import json
 import sys
 import time
@@ -8,7 +7,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-from tenure._resume.documents import DamagedError
+from tenure._resume import pruning
+from tenure._resume.contents import Contents, submissions_of, submitted_at
+from tenure._resume.notices import warn
 from tenure._resume.run import LEASE_S, Run
 from tenure._storage import Storage, open_address
 from tenure.exceptions import ResumeError
@@ -25,33 +26,36 @@ class Summary(NamedTuple):
     driver: str = ""
 
 
-def runs_in(storage: Storage, depth: int = _DEPTH) -> Iterator[Run]:
-    if (run := Run(storage)).exists():
+def runs_in(storage: Storage, troubles: list[str], depth: int = _DEPTH) -> Iterator[Run]:
+    if Contents.of(run := Run(storage)).claims or submissions_of(run):
         yield run
-    elif depth:
-        for name in storage.names():
-            yield from runs_in(storage.under(name), depth - 1)
+        return
+    for name in storage.names() if depth else ():
+        try:
+            yield from runs_in(storage.under(name), troubles, depth - 1)
+        except PermissionError:
+            warn(f"{storage.under(name).address!r} is left out, since this user may not read it.")
+        except (OSError, ResumeError) as error:
+            troubles.append(str(error))
 
 
 def summarize(run: Run) -> Summary:
+    return _summary(Contents.of(run), submissions_of(run))
+
+
+def _summary(contents: Contents, submissions: list[Contents]) -> Summary:
     """A submitted job may be between two drivers, or its script may save nothing."""
-    own, submissions = (
-        _of_claims(run),
-        sorted(map(_of_claims, run.submissions()), key=lambda it: it.last_active),
-    )
-    if submissions and (not own.last_active or submissions[-1].state == "running"):
-        own = own._replace(state=submissions[-1].state, last_active=submissions[-1].last_active)
-    return own
+    own, jobs = _of_claims(contents), list(map(_of_claims, submissions))
+    latest = max(jobs, key=lambda it: (it.state == "running", it.last_active), default=own)
+    state = latest.state if not contents.claims or latest.state == "running" else own.state
+    return own._replace(state=state, last_active=max(it.last_active for it in (own, *jobs)))
 
 
-def _of_claims(run: Run) -> Summary:
-    try:
-        last = run.last_claim()
-    except DamagedError:
-        return Summary(run.storage.address, "damaged")
+def _of_claims(contents: Contents) -> Summary:
+    run, last = contents.run, contents.last
     if last is None:
-        return Summary(run.storage.address, "abandoned")
-    state = "finished" if last.is_end else "abandoned"
+        return Summary(run.storage.address, "abandoned", last_active=submitted_at(run))
+    state = "damaged" if contents.is_damaged else "finished" if last.is_end else "abandoned"
     if (lease := run.lease(last)) is None:
         return Summary(run.storage.address, state, last_active=last.time)
     if not lease.has_surely_ended() and time.time() - lease.time < LEASE_S:
@@ -60,43 +64,52 @@ def _of_claims(run: Run) -> Summary:
 
 
 def prune(run: Run, older_than_s: float) -> Summary:
-    """The listing trusts clocks, but this watches the lease. It closes the run first, which fences it."""
-    if time.time() - (summary := summarize(run)).last_active < older_than_s:
+    own, submissions = Contents.of(run), submissions_of(run)
+    summary = _summary(own, submissions)
+    if older_than_s and not 0 < summary.last_active <= time.time() - older_than_s:
         return summary
-    for each in [*(submissions := run.submissions()), run]:
-        with contextlib.suppress(DamagedError):
-            last = each.last_claim()
-            if last and (each is run or not last.is_end) and (each.live_driver(last) or not each.close(last)):
-                return summary._replace(state="running")
-    for each in submissions:
-        for name in "job", "folder.tar.gz":
-            each.storage.remove(name)
-        each.delete()
-    run.delete()
-    return summary._replace(state="pruned")
+    return summary._replace(state="pruned" if pruning.prune(own, submissions) else "running")
+
+
+def printable(text: str) -> str:
+    """Another user's text must not act on the terminal."""
+    return "".join(it if it.isprintable() else ascii(it)[1:-1] for it in text)
 
 
 def _table(summaries: list[Summary]) -> str:
     rows = [("RUN", "STATE", "CHECKPOINTS", "LAST ACTIVE", "DRIVER")]
     for it in summaries:
         when = time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(it.last_active)) if it.last_active else ""
-        rows.append((it.address, it.state, f"{it.checkpoints:,}", when, it.driver))
+        rows.append((printable(it.address), it.state, f"{it.checkpoints:,}", when, printable(it.driver)))
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
 
 def main() -> None:
     options = json.loads(sys.argv[1])
-    act = (lambda run: prune(run, options["older_than"] * 24 * 3600)) if options["prune"] else summarize
+    troubles: list[str] = []
+
+    def act(run: Run) -> Summary | None:
+        """One run's failure must not hide what was done to the others."""
+        try:
+            return prune(run, options["older_than"] * 24 * 3600) if options["prune"] else summarize(run)
+        except (OSError, ResumeError) as error:
+            troubles.append(f"{run.storage.address}: {error}")
+            return None
+
     try:
         with ThreadPoolExecutor(_THREADS) as threads:
-            summaries = list(threads.map(act, runs_in(open_address(options["place"]))))
+            summaries = [
+                it for it in threads.map(act, runs_in(open_address(options["place"]), troubles)) if it
+            ]
     except (OSError, ValueError, ImportError, ResumeError) as error:
-        sys.exit(f"error: {error}")
+        sys.exit(f"error: {printable(str(error))}")
     if options["json"]:
         print(json.dumps({"runs": [it._asdict() for it in summaries]}))
-    else:
+    elif summaries or not troubles:
         print(_table(summaries) if summaries else f"There are no runs at {options['place']}.")
+    if troubles:
+        sys.exit("\n".join(f"error: {printable(it)}" for it in troubles))
 
 
 if __name__ == "__main__":

@@ -3,13 +3,16 @@
 Storage may hang for good. No other thread waits for this one, except for a short time as the driver leaves.
 """
 
+import math
 import queue
 import threading
+import time
 from collections.abc import Callable
 
 from tenure._resume import documents
 from tenure._resume.documents import DamagedError
 from tenure._resume.index import Segment, segment_path
+from tenure._resume.lease_helper import LeaseHelper
 from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
 
@@ -25,6 +28,8 @@ class LeaseKeeper:
         self._written, self._checkpoints = 0, checkpoints
         self._wake = threading.Event()
         self._is_leaving = self._deletes_values = False
+        self._gives_up_at = math.inf
+        self._helper = LeaseHelper(run.storage.address, claim.folder, checkpoints)
         self._thread = threading.Thread(target=self._keep, name="tenure-lease", daemon=True)
         self._thread.start()
 
@@ -34,28 +39,57 @@ class LeaseKeeper:
         self._wake.set()
 
     def release(self, deletes_values: bool, patience_s: float) -> None:
+        """A last write that fails is tried again, unless the run is closed and no launch will read it."""
+        self._gives_up_at = 0 if deletes_values else time.monotonic() + patience_s
         self._deletes_values, self._is_leaving = deletes_values, True
         self._wake.set()
         self._thread.join(patience_s)
 
     def _keep(self) -> None:
-        is_failing = is_last = False
-        while not is_last:
+        is_failing = False
+        while True:
             self._wake.clear()
             is_last = self._is_leaving
             try:
-                if self._run.is_superseded(self._claim):
-                    return self._on_superseded()
-                self._write_index()
-                if is_last and self._deletes_values:
-                    self._run.delete_values(before=self._claim.number + 1)
-                self._run.renew(self._claim, self._checkpoints, is_released=is_last)
+                if not self._write(is_last):
+                    break
                 is_failing = False
-            except (OSError, DamagedError) as error:
+            except Exception as error:  # Nothing would be saved again if this thread ended.
                 if not is_failing:
                     warn(f"The driver cannot write to its run at {self._run.storage.address}: {error}")
                 is_failing = True
-            self._wake.wait(0 if is_last else _RENEWAL_S)
+                if is_last and time.monotonic() > self._gives_up_at:
+                    break
+            self._wake.wait(_RENEWAL_S)
+        self._helper.stop()
+
+    def _write(self, is_last: bool) -> bool:
+        """Returns whether there will be more to write."""
+        try:
+            is_superseded = self._run.is_superseded(self._claim)
+        except DamagedError:
+            self._run.renew(self._claim, self._checkpoints, is_last)  # Or a prune would find no driver.
+            if is_last:
+                return False
+            raise
+        if is_superseded:
+            self._on_superseded()
+            return False
+        self._write_index()
+        if is_last:
+            self._helper.stop()
+            if self._deletes_values:
+                self._delete_values()
+        self._run.renew(self._claim, self._checkpoints, is_released=is_last)
+        self._helper.note_renewal(self._checkpoints)
+        return not is_last
+
+    def _delete_values(self) -> None:
+        """The run is closed, so what is left only takes room until the next launch or prune."""
+        try:
+            self._run.delete_values(before=self._claim.number + 1)
+        except OSError as error:
+            warn(f"The values of the finished run at {self._run.storage.address} are left there: {error}")
 
     def _write_index(self) -> None:
         """All that has waited goes in one segment, so that slow storage does not fall ever further behind."""

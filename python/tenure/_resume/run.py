@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tenure._resume import documents
+from tenure._resume import documents, processes
 from tenure._resume.documents import DamagedError
 from tenure._storage import Storage
 from tenure.exceptions import ResumeError
@@ -25,9 +25,10 @@ SUBMISSION_PREFIX = "submission-"
 
 _POLL_S = 0.25
 _CLAIM_START_BYTES = 100
-_CLAIM = re.compile(r"launch-([1-9][0-9]*)")
-_SUBMISSION = re.compile(SUBMISSION_PREFIX + "[0-9a-f]{10}")
-_FOLDER = re.compile(r"([1-9][0-9]*)-[0-9a-f]{16}")
+_NO_DOCUMENT = FileNotFoundError, NotADirectoryError, IsADirectoryError, DamagedError
+CLAIM_NAME = re.compile(r"launch-([1-9][0-9]*)")
+SUBMISSION_NAME = re.compile(SUBMISSION_PREFIX + "[0-9a-f]{10}")
+FOLDER_NAME = re.compile(r"([1-9][0-9]*)-[0-9a-f]{16}")
 
 
 class Claim(NamedTuple):
@@ -56,12 +57,18 @@ class Lease(NamedTuple):
     is_released: bool
 
     def has_surely_ended(self) -> bool:
-        if not self.is_released and self.processes is not None and self.processes == _process_table():
+        if not self.is_released and self.processes is not None and self.processes == processes.table():
             try:
                 os.kill(self.pid, 0)
             except OSError as error:
                 return isinstance(error, ProcessLookupError)
         return self.is_released
+
+    def is_surely_held(self) -> bool:
+        """Whether its process is on this machine, if only paused. A later one may have the same id."""
+        if self.is_released or self.processes is None or self.processes != processes.table():
+            return False
+        return (process := processes.find(self.pid)) is not None and process.started < self.time
 
 
 def claim_path(number: int) -> str:
@@ -73,7 +80,7 @@ class Run:
         self.storage = storage
 
     def last_claim(self) -> Claim | None:
-        numbers = [int(it[1]) for it in map(_CLAIM.fullmatch, self.storage.names()) if it]
+        numbers = [int(it[1]) for it in map(CLAIM_NAME.fullmatch, self.storage.names()) if it]
         return self.claim(max(numbers)) if numbers else None
 
     def claim(self, number: int) -> Claim:
@@ -102,15 +109,19 @@ class Run:
         return self.make(Claim(last.number + 1, last.folder, last.time, True, {}, []))
 
     def lease(self, claim: Claim) -> Lease | None:
-        with contextlib.suppress(FileNotFoundError, DamagedError):
-            return Lease(**documents.read(self.storage, f"{claim.folder}/lease"))
+        return self._lease_in(claim.folder)
+
+    def _lease_in(self, folder: str) -> Lease | None:
+        with contextlib.suppress(*_NO_DOCUMENT):
+            return Lease(**documents.read(self.storage, f"{folder}/lease"))
         return None
 
     def renew(self, claim: Claim, checkpoints: int, is_released: bool = False) -> None:
-        lease = Lease(
-            os.uname().nodename, os.getpid(), _process_table(), time.time(), checkpoints, is_released
-        )
-        documents.write(self.storage, f"{claim.folder}/lease", lease._asdict())
+        self.write_lease(claim.folder, os.getpid(), checkpoints, is_released)
+
+    def write_lease(self, folder: str, pid: int, checkpoints: int, is_released: bool) -> None:
+        lease = Lease(os.uname().nodename, pid, processes.table(), time.time(), checkpoints, is_released)
+        documents.write(self.storage, f"{folder}/lease", lease._asdict())
 
     def live_driver(self, claim: Claim) -> Lease | None:
         """Waits until the lease is renewed or has run out. It compares no two machines' clocks."""
@@ -127,23 +138,18 @@ class Run:
 
     def delete_values(self, before: int) -> None:
         """Those of the launches before this one. Claims stay, so that an old driver still finds its heir."""
-        for folder in filter(None, map(_FOLDER.fullmatch, self.storage.names())):
-            for part in ("index", "damaged", "values") if int(folder[1]) < before else ():
-                self.storage.remove(f"{folder[0]}/{part}")
+        for folder in filter(None, map(FOLDER_NAME.fullmatch, self.storage.names())):
+            if int(folder[1]) < before and self.has_launch_in(folder[0]):
+                for part in "index", "damaged", "values":
+                    self.storage.remove(f"{folder[0]}/{part}")
 
-    def exists(self) -> bool:
-        return any(_CLAIM.fullmatch(it) for run in (self, *self.submissions()) for it in run.storage.names())
-
-    def submissions(self) -> list["Run"]:
-        """The supervisors of a submitted job make claims as a run's drivers do."""
-        return [Run(self.storage.under(it)) for it in self.storage.names() if _SUBMISSION.fullmatch(it)]
-
-    def delete(self) -> None:
-        """It leaves whatever else the user keeps at the address. The last claim goes last."""
-        for pattern in _FOLDER, _CLAIM:
-            found = filter(None, map(pattern.fullmatch, self.storage.names()))
-            for name in sorted(found, key=lambda it: int(it[1])):
-                self.storage.remove(name[0])
+    def has_launch_in(self, folder: str) -> bool:
+        """Whether a claim or a lease shows that the folder is a launch's. A user's may have such a name."""
+        if self._lease_in(folder) is not None:
+            return True
+        with contextlib.suppress(*_NO_DOCUMENT):
+            return self.claim(int(folder.partition("-")[0])).folder == folder
+        return False
 
     @contextlib.contextmanager
     def explaining_errors(self, action: str) -> Iterator[None]:
@@ -156,9 +162,3 @@ class Run:
 
     def how_to_start_afresh(self) -> str:
         return f"To start afresh, use another address, or run `tenure runs --prune {self.storage.address}`."
-
-
-def _process_table() -> str | None:
-    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id") as boot:
-        return f"{boot.read().strip()} {os.readlink('/proc/self/ns/pid')}"
-    return None
