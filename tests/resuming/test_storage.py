@@ -82,3 +82,20 @@ def test_writes_to_a_bucket_go_on_while_python_exits(s3, script):
         storage.write("last", b"")
     """)
     assert (program.succeed(), program.stderr) == ("", "")
+
+
+def test_every_error_of_the_client_becomes_an_os_error(script):
+    script("""
+        from unittest import mock
+        import aiohttp, botocore.exceptions, fsspec.exceptions, pytest
+        from tenure._storage import bucket
+
+        found = [it for module in (aiohttp, botocore.exceptions, fsspec.exceptions) for it in vars(module).values()]
+        kinds = [it for it in found if isinstance(it, type) and issubclass(it, Exception)]
+        assert len(kinds) > 100
+        for kind in kinds:
+            told = type(kind.__name__, (kind,), {"__str__": lambda _: "no answer"})
+            bucket._file_system = mock.Mock(side_effect=told.__new__(told))
+            with pytest.raises(OSError, match="s3://bucket/file: no answer"):
+                bucket.Bucket("s3://bucket").write("file", b"")
+    """).succeed()

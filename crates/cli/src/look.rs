@@ -100,7 +100,12 @@ fn dashboard(cluster: Cluster, port: Option<u16>, json: bool) -> Result<()> {
 }
 
 fn show(answer: &(impl Serialize + Display), json: bool) -> Result<()> {
-    if json { show_json(answer) } else { Ok(writeln!(io::stdout(), "{answer}")?) }
+    if json {
+        return show_json(answer);
+    }
+    // Any part of an answer may be a user's text, which must not act on the terminal.
+    let text = answer.to_string().replace(|it: char| it.is_control() && !"\n\t".contains(it), " ");
+    Ok(writeln!(io::stdout(), "{text}")?)
 }
 
 fn show_json(answer: &impl Serialize) -> Result<()> {

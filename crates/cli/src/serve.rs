@@ -184,11 +184,10 @@ fn prepare(credentials: &Credentials) -> Result<Signals> {
     if limit < AMPLE_DESCRIPTORS {
         warn!("{limit} file descriptors are too few for a large cluster; {REMEDY}");
     }
-    if credentials.secret().is_weak() {
-        warn!(
-            "the cluster's secret is weak: anybody who can reach this port can test guesses offline, and then run \
-             any code here; set TENURE_TOKEN to the output of `openssl rand -hex 32`"
-        );
-    }
+    ensure!(
+        !credentials.secret().is_weak(),
+        "the cluster's secret is weak: anybody who can reach this port could test guesses offline, and then run \
+         any code here; set TENURE_TOKEN to the output of `openssl rand -hex 32`"
+    );
     Ok(Signals::new([SIGINT, SIGTERM, FORWARDED_SIGTERM])?)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, fs};
@@ -11,6 +12,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 use tenure_store::{Team, Trusted};
 
 const VARIABLE: &str = "TENURE_TOKEN";
+const READABLE_BY_ALL: u32 = 0o004;
 /// Twenty random hex digits are 80 bits, and all but certainly have six different ones.
 const FEWEST_CHARS: usize = 20;
 const FEWEST_DISTINCT_CHARS: usize = 6;
@@ -75,7 +77,15 @@ impl Secret {
 
 /// The file appears whole or not at all, and of several processes that race to make it, one wins.
 fn read_or_make(path: &Path) -> io::Result<String> {
-    let read = || fs::read_to_string(Trusted::open(path, Team::default())?.by_descriptor());
+    let read = || {
+        let file = Trusted::open(path, Team::default())?;
+        if file.status().is_file() && file.status().mode() & READABLE_BY_ALL != 0 {
+            return Err(io::Error::other(
+                "every user can read it, so run `chmod o-r` on it, and change the secret",
+            ));
+        }
+        fs::read_to_string(file.by_descriptor())
+    };
     match read() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         outcome => return outcome,

@@ -12,6 +12,7 @@ import re
 from collections.abc import Collection, Container, Iterator, Mapping
 from typing import Any, NamedTuple
 
+from tenure._code.secret import Secrets
 from tenure._native import Client, checksum
 
 # Pieces share a link with outcomes and holds, which must not wait long behind one.
@@ -51,7 +52,7 @@ class Archive:
     def __init__(self, data: bytes, sources: Mapping[str, str] = {}) -> None:
         """`sources` has the path that each member was read from."""
         self._data = data
-        manifest, unpacked_bytes = describe(data)
+        manifest, unpacked_bytes = describe(data, Secrets())
         self.names = list(manifest)
         self.sources = sources
         self.checksums = {name: checksum for name, (checksum, _) in manifest.items()}
@@ -67,6 +68,7 @@ class Archive:
         """Packs each path under its name, with its time, inner links and the right to execute."""
         import zipfile
 
+        files = Secrets().leave_out(files)
         data, links = io.BytesIO(), _inner_links(files)
         own = {name: path for name, path in files.items() if links.keys().isdisjoint(with_folders(name))}
         withheld = [name for name in withheld if links.keys().isdisjoint(with_folders(name))]
@@ -163,10 +165,12 @@ def digest_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:32]
 
 
-def describe(data: bytes) -> tuple[Manifest, int]:
-    """An archive's manifest, and the total size of its files."""
+def describe(data: bytes, secrets: Secrets | None = None) -> tuple[Manifest, int]:
+    """An archive's manifest, and the total size of its files. It raises if one has any of these secrets."""
     manifest, size = {}, 0
     for name, content, is_executable in members(data):
+        if secrets and content:
+            secrets.refuse_in(name, content)
         manifest[name] = WITHHELD if content is None else checksum(content), is_executable
         size += len(content or b"")
     manifest |= {name: (LINK + target, False) for name, target in _table(data, _LINKS).items()}

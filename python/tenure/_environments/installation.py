@@ -76,7 +76,13 @@ class Installation:
         for arguments in (create, install):
             # uv's own cache would grow without a limit.
             uv_command.run(
-                "install its packages", "--no-cache", *arguments, folder=slot.path, in_child=die_with_node
+                "install its packages",
+                "--no-cache",
+                *arguments,
+                project=Path("/"),
+                scratch=slot.path,
+                folder=slot.path,
+                in_child=die_with_node,
             )
         folder = _site_packages(prefix)
         lines = (f"import site; site.addsitedir({path!a})\n" for path in self._node_packages)

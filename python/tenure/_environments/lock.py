@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from tenure._environments import uv_command
+from tenure._environments import settings, uv_command
 from tenure.exceptions import RuntimeEnvSetupError
 
 _RUNTIMES_OWN = ("cloudpickle", "tblib", "tenure")
@@ -54,9 +54,9 @@ def _resolve(field: str, wanted: object) -> str:
         raise ValueError(f"{field} names {path}, which is not a file. Give requirements as a list.")
     if path.name == "uv.lock":
         export = ("export", "--frozen", "--no-dev", "--no-emit-workspace")
-        return _compile(
-            field, "-", uv_command.run(f"read {path}", *export, folder=str(path.parent)), path.parent
-        )
+        settings.check_project(path.parent.resolve())
+        text = uv_command.run(f"read {path}", *export, project=path.parent, folder=str(path.parent))
+        return _compile(field, "-", text, path.parent)
     # uv reads the file itself, in any encoding. Only its hashes are needed here, and those are ASCII.
     return _compile(field, str(path), path.read_bytes().replace(b"\0", b"").decode("ascii", "ignore"))
 
@@ -69,6 +69,7 @@ def _compile(field: str, source: str, text: str, folder: Path | None = None) -> 
         f"--python-version={sys.version_info.major}.{sys.version_info.minor}.0",
         *(f"--no-emit-package={name}" for name in _RUNTIMES_OWN),
         source,
+        project=settings.project_of((folder or Path.cwd()).resolve()),
         given=text,
         folder=None if folder is None else str(folder),
     )

@@ -1,32 +1,42 @@
 """Runs uv."""
 
 import contextlib
+import os
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import IO
 
 from tenure.exceptions import RuntimeEnvSetupError
 
 _TIME_LIMIT_S = 1800
+_OPTIONS = "--quiet", "--color=never", "--no-python-downloads"
 
 
 def run(
     purpose: str,
     *arguments: str,
+    project: Path,
+    scratch: str | None = None,
     given: str = "",
     folder: str | None = None,
     in_child: Callable[[], None] | None = None,
 ) -> str:
-    """Returns what uv prints. `purpose` completes the sentence "uv could not ..."."""
+    """Returns what uv prints. `purpose` completes the sentence "uv could not ...".
+
+    uv looks for settings in `project` and above. Its temporary files go to a private folder in `scratch`.
+    """
     try:
         from uv import find_uv_bin
 
         with (
             _file_of(given) as source,
+            tempfile.TemporaryDirectory(dir=scratch, ignore_cleanup_errors=True) as temporary,
             subprocess.Popen(
-                [find_uv_bin(), "--quiet", "--color=never", "--no-python-downloads", *arguments],
+                [find_uv_bin(), *_OPTIONS, f"--project={project}", *arguments],
+                env=os.environ | {"TMPDIR": temporary},
                 stdin=source,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,

@@ -26,7 +26,7 @@ from tenure._native import ObjectRef, is_disrupted, note_disrupted_task, unpickl
 from tenure._values import classes, exception_values
 from tenure._values.exception_values import ARGS, blank, fields_of, members_of
 from tenure._values.pickling import ValuePickler
-from tenure.exceptions import TaskError
+from tenure.exceptions import StateError, TaskError
 
 ATTACHED = "_tenure_report"
 """The attribute in which an Executor's call sends its report."""
@@ -104,9 +104,10 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
         )
     pickles = [*filter(None, (whole_error, parts, _pickle(bare, handles) if needs_more else None))]
     report = _Report(os.getpid(), text, frames, pickles, list(handles), is_disrupted())
-    headline = (
-        " ".join(f"{kind.__name__}: {without_arguments(message)}".split()).encode(errors="replace") + b"\n"
-    )
+    # The dashboard's key can read this. Later lines, and a `StateError`, may quote the job's values.
+    first_line = without_arguments(message).strip().partition("\n")[0]
+    shown = "its reader gets the details" if isinstance(error, StateError) else first_line
+    headline = " ".join(f"{kind.__name__}: {shown}".split()).encode(errors="replace") + b"\n"
     if not report.handles and len(whole := pickle.dumps(report)) <= _SUMMARY_BYTES:
         return headline + whole, None
     return headline + pickle.dumps(_abridge(report, bare)), report
