@@ -1,28 +1,14 @@
 //! `tenure kill`.
 
 use std::env;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use serde_json::{Value, json};
-use tenure_insight::Error;
+use anyhow::Result;
 use tenure_link::Credentials;
 
 use crate::arguments::Kill;
 
-const AGENTS_PATIENCE: Duration = Duration::from_secs(3);
-
 pub(crate) fn run(Kill { job, target }: Kill, credentials: Credentials) -> Result<()> {
-    let mut survey = target.cluster(credentials)?.survey()?;
-    let (job, had_driver) = match survey.kill(&job, this_user()) {
-        Err(Error::NoRunningJob(_)) => (job, false),
-        killed => (killed?.to_string(), true),
-    };
-    // A submitted job must not be started again, and may be between two drivers.
-    let request = json!(["kill", {"job": job, "by": this_user()}]).to_string();
-    let answers = survey.ask_agents(None, &[request], AGENTS_PATIENCE);
-    let is_killed = |answer: &String| serde_json::from_str::<Value>(answer).is_ok_and(|it| it["Ok"] == true);
-    ensure!(had_driver || answers.values().any(is_killed), Error::NoRunningJob(job));
+    let job = target.cluster(credentials)?.survey()?.kill(&job, &this_user())?;
     eprintln!("Job {job} has been killed.");
     Ok(())
 }

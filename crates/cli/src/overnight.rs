@@ -44,8 +44,8 @@ pub(crate) enum Overnight {
 #[derive(Debug, Args, Serialize)]
 #[group(skip)]
 pub(crate) struct Submit {
-    /// What to call the job [default: the script's name]
-    #[arg(long, env = "TENURE_JOB_NAME")]
+    /// What to call the job [default: TENURE_JOB_NAME, or the script's name]
+    #[arg(long)]
     name: Option<String>,
     /// How often to start the script again after its driver or that machine has died
     #[arg(long, value_name = "K", default_value_t = 10)]

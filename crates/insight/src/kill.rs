@@ -1,32 +1,121 @@
-//! `tenure kill`: ends a job, through the head.
+//! `tenure kill`: finds the one running job that is meant, records its end, and then stops its drivers.
 
-use tenure_core::{JobId, ToLedger, Verdict};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tenure_core::{JobId, NodeId, ToLedger, Verdict};
 
 use crate::{Error, Survey};
 
 /// Fewer digits of an id could be a slip, and still match somebody's job.
 const FEWEST_DIGITS: usize = 4;
+const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
+const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// A job of `tenure submit` that has no outcome yet. The id of each of its drivers starts with its own.
+struct Submission {
+    id: String,
+    name: String,
+    supervisors: BTreeSet<NodeId>,
+}
+
+/// What one kill would end.
+struct Target<'a> {
+    id: String,
+    submission: Option<&'a Submission>,
+    drivers: Vec<JobId>,
+}
+
+impl Submission {
+    fn has(&self, driver: JobId) -> bool {
+        driver.to_string().starts_with(&self.id)
+    }
+}
 
 impl Survey {
-    /// Kills the one running job that has this name, or an id that starts so. `by` is shown to its driver.
-    pub fn kill(&self, text: &str, by: String) -> Result<JobId, Error> {
-        let job = self.find_running_job(text)?;
-        let driver = self.member(job.driver()).expect("it was found in the roster").peer.incarnation;
-        let is_killed: bool = self.ask_ledger(ToLedger::Kill { driver, by })?;
-        is_killed.then_some(job).ok_or_else(|| Error::NoRunningJob(text.to_owned()))
+    /// Kills the one running job that has this name, or an id that starts so, and returns its id.
+    pub fn kill(&mut self, text: &str, by: &str) -> Result<String, Error> {
+        let submissions = self.running_submissions();
+        let mut targets = self.targets(text, &submissions);
+        if targets.len() > 1 {
+            return Err(Error::SeveralRunningJobs(
+                text.into(),
+                targets.into_iter().map(|it| it.id).collect(),
+            ));
+        }
+        let no_such_job = || Error::NoRunningJob(text.to_owned());
+        let Target { id, submission, drivers } = targets.pop().ok_or_else(no_such_job)?;
+        let recorded = submission.map(|it| self.record_kill(it, by));
+        let mut has_killed_a_driver = false;
+        for job in drivers.into_iter().filter(|_| !matches!(recorded, Some(Ok(false)))) {
+            let driver = self.member(job.driver()).expect("it was found in the roster").peer.incarnation;
+            has_killed_a_driver |= self.ask_ledger::<bool>(ToLedger::Kill { driver, by: by.to_owned() })?;
+        }
+        recorded.unwrap_or(Ok(has_killed_a_driver))?.then_some(id).ok_or_else(no_such_job)
     }
 
-    fn find_running_job(&self, text: &str) -> Result<JobId, Error> {
+    fn targets<'a>(&self, text: &str, submissions: &'a [Submission]) -> Vec<Target<'a>> {
+        let is_called =
+            |id: &str, name: &str| name == text || (text.len() >= FEWEST_DIGITS && id.starts_with(text));
         let is_running =
             |job: JobId| self.member(job.driver()).is_some_and(|it| it.verdict != Some(Verdict::Gone));
-        let has_id = |job: JobId| text.len() >= FEWEST_DIGITS && job.to_string().starts_with(text);
-        let called = self.drivers().filter(|(job, profile)| profile.program == text || has_id(*job));
-        match called.map(|(job, _)| job).filter(|&job| is_running(job)).collect::<Vec<_>>()[..] {
-            [] => Err(Error::NoRunningJob(text.to_owned())),
-            [job] => Ok(job),
-            ref jobs => {
-                Err(Error::SeveralRunningJobs(text.to_owned(), jobs.iter().map(JobId::to_string).collect()))
+        let running = || self.drivers().filter(|&(job, _)| is_running(job));
+        let whole = |submission: &'a Submission| Target {
+            id: submission.id.clone(),
+            submission: Some(submission),
+            drivers: running().map(|(job, _)| job).filter(|&job| submission.has(job)).collect(),
+        };
+        let mut targets: Vec<_> =
+            submissions.iter().filter(|it| is_called(&it.id, &it.name)).map(whole).collect();
+        for (job, _) in running().filter(|(job, profile)| is_called(&job.to_string(), &profile.program)) {
+            if targets.iter().all(|it| !it.drivers.contains(&job)) {
+                // A script that runs several jobs at once loses only the one that was named.
+                let is_alone =
+                    |it: &Target| it.drivers.iter().filter(|it| self.is_alive(it.driver())).count() <= 1;
+                let submission = submissions.iter().find(|it| it.has(job)).map(whole).filter(is_alone);
+                targets.push(submission.unwrap_or(Target {
+                    id: job.to_string(),
+                    submission: None,
+                    drivers: vec![job],
+                }));
             }
         }
+        targets
+    }
+
+    fn running_submissions(&mut self) -> Vec<Submission> {
+        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+        for (node, jobs) in
+            self.call_agents::<BTreeMap<String, String>>(None, &json!(["running", {}]), MEMORY_PATIENCE)
+        {
+            jobs.into_iter().flatten().for_each(|job| _ = found.entry(job).or_default().insert(node));
+        }
+        found.into_iter().map(|((id, name), supervisors)| Submission { id, name, supervisors }).collect()
+    }
+
+    /// Returns false if the job had already ended in another way.
+    fn record_kill(
+        &mut self,
+        Submission { id, supervisors, .. }: &Submission,
+        by: &str,
+    ) -> Result<bool, Error> {
+        let request = json!(["kill", {"id": id, "by": by}]);
+        let answers = self.call_agents(Some(supervisors.clone()), &request, STORAGE_PATIENCE).into_values();
+        let answer = answers.reduce(Result::or).unwrap_or_else(|| Err("its nodes have not answered".into()));
+        answer.map_err(|why| Error::KillNotRecorded(id.clone(), why))
+    }
+
+    fn call_agents<T: DeserializeOwned>(
+        &mut self,
+        nodes: Option<BTreeSet<NodeId>>,
+        request: &Value,
+        patience: Duration,
+    ) -> BTreeMap<NodeId, Result<T, String>> {
+        let parse =
+            |answer: &str| serde_json::from_str(answer).unwrap_or_else(|error| Err(error.to_string()));
+        let answers = self.ask_agents(nodes, &[request.to_string()], patience);
+        answers.into_iter().map(|(node, answer)| (node, parse(&answer))).collect()
     }
 }

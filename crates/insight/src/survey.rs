@@ -50,6 +50,10 @@ pub enum Error {
     NoRunningJob(String),
     #[error("several running jobs match {:?}; give one of their ids: {}", .0, .1.join(", "))]
     SeveralRunningJobs(String, Vec<String>),
+    #[error(
+        "job {0} has been told to stop, but that is not on record, so it may start again: {1}; repeat this command"
+    )]
+    KillNotRecorded(String, String),
     #[error("no running task has the name or handle {0:?}; `tenure tasks` lists them{1}")]
     NoRunningTask(String, String),
     #[error("cannot get the stack from {0}: {1}")]
@@ -112,18 +116,35 @@ fn runtime() -> io::Result<Runtime> {
 }
 
 impl Survey {
-    /// The latest job of this name, or the one whose id starts so. A whole id need not be in the roster.
+    /// The latest job of this name, or the one whose id starts so, in the roster or the history.
+    ///
+    /// A whole id need not be in either.
     pub fn find_job(&self, text: &str) -> Result<JobId, Error> {
-        let named = self.drivers().filter(|(_, profile)| profile.program == text);
-        if let Some((job, _)) = named.max_by_key(|(_, profile)| profile.started) {
-            return Ok(job);
+        let whole_id = |id: &str| u64::from_str_radix(id, 16).ok().filter(|_| id.len() == 16).map(NodeId);
+        let listed =
+            self.drivers().map(|(job, it)| (job.driver(), (it.program.clone(), words::seconds(it.started))));
+        let mut known: BTreeMap<_, _> = listed.collect();
+        let latest = |known: &BTreeMap<NodeId, (String, f64)>| {
+            let named = known.iter().filter(|(_, (name, _))| name == text);
+            named.max_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(&driver, _)| driver)
+        };
+        // A roster may be old. But a job that is running is not kept waiting for the storage.
+        if latest(&known).map_or(whole_id(text).is_none(), |driver| !self.is_alive(driver)) {
+            let past = self.past(Some(text.to_owned()), 2)?;
+            if let (None, [], [trouble, ..]) = (latest(&known), &past.jobs[..], &past.troubles[..])
+                && !known.keys().any(|driver| driver.to_string().starts_with(text))
+            {
+                return Err(Error::History(trouble.clone()));
+            }
+            known.extend(
+                past.jobs.into_iter().filter_map(|it| Some((whole_id(&it.id)?, (it.name, it.started)))),
+            );
         }
-        let mut jobs = self.drivers().map(|(job, _)| job).filter(|job| job.to_string().starts_with(text));
-        match (jobs.next(), jobs.next(), u64::from_str_radix(text, 16)) {
-            (Some(job), None, _) => Ok(job),
-            (Some(_), Some(_), _) => Err(Error::SeveralJobs(text.to_owned())),
-            (None, _, Ok(id)) if text.len() == 16 => Ok(JobId::of_driver(NodeId(id))),
-            (None, ..) => Err(Error::NoSuchJob(text.to_owned())),
+        let mut alike = known.keys().copied().filter(|driver| driver.to_string().starts_with(text));
+        match (latest(&known), alike.next().or(whole_id(text)), alike.next()) {
+            (Some(driver), ..) | (None, Some(driver), None) => Ok(JobId::of_driver(driver)),
+            (None, Some(_), Some(_)) => Err(Error::SeveralJobs(text.to_owned())),
+            (None, None, _) => Err(Error::NoSuchJob(text.to_owned())),
         }
     }
 

@@ -15,6 +15,7 @@ use tenure_core::{AgentAnswer, NodeId, Report};
 use tenure_link::Inquirer;
 
 use crate::NodeOptions;
+use crate::folder::Folder;
 
 /// More are refused, so that a stopped agent cannot fill the node's memory.
 const MOST_UNANSWERED: usize = 1024;
@@ -33,10 +34,11 @@ struct Running {
 }
 
 impl Agent {
-    pub fn new(options: &NodeOptions, node: NodeId) -> Self {
+    pub fn new(options: &NodeOptions, node: NodeId, folder: &Folder) -> Self {
         let mut command = Command::new(&options.interpreter);
         command
             .args(["-P", "-m", "tenure._submit.agent", &node.to_string()])
+            .arg(folder.scripts_path())
             .env("TENURE_ADDRESS", options.heads.to_string())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

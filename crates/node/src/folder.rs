@@ -23,6 +23,7 @@ use tenure_store::{Team, Trusted, checksum};
 
 pub const SPILL_FILE: &str = "tenure.spill";
 const CODE_FOLDER: &str = "tenure.code";
+const SCRIPTS_FOLDER: &str = "tenure.scripts";
 const LOCK_FILE: &str = "tenure.lock";
 const MEMORY: &str = "/dev/shm";
 const DEFAULT_PREFIX: &str = "node-";
@@ -66,7 +67,15 @@ impl Folder {
     pub fn given(path: &Path, node: NodeId) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let opened = Trusted::make_folder(&path)?;
-        let _lock = lock_given(&opened)?;
+        let _lock = match lock_given(&opened) {
+            // Another user of a sticky folder has taken the lock's name, but cannot guess this node's.
+            Err(_)
+                if opened.child(LOCK_FILE).is_err_and(|it| it.kind() == io::ErrorKind::PermissionDenied) =>
+            {
+                return Self::within(&opened, &path, node);
+            }
+            lock => lock?,
+        };
         let folder = Self { path, node, opened, origin: Origin::Given, for_code: None, _lock };
         folder.clear().map(|()| folder)
     }
@@ -74,9 +83,12 @@ impl Folder {
     /// Makes a new folder under `root`, and removes those of dead nodes.
     pub fn under(root_path: &Path, node: NodeId) -> io::Result<Self> {
         let root_path = std::path::absolute(root_path)?;
-        let root = Trusted::make_folder(&root_path)?.closed()?;
+        Self::within(&Trusted::make_folder(&root_path)?.closed()?, &root_path, node)
+    }
+
+    fn within(root: &Trusted, root_path: &Path, node: NodeId) -> io::Result<Self> {
         let machine = Machine::this();
-        remove_stale(&root, &root_path, &machine)?;
+        remove_stale(root, root_path, &machine)?;
         let path = root_path.join(format!("{DEFAULT_PREFIX}{node}@{}@{}", machine.hostname, machine.boot));
         // Until it is locked it looks stale, so another node that is starting may remove it.
         loop {
@@ -128,7 +140,12 @@ impl Folder {
         self.for_code.as_deref().unwrap_or(self).path.join(CODE_FOLDER)
     }
 
-    /// Likewise. The node's id is random, so other users cannot take the name beforehand.
+    /// Where submitted scripts run. The agent makes it.
+    pub fn scripts_path(&self) -> PathBuf {
+        self.code_path().with_file_name(SCRIPTS_FOLDER)
+    }
+
+    /// A worker makes it. The node's id is random, so other users cannot take the name beforehand.
     pub fn memory_code_path(&self) -> PathBuf {
         Path::new(MEMORY).join(format!("{}{}", memory_prefix(&self.path, &self.opened), self.node))
     }
@@ -136,7 +153,9 @@ impl Folder {
     fn clear(&self) -> io::Result<()> {
         remove_code_in_memory(&self.path, &self.opened);
         // Workers trust nothing that they find there, so what is left is no reason to stay down.
-        if let Err(error) = remove_own_folder(&self.opened, CODE_FOLDER) {
+        for error in
+            [CODE_FOLDER, SCRIPTS_FOLDER].iter().filter_map(|it| remove_own_folder(&self.opened, it).err())
+        {
             tracing::warn!(%error, path = %self.path.display(), "cannot remove the files of earlier jobs");
         }
         unless_missing(fs::remove_file(self.spill_path()))
@@ -268,11 +287,13 @@ impl Machine {
         Self { hostname, boot: boot.chars().take(8).collect() }
     }
 
-    /// Whether it would see the lock of a live node on the folder of this name.
+    /// Whether a node has made up this name, and this machine would see its lock if it lived.
     fn sees_lock_on(&self, name: &str) -> bool {
-        match name.split('@').collect::<Vec<_>>()[..] {
-            [_, hostname, boot] => hostname == self.hostname || (boot == self.boot && !boot.is_empty()),
-            _ => true,
+        match name.strip_prefix(DEFAULT_PREFIX).unwrap_or_default().split('@').collect::<Vec<_>>()[..] {
+            [id, hostname, boot] if id.len() == 16 && u64::from_str_radix(id, 16).is_ok() => {
+                hostname == self.hostname || (boot == self.boot && !boot.is_empty())
+            }
+            _ => false,
         }
     }
 }
@@ -280,8 +301,9 @@ impl Machine {
 fn remove_stale(root: &Trusted, root_path: &Path, machine: &Machine) -> io::Result<()> {
     for entry in fs::read_dir(root.by_descriptor())?.flatten() {
         let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
-        if name.starts_with(DEFAULT_PREFIX)
-            && machine.sees_lock_on(&name)
+        if machine.sees_lock_on(&name)
+            && root.child(&name).is_ok_and(|it| it.status().is_dir())
+            && !path.join(LOCK_FILE).exists()
             && let Ok(lock) = File::open(&path)
             && try_lock(&lock).is_ok()
             && is_still_at(&lock, &path)
@@ -312,7 +334,10 @@ mod tests {
     fn a_start_removes_the_folders_of_dead_nodes_only() {
         let root = tempfile::tempdir().unwrap();
         let live = Folder::under(root.path(), NodeId(1)).unwrap();
-        let (dead, unrelated) = (root.path().join("node-dead"), root.path().join("notes"));
+        let (dead, unrelated) = (
+            root.path().join(format!("node-{}@{}@0", NodeId(3), Machine::this().hostname)),
+            root.path().join("node-1"),
+        );
         for path in [&dead, &unrelated] {
             fs::create_dir(path).unwrap();
             fs::write(path.join(SPILL_FILE), "bytes").unwrap();
@@ -327,7 +352,7 @@ mod tests {
     fn a_start_leaves_another_machines_folder_whose_lock_it_cannot_see() {
         let (root, Machine { hostname, boot }) = (tempfile::tempdir().unwrap(), Machine::this());
         let makers = ["other@other".to_owned(), format!("{hostname}@earlier"), format!("container@{boot}")];
-        let paths = makers.map(|maker| root.path().join(format!("node-1@{maker}")));
+        let paths = makers.map(|maker| root.path().join(format!("node-{}@{maker}", NodeId(1))));
         paths.iter().for_each(|path| fs::create_dir(path).unwrap());
         Folder::under(root.path(), NodeId(2)).unwrap();
         assert_eq!(paths.map(|path| path.exists()), [true, false, false]);

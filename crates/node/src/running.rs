@@ -43,7 +43,7 @@ pub struct RunningNode {
 pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let id = random_id(options.id_prefix)?;
     let mut folder = claim_folder(options.dir.as_deref(), id)?;
-    if options.cpus != Some(0.0) || !options.resources.is_empty() {
+    if options.driver.is_none() || options.cpus != Some(0.0) || !options.resources.is_empty() {
         folder.protect_code();
     }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;

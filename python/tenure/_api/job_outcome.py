@@ -3,6 +3,7 @@
 import sys
 import traceback
 
+from tenure._api import job_notes
 from tenure._native import Client
 from tenure._values.task_errors import without_arguments
 
@@ -12,6 +13,7 @@ def note_shutdown(client: Client) -> None:
     error = sys.exception()
     is_harmless = isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code)
     client.note_outcome(None if is_harmless else _describe(error), is_exiting=False)
+    job_notes.note_end_of_session(client.was_killed)
 
 
 def note_exit(client: Client) -> None:

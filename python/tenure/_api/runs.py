@@ -29,9 +29,6 @@ class Launch(Protocol):
 launch: Launch | None = None
 """Only a driver with a run has one."""
 
-addresses = set[str]()
-"""Those of all the runs that this process has launched."""
-
 begin: Callable[[Client, RuntimeEnv, Resume, Sequence[str]], Launch | None]
 """`tenure._resume` sets it as it is imported."""
 

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-from tenure._api import runs
+from tenure._api import job_notes
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._decorator import remote
 from tenure._native import Client
@@ -39,7 +39,7 @@ class Launch:
         self._has_checked_a_worker = False
         with self._run.explaining_errors("open"):
             self._claim = self._begin()
-        runs.addresses.add(self._run.storage.address)
+        job_notes.note_launch(self._run.storage.address, self._claim.folder)
         self._names, self._lock = set[str](), threading.Lock()
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
         marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
@@ -106,6 +106,7 @@ class Launch:
         except BaseException as error:
             self._names.discard(name)
             if isinstance(error, ResumeError) and error.differences:
+                job_notes.leave_run_alone()
                 self._lease.append(Segment(is_refused=True))
             raise
 
@@ -122,6 +123,7 @@ class Launch:
             if self._run.is_superseded(self._claim) or not self._run.close(self._claim):
                 raise ResumeError(self._why_superseded())
         self._is_finished = True
+        job_notes.leave_run_alone()
         self._saver.stop(patience_s=0)
 
     def close(self) -> None:

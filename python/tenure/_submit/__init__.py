@@ -8,10 +8,13 @@ the job's run, and the head has no part in it.
 |---|---|---|
 | `command` | The user's terminal | The three commands |
 | `agents` | Both of these | Requests to the nodes' agents |
-| `folders` | Both of these | The script's folder, and the files that the script leaves in it |
+| `folders` | Both of these | The script's folder |
 | `agent` | An agent | Its answers to those requests |
 | `submission` | An agent | A submission's files: what to run, who runs it, its output and its outcome |
 | `supervisor` | An agent | When to launch the script, and when the job has ended |
+| `launch` | An agent | One launch: its lease, its script and its outcome |
+| `written_files` | An agent | The files that the script writes in its folder |
+| `outages` | An agent | Trying again while the storage fails |
 | `driver` | An agent | The script's process |
-| `exit_note` | The script | Which runs it had, and whether its error was its own |
+| `exit_note` | The script | Whether it was killed, and whether its error was its own |
 """

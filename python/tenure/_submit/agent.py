@@ -7,26 +7,32 @@ Each line of its input is a number and a request. It answers with that number, a
 import base64
 import json
 import os
+import re
 import signal
 import sys
-import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
-from tenure._native import checksum
-from tenure._submit.agents import Agents
+from tenure._native import checksum, make_private_folder
+from tenure._submit.agents import Agents, Found
 from tenure._submit.submission import Job, Position, Submission
 from tenure._submit.supervisor import Supervisor
 
 _LONGEST_READ_S, _POLL_S = 10.0, 0.25
-_FEWEST_DIGITS = 4
+_LAST_WRITES_S = 3.0
+_START_OF_AN_ID = re.compile("[0-9a-f]{4,16}")
 
 
 class Agent:
-    def __init__(self, node: int) -> None:
+    def __init__(self, node: int, scratch: Path) -> None:
+        """`scratch` is a path that no other user can take. The node removes it."""
         self._node, self._cluster, self._lock = node, Agents(os.environ["TENURE_ADDRESS"]), threading.Lock()
         self._uploads: dict[str, bytearray] = {}
         self._supervisors: dict[str, Supervisor] = {}
+        self._scratch = scratch
+        self._latest: dict[str, Found] = {}
 
     def upload(self, id: str, piece: str) -> None:
         self._uploads.setdefault(id, bytearray()).extend(base64.b64decode(piece))
@@ -36,7 +42,9 @@ class Agent:
         job = Job._make(fields)
         if checksum(folder := bytes(self._uploads.pop(job.id, b""))) != folder_checksum:
             raise ValueError("the script's folder did not arrive whole")
-        submission = Submission(address or tempfile.mkdtemp(prefix="tenure-submission-"), job.id)
+        if not address:
+            os.close(make_private_folder(address := str(self._scratch)))
+        submission = Submission(address, job.id)
         submission.create(job, folder)
         return submission.run.storage.address
 
@@ -49,7 +57,9 @@ class Agent:
             job = (submission := Submission(address, id)).job()
             with self._lock:
                 if id not in self._supervisors:
-                    self._supervisors[id] = Supervisor(self._cluster, self._node, submission, job)
+                    self._supervisors[id] = Supervisor(
+                        self._cluster, self._node, submission, job, self._scratch
+                    )
                     self._supervisors[id].start()
 
     def start(self, address: str, id: str) -> int:
@@ -63,47 +73,64 @@ class Agent:
 
     def is_running(self, id: str, folder: str) -> bool:
         launch = id in self._supervisors and self._supervisors[id].launch
-        return bool(launch and launch.folder == folder)
+        return bool(launch and launch.claim.folder == folder)
 
-    def find(self, job: str) -> list[tuple[float, str, str, bool]]:
-        return [
-            (it.job.time, it.job.id, it.submission.run.storage.address, it.job.is_shared)
-            for it in self._called(job)
+    def announce(self, fields: list[object]) -> None:
+        """Every agent hears of each job, so that its name leads to no earlier one if its own nodes die."""
+        found = Found._make(fields)
+        with self._lock:
+            self._latest[found.name] = max(found, self._latest.get(found.name, found))
+
+    def find(self, job: str) -> list[Found]:
+        """A job that had ended before this agent heard of it may not be the latest of its name."""
+        return [it for it in list(self._latest.values()) if _is_called(job, it.id, it.name)] + [
+            Found(
+                it.job.time, id, it.job.name, it.submission.run.storage.address, it.job.is_shared, self._node
+            )
+            for id, it in list(self._supervisors.items())
+            if _is_called(job, id, it.job.name if it.has_seen_it_run else None)
         ]
 
-    def kill(self, job: str, by: str) -> bool:
-        running = [it for it in self._called(job) if not it.is_done]
-        for supervisor in running:
-            supervisor.kill(by)
-        return bool(running)
+    def running(self) -> dict[str, str]:
+        """The names of the jobs that have no outcome yet, by their ids."""
+        supervisors = list(self._supervisors.values())
+        return {it.job.id: it.job.name for it in supervisors if not (it.outcome or it.is_done)}
+
+    def kill(self, id: str, by: str) -> bool:
+        return self._supervisors[id].kill(by)
 
     def read(self, address: str, id: str, position: Position | None) -> object:
-        """As `Submission.read`, but it waits some seconds for news."""
-        (submission := Submission(address, id)).job()
-        deadline = time.monotonic() + _LONGEST_READ_S
+        """As `Submission.read`, but it waits some seconds for news, and until the last launch is over."""
+        submission, deadline = Submission(address, id), time.monotonic() + _LONGEST_READ_S
         while True:
+            supervisor = self._supervisors.get(id)
+            is_done = supervisor is not None and supervisor.is_done
+            if supervisor and is_done and supervisor.outcome and position is None:
+                return "", None, supervisor.outcome
+            submission.job()
             output, position, outcome = submission.read(position)
+            if outcome and not is_done:
+                self.stand_by(address, id)
+                outcome = None
             if output or outcome or time.monotonic() > deadline:
                 return base64.b64encode(output).decode(), position, outcome
             time.sleep(_POLL_S)
 
     def abandon(self) -> None:
-        for supervisor in list(self._supervisors.values()):
-            supervisor.abandon()
+        launching = [it for it in list(self._supervisors.values()) if it.launch]
+        threads = ThreadPoolExecutor(len(launching) + 1)
+        wait([threads.submit(it.abandon) for it in launching], _LAST_WRITES_S)
 
-    def _called(self, text: str) -> list[Supervisor]:
-        """The id of each of a job's drivers starts with the job's own."""
-        return [
-            it
-            for id, it in list(self._supervisors.items())
-            if it.job.name == text or (len(text) >= _FEWEST_DIGITS and id.startswith(text[: len(id)]))
-        ]
+
+def _is_called(text: str, id: str, name: str | None) -> bool:
+    """The id of each of a job's drivers starts with the job's own."""
+    return name == text or bool(_START_OF_AN_ID.fullmatch(text) and id.startswith(text[: len(id)]))
 
 
 def main() -> None:
     # A service manager signals every process of a node, which then drains. Its scripts run until it stops.
     signal.signal(signal.SIGTERM, lambda *_: None)
-    agent, writing = Agent(int(sys.argv[1], 16)), threading.Lock()
+    agent, writing = Agent(int(sys.argv[1], 16), Path(sys.argv[2])), threading.Lock()
 
     def answer(number: str, request: str) -> None:
         try:

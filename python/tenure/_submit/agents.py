@@ -27,6 +27,17 @@ class Host(NamedTuple):
     is_draining: bool
 
 
+class Found(NamedTuple):
+    """A submitted job, and a node that can read it."""
+
+    time: float
+    id: str
+    name: str
+    address: str
+    is_shared: bool
+    node: int
+
+
 class Agents(NamedTuple):
     """Its methods raise `ClusterConnectionError` while there is no head."""
 

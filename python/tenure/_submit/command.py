@@ -5,6 +5,7 @@ import contextlib
 import getpass
 import json
 import os
+import re
 import signal
 import sys
 import time
@@ -13,7 +14,7 @@ from typing import NamedTuple
 from tenure._native import checksum
 from tenure._storage import absolute
 from tenure._submit import agents, folders
-from tenure._submit.agents import AgentError, Agents, Request, SilenceError
+from tenure._submit.agents import AgentError, Agents, Found, Request, SilenceError
 from tenure._submit.submission import Job, Outcome, Position
 from tenure.exceptions import ClusterConnectionError
 
@@ -21,14 +22,7 @@ _PIECE_BYTES = 45_000
 """In Base64 it fits the largest inquiry that a node accepts."""
 _NODES_TRIED = 3
 _OUTAGE_S = 300.0
-
-
-class Found(NamedTuple):
-    time: float
-    id: str
-    address: str
-    is_shared: bool
-    node: int
+_CONTROLS = re.compile(rb"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f]|\xc2[\x80-\x9f]")
 
 
 class Commands(NamedTuple):
@@ -39,7 +33,15 @@ class Commands(NamedTuple):
     def submit(self, name: str | None, restarts: int, run: str | None, script: list[str]) -> int:
         id, file = os.urandom(5).hex(), os.path.basename(os.path.realpath(script[0]))
         address = absolute(run) if run is not None else self.runs and f"{self.runs}/{id}"
-        job = Job(id, name or file, time.time(), [file, *script[1:]], _identity(), restarts, bool(address))
+        job = Job(
+            id,
+            name or _default_name() or file,
+            time.time(),
+            [file, *script[1:]],
+            _identity(),
+            restarts,
+            bool(address),
+        )
         node, stored_at = self._store(job, address, folders.pack(script[0], address))
         try:
             standbys = self.cluster.ask(node, ("start", {"address": stored_at, "id": id}))
@@ -47,6 +49,10 @@ class Commands(NamedTuple):
             raise AgentError(
                 f"{error}; job {id} may have started, so kill it before you submit again"
             ) from None
+        finally:
+            found = Found(job.time, id, job.name, stored_at, job.is_shared, node)
+            with contextlib.suppress(ClusterConnectionError):
+                self.cluster.ask_all(None, ("announce", {"fields": found}), agents.QUICK_S)
         print(id)
         if address is None:
             _tell(
@@ -90,13 +96,18 @@ class Commands(NamedTuple):
 
     def _find(self, job: str, run: str | None) -> Found:
         known = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
-        if found := [Found._make([*it, node]) for node, each in known.items() for it in each]:
-            return max(found)
+        found = [Found._make(it) for each in known.values() for it in each]
+        if named := [it for it in found if it.name == job]:
+            return max(named, key=lambda it: (it.time, it.node in known))
+        if len(ids := sorted({it.id for it in found})) > 1:
+            raise AgentError(f"several jobs have an id that starts with {job!r}: {', '.join(ids)}")
+        if found:
+            return max(found, key=lambda it: it.node in known)
         if address := (absolute(run) if run is not None else self.runs and f"{self.runs}/{job}"):
             for node in self._hosts():
                 with contextlib.suppress(AgentError):
                     self.cluster.ask(node, ("check", {"address": address, "id": job}))
-                    return Found(0, job, address, True, node)
+                    return Found(0, job, job, address, True, node)
         raise AgentError(
             f"no node knows of a submitted job {job!r}; give its whole id, and its --run if it had one"
         )
@@ -122,7 +133,8 @@ class Commands(NamedTuple):
                 continue
             last_answer = time.monotonic()
             with open(sys.stdout.fileno(), "wb", closefd=False) as stdout:
-                stdout.write(base64.b64decode(output))
+                text = base64.b64decode(output)
+                stdout.write(_CONTROLS.sub(b" ", text) if stdout.isatty() else text)
             if outcome is not None:
                 return Outcome(*outcome)
 
@@ -134,6 +146,12 @@ class Commands(NamedTuple):
         if not found.is_shared and found.node not in nodes:
             raise AgentError(f"job {found.id} was lost with its machine, since it had no run")
         return next(iter(nodes), None) if found.is_shared else None
+
+
+def _default_name() -> str | None:
+    """A job that submits another does not pass its own name on."""
+    name = os.environ.get("TENURE_JOB_NAME")
+    return None if name == os.environ.get("TENURE_SUBMISSION_NAME") else name
 
 
 def _identity() -> dict[str, str]:

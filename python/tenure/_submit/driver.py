@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable
 from pathlib import Path
 
+from tenure._api import job_notes
 from tenure._native import die_with_node
 from tenure._submit import exit_note
 
@@ -53,11 +54,12 @@ class Driver:
     """The kernel kills it if the thread that made it ends."""
 
     def __init__(self, argv: list[str], folder: Path, environment: dict[str, str], output: Output) -> None:
-        self._note_file = folder.with_name("exit-note")
+        self._note_file, self._runs_file = folder.with_name("exit-note"), folder.with_name("runs")
+        notes = {exit_note.VARIABLE: str(self._note_file), job_notes.VARIABLE: str(self._runs_file)}
         self._process = subprocess.Popen(
             [sys.executable, "-u", folder / argv[0], *argv[1:]],
             cwd=folder,
-            env=os.environ | environment | {exit_note.VARIABLE: str(self._note_file), "PWD": str(folder)},
+            env=os.environ | environment | notes | {"PWD": str(folder)},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -79,6 +81,9 @@ class Driver:
 
     def note(self) -> exit_note.ExitNote:
         return exit_note.ExitNote.read(self._note_file)
+
+    def runs_to_close(self) -> dict[str, str]:
+        return job_notes.runs_to_close(self._runs_file)
 
     def kill(self) -> None:
         if self._process.returncode is None:

@@ -4,10 +4,9 @@ import atexit
 import json
 import os
 import sys
-from collections.abc import Sequence
 from typing import NamedTuple
 
-from tenure._api import runs
+from tenure._api import job_notes
 from tenure.exceptions import ClusterConnectionError, JobKilledError, ResumeError
 
 VARIABLE = "TENURE_EXIT_NOTE"
@@ -17,7 +16,6 @@ class ExitNote(NamedTuple):
     was_killed: bool = False
     may_pass: bool = False
     """Whether it has ended with an error of the cluster or the storage, and not with one of its own."""
-    runs: Sequence[str] = ()
 
     @classmethod
     def read(cls, path: os.PathLike[str]) -> "ExitNote":
@@ -40,4 +38,4 @@ def _write(path: str, pid: int) -> None:
     may_pass = is_of_the_storage or isinstance(error, ClusterConnectionError)
     if os.getpid() == pid:
         with open(path, "w") as file:
-            json.dump(ExitNote(isinstance(error, JobKilledError), may_pass, sorted(runs.addresses)), file)
+            json.dump(ExitNote(job_notes.was_killed or isinstance(error, JobKilledError), may_pass), file)

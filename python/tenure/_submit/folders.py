@@ -1,15 +1,22 @@
 """The script's folder. Each launch runs in a fresh copy of it."""
 
+import contextlib
 import gzip
 import io
+import json
 import os
 import tarfile
 from pathlib import Path
 
-from tenure._code import local, parcels
-from tenure._storage import Storage
+from tenure._code import cache, local, parcels
+from tenure._code.secret import Secrets
+from tenure._resume.contents import Contents, submissions_of
+from tenure._resume.run import Run, claim_path
+from tenure._storage import open_address
 
 _LIMIT_BYTES = 100 << 20
+_LINKS = "TENURE.links"
+"""A header of the archive. For each link to data outside the folder, it has the target and its inode."""
 
 
 def pack(script: str, run: str | None) -> bytes:
@@ -17,42 +24,69 @@ def pack(script: str, run: str | None) -> bytes:
     folder, name = os.path.split(os.path.realpath(script))
     if not os.path.isfile(script):
         raise ValueError(f"there is no script {script}")
-    found = local.files_of("", [folder]) | {name: script}
-    files = {member: path for member, path in found.items() if not path.startswith(f"{run}/")}
-    if parcels.exceeds(files, _LIMIT_BYTES):
+    secrets, of_run = Secrets(), _names_of_run(run, folder)
+    found = secrets.leave_out(local.files_of("", [folder]))
+    files = {it: path for it, path in found.items() if of_run.isdisjoint(parcels.with_folders(it))}
+    if parcels.exceeds(files := files | {name: script}, _LIMIT_BYTES):
         raise ValueError(
             f"{folder} takes more than {_LIMIT_BYTES >> 20} MiB, and its largest file is "
             f"{max(files.values(), key=os.path.getsize)}; leave data out with .gitignore"
         )
+    data, headers = io.BytesIO(), {_LINKS: json.dumps(_links_to_data(folder, files))}
     with tarfile.open(
-        fileobj=(data := io.BytesIO()), mode="w:gz", compresslevel=1, dereference=True
+        fileobj=data, mode="w:gz", compresslevel=1, dereference=True, pax_headers=headers
     ) as archive:
         for member, path in sorted(files.items()):
-            archive.add(path, member)
+            if os.path.isfile(path):
+                secrets.refuse_in(path, Path(path).read_bytes())
+            archive.add(path, member, recursive=False)
     return data.getvalue()
 
 
-class Copy:
-    def __init__(self, packed: bytes, path: Path) -> None:
-        self.path = path
-        # tarfile alone stops before the checksum at the end, so it would unpack a damaged script.
-        with tarfile.open(fileobj=io.BytesIO(gzip.decompress(packed))) as archive:
-            archive.extraction_filter = _as_this_user
-            archive.extractall(path)
-        self._as_sent = self._stamps()
+def _names_of_run(run: str | None, folder: str) -> set[str]:
+    if run is None or not run.startswith("/"):
+        return set()
+    if (name := os.path.relpath(os.path.realpath(run), folder)) != ".":
+        return {name}
+    own = Contents.of(Run(open_address(run)))
+    submissions = (os.path.basename(it.run.storage.address) for it in submissions_of(own.run))
+    return {*map(claim_path, own.claims), *own.folders, *submissions}
 
-    def save_changes(self, storage: Storage) -> int:
-        """Saves the files that the script has written here, and returns how many there are."""
-        changed = [path for path, stamp in self._stamps().items() if stamp != self._as_sent.get(path)]
-        for path in changed:
-            storage.write(str(path.relative_to(self.path)), path.read_bytes())
-        return len(changed)
 
-    def _stamps(self) -> dict[Path, tuple[int, int, int]]:
-        files = {
-            it: it.stat() for it in self.path.rglob("*") if it.is_file() and it.parent.name != "__pycache__"
-        }
-        return {path: (it.st_ino, it.st_size, it.st_mtime_ns) for path, it in files.items()}
+def _links_to_data(folder: str, files: dict[str, str]) -> dict[str, tuple[str, int]]:
+    """A link that leads to code is always a copy, so that every launch runs what was submitted."""
+    names = {it for name in files for it in parcels.with_folders(name)}
+    names -= {it for name in files if name.endswith(local.CODE_SUFFIXES) for it in parcels.with_folders(name)}
+    targets = {it: Path(folder, it).resolve() for it in sorted(names) if Path(folder, it).is_symlink()}
+    return {
+        name: (str(it), it.stat().st_ino) for name, it in targets.items() if not it.is_relative_to(folder)
+    }
+
+
+def unpack(packed: bytes, path: Path) -> dict[str, str]:
+    """Returns the links that have become copies, with their targets, since this machine lacks those."""
+    # tarfile alone stops before the checksum at the end, so it would unpack a damaged script.
+    with tarfile.open(fileobj=io.BytesIO(gzip.decompress(packed))) as archive:
+        archive.extraction_filter = _as_this_user
+        archive.extractall(path)
+        links = json.loads(archive.pax_headers.get(_LINKS, "{}"))
+    restored, copied = set[str](), {}
+    for name, (target, inode) in links.items():
+        if not restored.isdisjoint(parcels.with_folders(name)):
+            continue  # This path now leads out of the copy.
+        if _inode_of(target) == inode:
+            cache.remove(str(path / name))
+            (path / name).symlink_to(target)
+            restored.add(name)
+        else:
+            copied[name] = target
+    return copied
+
+
+def _inode_of(path: str) -> int | None:
+    with contextlib.suppress(OSError):
+        return os.stat(path).st_ino if os.access(path, os.R_OK) else None
+    return None
 
 
 def _as_this_user(member: tarfile.TarInfo, folder: str) -> tarfile.TarInfo:

@@ -4,9 +4,13 @@ Supervisors take turns by the same claims and leases as the drivers of a run. Th
 """
 
 import contextlib
+import json
+import signal
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from tenure._resume import documents
+from tenure._resume.documents import DamagedError
 from tenure._resume.run import SUBMISSION_PREFIX, Claim, Run
 from tenure._storage import open_address
 
@@ -21,13 +25,37 @@ class Job(NamedTuple):
     environment: dict[str, str]
     restarts: int
     is_shared: bool
-    """If not, its files are in a temporary folder of one machine, and it has no run."""
+    """If not, its files are in the folder of one node, and it has no run."""
 
 
 class Outcome(NamedTuple):
     status: int
     reason: str
     """The rest of a sentence that starts with the job."""
+    runs: Mapping[str, str] = {}
+    """Those that a success closes: by each one's address, the folder of the script's launch there."""
+
+    @classmethod
+    def of(cls, claim: Claim | None) -> "Outcome | None":
+        if claim is None or not claim.is_end:
+            return None
+        fields = {"status": "1", "reason": "was pruned", "runs": "{}"} | claim.manifest
+        return cls(int(fields["status"]), fields["reason"], json.loads(fields["runs"]))
+
+    def close_runs(self) -> None:
+        """It is safe to repeat. A run that another launch has claimed since is left as it is."""
+        for address, folder in self.runs.items():
+            with contextlib.suppress(DamagedError):
+                last = (run := Run(open_address(address))).last_claim()
+                if last is None or last.folder != folder:
+                    continue
+                # The script may have left a driver running in the background.
+                if not run.live_driver(last) and (last.is_end or run.close(last)):
+                    with contextlib.suppress(OSError):  # The next launch or prune deletes what is left.
+                        run.delete_values(before=last.number + 1)
+
+
+KILLED = Outcome(128 + signal.SIGKILL, "was killed")
 
 
 Position = tuple[int, int]
@@ -53,7 +81,20 @@ class Submission:
     def end(self, last: Claim | None, outcome: Outcome) -> bool:
         """False if another supervisor has made a claim since."""
         fields = {"status": str(outcome.status), "reason": outcome.reason}
+        if outcome.runs:
+            fields["runs"] = json.dumps(outcome.runs)
         return self.launches.make(Claim.after(last)._replace(is_end=True, manifest=fields))
+
+    def end_now(self, outcome: Outcome) -> Outcome:
+        """Returns the outcome that stands, which is another if that was recorded first."""
+        self.job()  # It raises if the folder is not mounted, or has been pruned.
+        while (recorded := Outcome.of(last := self.launches.last_claim())) is None:
+            self.end(last, outcome)
+        return recorded
+
+    def outcome_after(self, launch: Claim) -> Outcome | None:
+        last = self.launches.last_claim()
+        return Outcome.of(last) if last and last.number == launch.number + 1 else None
 
     def write_output(self, launch: Claim, piece: int, data: bytes) -> None:
         self.storage.write(f"{launch.folder}/output/{piece}", data)
@@ -72,10 +113,4 @@ class Submission:
             if number >= last.number:
                 break
             position = number + 1, 0
-        if last is None or not last.is_end:
-            return output, position, None
-        return (
-            output,
-            position,
-            Outcome(int(last.manifest.get("status", 1)), last.manifest.get("reason", "was pruned")),
-        )
+        return output, position, Outcome.of(last)

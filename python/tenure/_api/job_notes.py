@@ -1,0 +1,56 @@
+"""What the processes of a submitted script tell its supervisor about their runs, as it happens.
+
+Each note is a line that is added to one file. So it outlasts `os._exit`, and a subprocess can leave one.
+"""
+
+import contextlib
+import json
+import os
+
+VARIABLE = "TENURE_RUN_NOTES"
+
+was_killed = False
+"""Whether `tenure kill` has ended a session of this process."""
+
+_path = os.environ.get(VARIABLE)
+_launch: tuple[str, str] | None = None
+
+
+def note_launch(address: str, folder: str) -> None:
+    """This process has claimed the run, so the script's success closes it."""
+    global _launch
+    _append(_launch := (address, folder), is_to_be_closed=True)
+
+
+def leave_run_alone() -> None:
+    """The supervisor is not to close this process's run: it is closed, or is not this launch's to finish."""
+    if _launch is not None:
+        _append(_launch, is_to_be_closed=False)
+
+
+def note_end_of_session(is_killed: bool) -> None:
+    global _launch, was_killed
+    if is_killed:
+        was_killed = True
+        leave_run_alone()
+    _launch = None
+
+
+def runs_to_close(path: os.PathLike[str]) -> dict[str, str]:
+    """By each run's address, the folder of the script's last launch there."""
+    runs: dict[str, str] = {}
+    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+        for line in file:
+            with contextlib.suppress(ValueError):  # A full disk has cut it short, and its writer has raised.
+                address, folder, is_to_be_closed = json.loads(line)
+                if is_to_be_closed:
+                    runs[address] = folder
+                elif runs.get(address) == folder:
+                    del runs[address]
+    return runs
+
+
+def _append(launch: tuple[str, str], is_to_be_closed: bool) -> None:
+    # A daemon may outlive the script and its folder, and a subprocess may be another user's.
+    with contextlib.suppress(FileNotFoundError, PermissionError), open(_path or "", "a") as file:
+        file.write(f"\n{json.dumps([*launch, is_to_be_closed])}")

@@ -1,0 +1,236 @@
+"""One launch of a submitted script, from the claim to the release of its lease.
+
+**The outcome is recorded before anything acts on it, and the first to record one wins.** So a run is closed
+only after a success that no kill has come before.
+"""
+
+import contextlib
+import functools
+import math
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tenure._code import cache, parcels
+from tenure._native import make_private_folder
+from tenure._resume.run import LEASE_S, Claim
+from tenure._storage import open_address
+from tenure._submit import folders
+from tenure._submit.driver import Driver, Output
+from tenure._submit.outages import TICK_S, despite_outages
+from tenure._submit.submission import KILLED, Job, Outcome, Submission
+from tenure._submit.written_files import WrittenFiles
+
+_KILL_GRACE_S = 5.0
+_POLL_S = 0.25
+_EARLY_FILES_BYTES = 100 << 20
+"""While the script runs only this much is saved, so that scratch files leave room for its checkpoints."""
+_FILE_PATIENCE_S = 10.0
+"""A file is given up once it has failed for this long, while the storage took other writes."""
+_RUN_PATIENCE_S = 300.0
+
+
+class Launch:
+    def __init__(self, submission: Submission, job: Job, claim: Claim, scratch: Path) -> None:
+        self.claim = claim
+        self._submission, self._job, self._scratch = submission, job, scratch
+        self._output = Output(functools.partial(submission.write_output, claim))
+        self._writing = threading.Lock()
+        """Held for each write of the lease and the output."""
+        self._has_script_ended, self._is_over = threading.Event(), threading.Event()
+        self._stop_at = math.inf
+        self._killed: Outcome | None = None
+        self._driver: Driver | None = None
+        self._keeps_folder = self._is_abandoned = False
+
+    def run(self) -> None:
+        self._output.say(f"Launch {self.claim.number} of job {self._job.id} starts on {os.uname().nodename}.")
+        try:
+            _repeat(self._keep_lease, until=self._is_over)
+            outcome, may_pass = self._run_script()
+            if self._is_abandoned:
+                threading.Event().wait()  # The process is ending, and a standby decides what follows.
+            if may_pass and self.claim.number > self._job.restarts:
+                outcome = outcome._replace(reason=f"{outcome.reason}, and has no restarts left")
+                may_pass = False
+            self._conclude(outcome, may_pass)
+        finally:
+            self._is_over.set()
+            self._clear()
+
+    def kill(self, outcome: Outcome) -> None:
+        """A driver that has joined the cluster is told by the head, and has time to end by itself."""
+        self._killed = outcome
+        self._stop_within(_KILL_GRACE_S)
+
+    def abandon(self) -> None:
+        """The node has stopped. What the script has printed since the last save is not to go with it."""
+        self._is_abandoned = True
+        self._clear()
+        with contextlib.suppress(Exception):
+            if self._driver is not None:
+                self._driver.status(within_s=TICK_S)
+            self._keep_lease()
+
+    def _clear(self) -> None:
+        self._has_script_ended.set()
+        if self._driver is not None:
+            self._driver.kill()
+        if not self._keeps_folder:
+            cache.remove(str(self._scratch))
+
+    def _stop_within(self, seconds: float) -> None:
+        self._stop_at = min(self._stop_at, time.monotonic() + seconds)
+
+    def _heed_later_claim(self) -> None:
+        if (launches := self._submission.launches).is_superseded(self.claim):
+            self._stop_within(_KILL_GRACE_S if launches.claim(self.claim.number + 1).is_end else 0)
+
+    def _keep_lease(self) -> None:
+        self._heed_later_claim()
+        with self._writing:
+            if not self._is_over.is_set():
+                self._submission.launches.renew(self.claim, 0)
+                self._output.save()
+
+    def _run_script(self) -> tuple[Outcome, bool]:
+        """Also returns whether another launch might fare better."""
+        try:
+            os.close(make_private_folder(str(self._scratch)))
+            folder = (self._scratch / "folder").resolve()
+            copied_links = folders.unpack(self._submission.folder(), folder)
+            files = WrittenFiles(folder, self._submission.storage.under(f"files/{self.claim.number}"))
+            despite_outages(self._job.id, self._heed_later_claim)
+            if self._stop_at < math.inf:
+                return Outcome(1, "was stopped before its script had started"), True
+            self._driver = driver = Driver(self._job.argv, folder, self._environment(), self._output)
+        except Exception as error:  # Such as a full disk, which the next machine may not have.
+            return Outcome(1, f"could not be started: {error}"), True
+        saver = _repeat(lambda: self._save(files, _EARLY_FILES_BYTES), self._has_script_ended, rest_factor=10)
+        while (status := driver.status(within_s=_POLL_S)) is None:
+            if time.monotonic() >= self._stop_at:
+                driver.kill()
+        self._has_script_ended.set()
+        saver.join()
+        note, unsaved = driver.note(), self._save_for_good(files, is_whole=status == 0)
+        if note.was_killed:
+            return KILLED, False
+        if note.may_pass and self.claim.number <= self._job.restarts:
+            time.sleep(LEASE_S)  # Or a short outage would use up every restart.
+        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(driver.runs_to_close())
+        return outcome._replace(reason=outcome.reason + unsaved), status < 0 or note.may_pass
+
+    def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
+        if self._is_abandoned or files.names().items() <= files.saved.items():
+            return {}
+        self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
+        return files.save(limit_bytes)
+
+    def _save_for_good(self, files: WrittenFiles, is_whole: bool) -> str:
+        """Returns the end of a sentence about the files that the storage would not take.
+
+        Only a success drops the files that have gone, since a node that stops removes the whole folder.
+        """
+
+        def save() -> dict[str, Exception]:
+            deadline = None
+            while (failures := self._save(files, math.inf)) and time.monotonic() < (deadline or math.inf):
+                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S
+                self._keep_lease()  # It raises during an outage, and then the time starts again.
+                time.sleep(TICK_S)
+            if failures:
+                self._keep_lease()
+            return failures
+
+        failures = despite_outages(self._job.id, save)
+        for name in files.saved.keys() - (files.names().keys() - failures.keys()) if is_whole else ():
+            files.drop(name)
+        for name, error in failures.items():
+            self._output.say(f"The file {name!r} could not be saved: {error}")
+        if count := len(files.saved):
+            address = files.storage.address
+            self._output.say(f"The files that the script wrote in its folder ({count}) are in {address}.")
+        self._keeps_folder = bool(failures)
+        return bool(failures) * (
+            f", but {len(failures)} of its files could not be saved, and are in {files.folder} on "
+            f"{os.uname().nodename} until that node stops"
+        )
+
+    def _success(self, runs: dict[str, str]) -> Outcome:
+        """A run that stayed open after a success would give its values to the next job at that address."""
+        deadline = time.monotonic() + _RUN_PATIENCE_S
+        while True:
+            try:
+                for address in runs:
+                    open_address(address).names()
+                return Outcome(0, "succeeded", runs)
+            except Exception as error:
+                is_lasting = isinstance(error, PermissionError | ImportError)
+                if is_lasting or time.monotonic() > min(deadline, self._stop_at):
+                    remedy = "call tenure.finish_run() at the script's end"
+                    return Outcome(1, f"exited with 0, but its node cannot close its run ({error}); {remedy}")
+                time.sleep(TICK_S)
+
+    def _conclude(self, outcome: Outcome, may_pass: bool) -> None:
+        submission, id = self._submission, self._job.id
+
+        def record() -> Outcome | None:
+            own = self._killed or (None if may_pass else outcome)
+            if not submission.launches.is_superseded(self.claim) and own and submission.end(self.claim, own):
+                return own
+            return submission.outcome_after(self.claim)
+
+        def write(is_released: bool) -> None:
+            submission.job()
+            with self._writing:
+                self._output.save()
+                submission.launches.renew(self.claim, 0, is_released)
+
+        despite_outages(id, lambda: write(is_released=False))
+        if (recorded := despite_outages(id, record)) is None:
+            self._output.say(f"Job {id} {outcome.reason}. It will be started again.")
+        else:
+            despite_outages(id, recorded.close_runs)
+            self._output.say(f"Job {id} {recorded.reason}.")
+        self._is_over.set()
+        despite_outages(id, lambda: write(is_released=True))
+
+    def _environment(self) -> dict[str, str]:
+        run = self._submission.run.storage.address if self._job.is_shared else ""
+        own = {"TENURE_RUN": run, "TENURE_SUBMISSION": self._job.id}
+        own |= dict.fromkeys(["TENURE_JOB_NAME", "TENURE_SUBMISSION_NAME"], self._job.name)
+        # Each launch must walk its sets in the same order, or it would give their names to other items.
+        return self._job.environment | own | {"PYTHONHASHSEED": "0"}
+
+
+def _repeat(step: Callable[[], object], until: threading.Event, rest_factor: float = 0) -> threading.Thread:
+    """After each step it rests for a tick, or for a multiple of the time that the step took."""
+
+    def repeat() -> None:
+        while not until.is_set():
+            began = time.monotonic()
+            with contextlib.suppress(Exception):  # The script goes on while the storage fails.
+                step()
+            until.wait(max(TICK_S, rest_factor * (time.monotonic() - began)))
+
+    (thread := threading.Thread(target=repeat, daemon=True)).start()
+    return thread
+
+
+def _failure(status: int) -> Outcome | None:
+    if status < 0:
+        return Outcome(128 - status, f"lost its driver to signal {-status} ({signal.strsignal(-status)})")
+    return Outcome(status, f"failed with status {status}") if status else None
+
+
+def _misplaced(files: WrittenFiles, copied_links: dict[str, str]) -> Outcome | None:
+    for link in (it for name in files.names() for it in parcels.with_folders(name) if it in copied_links):
+        return Outcome(
+            1,
+            f"wrote through the link {link!r}, but {os.uname().nodename} does not share "
+            f"{copied_links[link]}; mount that there, and take these files from {files.storage.address}",
+        )
+    return None

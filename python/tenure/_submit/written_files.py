@@ -1,0 +1,54 @@
+"""Saves the files that a script writes in its folder. A link is never followed."""
+
+import contextlib
+import os
+import stat
+from pathlib import Path
+from typing import NamedTuple
+
+from tenure._storage import Storage
+
+
+class _Stamp(NamedTuple):
+    size: int
+    inode: int
+    modified_ns: int
+
+
+class WrittenFiles:
+    def __init__(self, folder: Path, storage: Storage) -> None:
+        self.folder, self.storage = folder, storage
+        self._as_sent = self._stamps()
+        self.saved: dict[str, _Stamp] = {}
+
+    def names(self) -> dict[str, _Stamp]:
+        return {name: stamp for name, stamp in self._stamps().items() if stamp != self._as_sent.get(name)}
+
+    def save(self, limit_bytes: float) -> dict[str, Exception]:
+        """Saves as many as fit the limit, smallest first. Returns those that have failed."""
+        written, failures = self.names(), {}
+        for name, stamp in sorted(written.items(), key=lambda it: it[1].size):
+            if (limit_bytes := limit_bytes - stamp.size) >= 0 and stamp != self.saved.get(name):
+                try:
+                    with open(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
+                        self.storage.upload(name, file)
+                    self.saved[name] = stamp
+                except Exception as error:
+                    failures[name] = error
+        return failures
+
+    def drop(self, name: str) -> None:
+        """Removes what was saved of a file while the script ran."""
+        if self.saved.pop(name, None):
+            with contextlib.suppress(OSError):
+                self.storage.remove(name)
+
+    def _stamps(self) -> dict[str, _Stamp]:
+        found = {}
+        for parent, _, names in os.walk(self.folder):
+            for path in (Path(parent, it) for it in names if os.path.basename(parent) != "__pycache__"):
+                with contextlib.suppress(OSError):
+                    if stat.S_ISREG((status := path.lstat()).st_mode):
+                        stamp = _Stamp(status.st_size, status.st_ino, status.st_mtime_ns)
+                        found[str(path.relative_to(self.folder))] = stamp
+        return found
