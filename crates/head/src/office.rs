@@ -65,6 +65,7 @@ impl Office {
                     let Err(why) = Shell::new(origin, host, Box::new(term), credentials.clone())
                         .run(lobby, &policies)
                         .await;
+                    lobby.ledger.end_term();
                     match why {
                         Deposed::Replaced => warn!("this head stands by: another head has taken over"),
                         Deposed::InDoubt => {

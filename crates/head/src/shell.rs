@@ -88,6 +88,7 @@ impl Shell {
 
     /// Leads for as long as the term lasts, and then hangs up on every node.
     pub(crate) async fn run(mut self, lobby: &Lobby, policies: &Policies) -> Result<Infallible, Deposed> {
+        lobby.ledger.begin_term(self.term_id);
         lobby.open(self.post.clone());
         lobby.set_members(self.core.addresses());
         let (mut arrived, mut effects) = (Vec::new(), Vec::new());

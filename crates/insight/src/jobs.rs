@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tenure_core::{
-    Effort, JobDescription, JobId, JobStanding, Priority, Profile, Progress, Question, Site, SiteTable,
-    ToLedger, Verdict, Workload,
+    Effort, FunctionCounts, JobDescription, JobId, JobStanding, Priority, Profile, Progress, Question, Site,
+    SiteTable, ToLedger, Verdict, Workload,
 };
 
 use crate::history::{Record, State};
@@ -168,7 +168,9 @@ impl Job {
             tasks: if state.has_ended() {
                 Some(recorded.progress().into())
             } else {
-                has_answered.then(|| total.into())
+                // The record also has the tasks of owners that have left, but it is up to two seconds old.
+                let live = FunctionCounts { progress: total, ..FunctionCounts::default() };
+                has_answered.then(|| recorded.at_least(live.into()).progress().into())
             },
             share: standing.map(Share::from),
             running: effort.running,

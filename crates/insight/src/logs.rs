@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tenure_core::{Inquiry, JobId, LogQuery, Logged, Logs, Moment, NodeId, ToLedger, Window};
+use tenure_core::{Inquiry, JobId, LogQuery, Logged, Logs, Moment, NodeId, Printed, ToLedger, Window};
 
 use crate::newest::Merger;
 use crate::survey::Unanswered;
@@ -37,24 +37,31 @@ pub(crate) struct Line {
     text: String,
 }
 
+pub(crate) struct NewLines {
+    pub lines: Vec<Line>,
+    /// For each node that has given lines, the date after its last.
+    pub next: BTreeMap<NodeId, Moment>,
+    /// For each node that has answered, all that it has failed to keep of the job so far.
+    pub lost_bytes: BTreeMap<NodeId, u64>,
+    /// Whether the oldest did not fit in one answer.
+    pub is_partial: bool,
+}
+
 impl Survey {
-    /// The last `count` lines. Those of a job that has ended come from the history too, since its nodes may be gone.
+    /// The last `count` lines. Those of one job come from the history too, since its nodes may be gone.
     pub fn logs(&mut self, job: Option<&str>, task: Option<String>, count: u32) -> Result<Log, Error> {
-        let saved = |job| {
-            let question = ToLedger::SavedLog { job, task: task.clone(), lines: count };
-            self.ask_ledger::<Result<Option<Log>, String>>(question)?.map_err(Error::History)
-        };
-        let job = match job.map(|text| self.find_job(text)).transpose() {
-            Err(Error::NoSuchJob(text)) => return saved(text.clone())?.ok_or(Error::NoSuchJob(text)),
-            found => found?,
-        };
-        let saved = job.filter(|job| !self.is_alive(job.driver())).map(|job| saved(job.to_string()));
+        let job = job.map(|text| self.find_job(text)).transpose()?;
         let nodes = self.living().map(|node| (node, Moment(0))).collect();
-        let (merger, lost_bytes) = self.gather_lines(&LogQuery { job, task }, count, &nodes);
-        let has_older = merger.is_partial();
+        let (merger, losses) = self.gather_lines(&LogQuery { job, task: task.clone() }, count, &nodes);
+        let (has_older, lost_bytes) = (merger.is_partial(), words::total(losses.into_values()));
         let lines: Vec<_> = merger.into_items().map(Line::new).collect();
         let is_partial = has_older && lines.len() < count as usize;
         let mut log = Log { lines, lost_bytes, is_partial, trouble: None, unanswered: self.unanswered() };
+        // It is asked last, since a node that has just left had its lines saved first.
+        let saved = job.map(|job| {
+            let question = ToLedger::SavedLog { job, task, lines: count };
+            self.ask_ledger::<Result<Option<Log>, String>>(question)?.map_err(Error::History)
+        });
         match saved {
             Some(Ok(Some(saved))) => log.merge(saved, count as usize),
             Some(Err(error)) => log.trouble = Some(format!("Saved lines are left out: {error}.")),
@@ -63,21 +70,24 @@ impl Survey {
         Ok(log)
     }
 
-    /// The lines that a job has printed on each of these nodes from that date on. It moves the dates past those lines.
-    pub(crate) fn new_lines(&mut self, job: JobId, since: &mut BTreeMap<NodeId, Moment>) -> Vec<Line> {
-        let (merger, _) = self.gather_lines(&LogQuery { job: Some(job), task: None }, u32::MAX, since);
+    /// The lines that a job has printed on each of these nodes from that date on.
+    pub(crate) fn new_lines(&mut self, job: JobId, since: &BTreeMap<NodeId, Moment>) -> NewLines {
+        let (merger, lost_bytes) =
+            self.gather_lines(&LogQuery { job: Some(job), task: None }, u32::MAX, since);
+        let (is_partial, mut next) = (merger.is_partial(), BTreeMap::new());
         let pass =
-            |(node, line): &(NodeId, Logged)| _ = since.insert(*node, Moment(line.at.0.saturating_add(1)));
-        merger.into_items().inspect(pass).map(Line::new).collect()
+            |(node, line): &(NodeId, Logged)| _ = next.insert(*node, Moment(line.at.0.saturating_add(1)));
+        let lines = merger.into_items().inspect(pass).map(Line::new).collect();
+        NewLines { lines, next, lost_bytes, is_partial }
     }
 
-    /// Also returns how many bytes those nodes have not kept.
+    /// Also returns how many bytes each node that has answered has not kept.
     fn gather_lines(
         &mut self,
         query: &LogQuery,
         count: u32,
         since: &BTreeMap<NodeId, Moment>,
-    ) -> (Merger<Logged>, u64) {
+    ) -> (Merger<Logged>, BTreeMap<NodeId, u64>) {
         let merger = Merger::new(count);
         let losses = self.interview(since.keys().copied().collect(), async |node| {
             let (id, mut lost_bytes) = (node.id, 0);
@@ -90,13 +100,13 @@ impl Survey {
             merger.gather(id, ask).await?;
             Ok(lost_bytes)
         });
-        (merger, words::total(losses.into_values()))
+        (merger, losses)
     }
 }
 
 impl Log {
-    pub(crate) fn saved(lines: Vec<Line>, is_partial: bool) -> Self {
-        Self { lines, lost_bytes: 0, is_partial, trouble: None, unanswered: Unanswered::default() }
+    pub(crate) fn saved(lines: Vec<Line>, is_partial: bool, trouble: Option<String>) -> Self {
+        Self { lines, lost_bytes: 0, is_partial, trouble, unanswered: Unanswered::default() }
     }
 
     /// Adds the saved lines that are older than any that their node has given.
@@ -109,6 +119,7 @@ impl Log {
         self.lines.sort_by(|a, b| a.at.total_cmp(&b.at));
         self.lines.drain(..self.lines.len().saturating_sub(count));
         self.is_partial |= saved.is_partial;
+        self.trouble = saved.trouble;
     }
 }
 
@@ -116,6 +127,14 @@ impl Line {
     /// `task` is a name, or a first handle.
     pub(crate) fn is_of(&self, task: Option<&str>) -> bool {
         task.is_none_or(|task| self.task == task || self.task_id.as_deref() == Some(task))
+    }
+
+    /// It stands in the history for lines that the node could not keep until they were saved.
+    pub(crate) fn of_gap(job: JobId, node: NodeId, at: Moment) -> Self {
+        let text = "Logs are bounded, and some of this node's output has not been kept.".to_owned();
+        let printed =
+            Printed { pid: 0, task: "tenure".into(), id: None, to_stderr: true, to_driver: false, text };
+        Self::new((node, Logged { at, job, printed }))
     }
 
     fn new((node, Logged { at, job, printed }): (NodeId, Logged)) -> Self {

@@ -2,14 +2,14 @@
 //!
 //! The counts are sent while the job runs, so that a node's death takes only its last seconds out of the record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    FunctionCounts, Job, JobDescription, JobId, JobOutcome, JobReport, Moment, Node, NodeId, OTHER_TASKS,
-    Profile, Time, ToHead, ToLedger,
+    FromLedger, FunctionCounts, Job, JobDescription, JobId, JobOutcome, JobReport, Logged, Moment, Node,
+    NodeId, OTHER_TASKS, Profile, Time, ToHead, ToLedger,
 };
 
 use crate::Stopped;
@@ -17,6 +17,12 @@ use crate::Stopped;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// A job that gives each task a name of its own must not make the reports large.
 const FUNCTIONS: usize = 128;
+
+/// After this much output, the head is asked to save at once.
+const URGENT_BYTES: usize = 1 << 20;
+/// For so long a node that has drained waits for the head to save its lines.
+const SAVE_PATIENCE: Duration = Duration::from_secs(60);
+const KILLS_REMEMBERED: usize = 64;
 
 type Functions = BTreeMap<String, FunctionCounts>;
 
@@ -37,6 +43,15 @@ pub struct JobReporter {
     reported: FxHashMap<JobId, Functions>,
     /// The jobs that have printed since the last report.
     printed: FxHashMap<JobId, Moment>,
+    /// The jobs that have lines which the head has yet to save, with the date of the last. Empty if it saves none.
+    unsaved: FxHashMap<JobId, Moment>,
+    head_saves_logs: bool,
+    last_print: Moment,
+    /// What has been printed since the head was last asked to save at once.
+    printed_bytes: usize,
+    drained_at: Option<Instant>,
+    /// The latest jobs that were killed, and by whom. A new head is told, since their drivers may not have heard.
+    kills: VecDeque<(JobId, String)>,
     due: Instant,
     /// Whether the head may have missed the earlier reports.
     is_head_new: bool,
@@ -44,7 +59,7 @@ pub struct JobReporter {
 
 impl JobReporter {
     pub fn new(node: NodeId, profile: Profile, own: Arc<OwnJob>) -> Self {
-        let (served, reported, printed) = Default::default();
+        let (served, reported, printed, unsaved, kills) = Default::default();
         Self {
             node,
             profile,
@@ -52,6 +67,12 @@ impl JobReporter {
             served,
             reported,
             printed,
+            unsaved,
+            kills,
+            head_saves_logs: false,
+            last_print: Moment(0),
+            printed_bytes: 0,
+            drained_at: None,
             due: Instant::now() + REPORT_EVERY,
             is_head_new: false,
         }
@@ -59,12 +80,49 @@ impl JobReporter {
 
     pub fn on_head_connected(&mut self) {
         self.is_head_new = true;
-        // The last head may not have saved all that they have printed.
-        self.printed.extend(self.served.iter().map(|&job| (job, crate::calendar::date())));
     }
 
-    pub fn on_printed(&mut self, job: JobId, at: Moment) {
-        self.printed.insert(job, at);
+    /// Returns the print's date. The head fetches lines by date, so that rises even if the clock is set back.
+    pub fn on_printed(&mut self, job: JobId, bytes: usize) -> Moment {
+        self.last_print = crate::calendar::date().max(Moment(self.last_print.0 + 1));
+        self.printed.insert(job, self.last_print);
+        if self.head_saves_logs {
+            self.unsaved.insert(job, self.last_print);
+            self.printed_bytes += bytes + size_of::<Logged>();
+        }
+        self.last_print
+    }
+
+    pub fn on_word(&mut self, word: &FromLedger) {
+        match word {
+            FromLedger::SavesLogs(false) => (self.head_saves_logs, self.unsaved) = Default::default(),
+            FromLedger::SavesLogs(true) if !self.head_saves_logs => {
+                self.head_saves_logs = true;
+                let printers = self.served.iter().filter(|_| self.last_print > Moment(0));
+                self.unsaved.extend(printers.map(|&job| (job, self.last_print)));
+                self.printed.extend(&self.unsaved);
+            }
+            FromLedger::LogSaved { job, until } if self.unsaved.get(job).is_some_and(|at| at <= until) => {
+                self.unsaved.remove(job);
+            }
+            FromLedger::Killed { job, by } if self.kills.iter().all(|(known, _)| known != job) => {
+                self.kills.truncate(KILLS_REMEMBERED - 1);
+                self.kills.push_front((*job, by.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it once the core has drained. The node's lines go with it, so it stays until the head has saved them.
+    pub fn may_leave(&mut self) -> bool {
+        if self.drained_at.is_none() {
+            self.due = Instant::now();
+        }
+        self.drained_at.get_or_insert_with(Instant::now).elapsed() >= SAVE_PATIENCE || self.are_logs_saved()
+    }
+
+    pub fn are_logs_saved(&self) -> bool {
+        self.unsaved.is_empty()
     }
 
     pub fn on_spawn(&mut self, job: JobId) {
@@ -83,15 +141,22 @@ impl JobReporter {
     pub fn is_due(&self, core: &Node) -> bool {
         self.is_head_new
             || Instant::now() >= self.due
+            || self.printed_bytes >= URGENT_BYTES
             || self.own.job.get().is_some_and(|job| !self.reported.contains_key(&job.id))
             || self.served.iter().any(|job| core.is_dead(job.driver()))
     }
 
-    /// `None` if nothing has changed.
+    /// `None` if nothing has changed. A new head always gets one, so that it can tell this node of kills.
     pub fn report(&mut self, core: &Node, now: Time) -> Option<ToHead> {
         self.due = Instant::now() + REPORT_EVERY;
         let (is_head_new, mut printed) =
             (std::mem::take(&mut self.is_head_new), std::mem::take(&mut self.printed));
+        let is_filling = self.printed_bytes >= URGENT_BYTES;
+        let is_urgent = is_filling || is_head_new || self.drained_at.is_some();
+        if is_urgent {
+            self.printed_bytes = 0;
+            printed.extend(&self.unsaved);
+        }
         self.served.retain(|job| !core.is_dead(job.driver()));
         let (own_job, outcome) = (self.own.job.get().map(|job| job.id), self.own.outcome.get());
         let mut counted = self.count(core, now);
@@ -109,11 +174,15 @@ impl JobReporter {
                     outcome: outcome.filter(|_| is_own).cloned(),
                     functions: functions.clone().into_iter().collect(),
                     printed_at,
+                    is_log_urgent: is_urgent && printed_at.is_some(),
                 });
             }
         }
         self.reported = counted;
-        (!reports.is_empty()).then_some(ToHead::Ledger(ToLedger::Reports(self.node, reports)))
+        for (job, by) in self.kills.iter().filter(|_| is_head_new).cloned() {
+            reports.push(JobReport { job, outcome: Some(JobOutcome::Killed(by)), ..JobReport::default() });
+        }
+        (is_head_new || !reports.is_empty()).then_some(ToHead::Ledger(ToLedger::Reports(self.node, reports)))
     }
 
     fn describe(&self, job: &Job) -> JobDescription {

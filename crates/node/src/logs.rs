@@ -1,7 +1,9 @@
 //! What this node's workers have printed, kept on its disk for `tenure logs`.
 //!
 //! Each job has two files, and when the newer is full the older goes, so one job's flood costs no other
-//! its lines. The files have no names, and so go with the node however it ends. A thread does all the
+//! its lines. It has more while the head has yet to save them in its history.
+//!
+//! The files have no names, and so go with the node however it ends. A thread does all the
 //! reading and writing, and a line that it has no room for is counted and dropped: no task waits for a log.
 
 use std::cmp::Reverse;
@@ -14,13 +16,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, mem, thread};
 
-use tenure_core::{JobId, LogQuery, Logged, Logs, Moment, Newest, Printed, Report, Window};
+use tenure_core::{FromLedger, JobId, LogQuery, Logged, Logs, Moment, Newest, Printed, Report, Window};
 use tenure_link::Inquirer;
 use tenure_store::{Trusted, checksum, reserve_standard_streams};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// The job that has been quiet for longest makes way for a new one.
 const JOBS: usize = 16;
+/// While their lines wait to be saved, there may be this many jobs, and each may have this many files.
+const UNSAVED_JOBS: usize = 64;
+const UNSAVED_FILES: usize = 8;
 /// Of this many that have made way, it is still known how much they lost.
 const DROPPED_JOBS: usize = 1 << 16;
 const QUEUE_BYTES: u64 = 4 << 20;
@@ -38,6 +43,8 @@ enum Order {
     /// With the bytes that were dropped before it.
     Append(Logged, u64),
     Answer(LogQuery, Window, u64, Inquirer),
+    KeepUntilSaved(bool),
+    Saved(JobId, Moment),
 }
 
 impl LogKeeper {
@@ -64,6 +71,14 @@ impl LogKeeper {
         }
     }
 
+    pub fn on_word(&self, word: &FromLedger) {
+        let _ = self.orders.send(match *word {
+            FromLedger::SavesLogs(saves) => Order::KeepUntilSaved(saves),
+            FromLedger::LogSaved { job, until } => Order::Saved(job, until),
+            _ => return,
+        });
+    }
+
     /// The answer has all that was appended before.
     pub fn answer(&self, query: LogQuery, window: Window, inquirer: Inquirer) {
         let _ = self.orders.send(Order::Answer(query, window, self.dropped_bytes, inquirer));
@@ -80,13 +95,16 @@ struct Shelf {
     jobs: Vec<JobLog>,
     /// The jobs that have made way, oldest first, with all the bytes that each has lost.
     dropped: VecDeque<(JobId, u64)>,
+    keeps_until_saved: bool,
 }
 
 struct JobLog {
     job: JobId,
-    /// The older, then the newer.
+    /// Oldest first.
     files: VecDeque<LogFile>,
+    /// What has gone without having been saved.
     lost_bytes: u64,
+    saved_until: Option<Moment>,
 }
 
 /// One record after another, up to `len`. A failed write may have left something beyond that.
@@ -94,11 +112,12 @@ struct LogFile {
     file: File,
     len: u64,
     text_bytes: u64,
+    newest: Moment,
 }
 
 impl Shelf {
     fn new(folder: Trusted) -> Self {
-        Self { folder, jobs: Vec::new(), dropped: VecDeque::new() }
+        Self { folder, jobs: Vec::new(), dropped: VecDeque::new(), keeps_until_saved: false }
     }
 
     fn serve(mut self, orders: Receiver<Order>, queued_bytes: &AtomicU64) {
@@ -107,6 +126,13 @@ impl Shelf {
                 Order::Append(logged, dropped_bytes) => {
                     queued_bytes.fetch_sub(weight(&logged), Ordering::Relaxed);
                     self.append(&logged, dropped_bytes);
+                }
+                Order::KeepUntilSaved(keeps) => self.keeps_until_saved = keeps,
+                Order::Saved(job, until) => {
+                    self.jobs
+                        .iter_mut()
+                        .filter(|log| log.job == job)
+                        .for_each(|log| log.saved_until = Some(until));
                 }
                 Order::Answer(query, window, dropped_bytes, inquirer) => {
                     let logs = self.search(&query, window);
@@ -122,16 +148,21 @@ impl Shelf {
             None => {
                 let earlier = self.dropped.iter().rposition(|&(job, _)| job == logged.job);
                 let lost_bytes = earlier.and_then(|it| self.dropped.remove(it)).map_or(0, |(_, bytes)| bytes);
-                JobLog { job: logged.job, files: VecDeque::new(), lost_bytes }
+                JobLog { job: logged.job, files: VecDeque::new(), lost_bytes, saved_until: None }
             }
         };
         log.lost_bytes += dropped_bytes;
-        if log.append(logged, &self.folder.by_descriptor()).is_err() {
+        if log.append(logged, &self.folder.by_descriptor(), self.keeps_until_saved).is_err() {
             log.lost_bytes += logged.printed.text.len() as u64;
         }
-        if self.jobs.len() == JOBS {
-            let JobLog { job, files, lost_bytes } = self.jobs.remove(0);
-            self.dropped.push_back((job, lost_bytes + files.iter().map(|it| it.text_bytes).sum::<u64>()));
+        while self.jobs.len() >= JOBS {
+            let must_go = !self.keeps_until_saved || self.jobs.len() >= UNSAVED_JOBS;
+            let unsaved_bytes = |log: &JobLog| log.files.iter().map(|it| log.unsaved_bytes(it)).sum::<u64>();
+            let Some(index) = self.jobs.iter().position(|log| must_go || unsaved_bytes(log) == 0) else {
+                break;
+            };
+            let quiet = self.jobs.remove(index);
+            self.dropped.push_back((quiet.job, quiet.lost_bytes + unsaved_bytes(&quiet)));
             self.dropped.drain(..self.dropped.len().saturating_sub(DROPPED_JOBS));
         }
         self.jobs.push(log);
@@ -142,8 +173,8 @@ impl Shelf {
         let mut lost_bytes = self.dropped.iter().filter(|it| is_wanted(it.0)).map(|it| it.1).sum();
         let mut found = Newest { items: Vec::new(), cut_at: None };
         for log in self.jobs.iter().filter(|log| is_wanted(log.job)) {
-            let records =
-                log.files.iter().flat_map(LogFile::records).filter(|record| record.at >= window.since);
+            let files = log.files.iter().filter(|file| file.newest >= window.since);
+            let records = files.flat_map(LogFile::records).filter(|record| record.at >= window.since);
             let records: Vec<_> =
                 records.filter(|record| is_of(&record.printed, query.task.as_deref())).collect();
             // From the end, since a line takes far more room than its text.
@@ -160,16 +191,33 @@ impl Shelf {
 }
 
 impl JobLog {
-    fn append(&mut self, logged: &Logged, folder: &Path) -> io::Result<()> {
+    /// All of the file's, unless it has been saved to its end.
+    fn unsaved_bytes(&self, file: &LogFile) -> u64 {
+        if self.saved_until >= Some(file.newest) { 0 } else { file.text_bytes }
+    }
+
+    fn append(&mut self, logged: &Logged, folder: &Path, keeps_until_saved: bool) -> io::Result<()> {
         let record = encode_record(logged);
         if self.files.back().is_none_or(|newer| newer.len + record.len() as u64 > FILE_BYTES) {
-            let older = self.files.drain(..self.files.len().saturating_sub(1));
-            self.lost_bytes += older.map(|file| file.text_bytes).sum::<u64>();
+            while self.files.len() > 1 {
+                let unsaved_bytes = self.unsaved_bytes(&self.files[0]);
+                if keeps_until_saved && unsaved_bytes > 0 && self.files.len() < UNSAVED_FILES {
+                    break;
+                }
+                self.lost_bytes += unsaved_bytes;
+                self.files.pop_front();
+            }
             reserve_standard_streams();
-            self.files.push_back(LogFile { file: tempfile::tempfile_in(folder)?, len: 0, text_bytes: 0 });
+            self.files.push_back(LogFile {
+                file: tempfile::tempfile_in(folder)?,
+                len: 0,
+                text_bytes: 0,
+                newest: logged.at,
+            });
         }
         let newer = self.files.back_mut().expect("it has just been made sure of");
         newer.file.write_all_at(&record, newer.len)?;
+        newer.newest = logged.at;
         newer.len += record.len() as u64;
         newer.text_bytes += logged.printed.text.len() as u64;
         Ok(())

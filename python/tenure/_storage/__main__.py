@@ -4,6 +4,7 @@ Each request is a line of JSON, `[OPERATION, ARGUMENT, ...]`.
 So is each answer: `{"Ok": VALUE}` or `{"Err": WHY}`.
 """
 
+import errno
 import json
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,8 @@ def _perform(storage: Storage, request: list[str]) -> object:
     match request:
         case ["address"]:
             return storage.address
+        case ["identity"]:
+            return storage.identity()
         case ["names", folder]:
             return [name for name in storage.names(folder) if name.isascii()]
         case ["read", *paths]:
@@ -34,6 +37,10 @@ def _read_text(storage: Storage, path: str) -> str | None:
         return storage.read(path).decode("utf-8-sig", "replace")
     except FileNotFoundError:
         return None
+    except OSError as error:
+        if error.errno not in (errno.EIO, errno.EISDIR):
+            raise
+        return str(error)  # The head finds it damaged, and reads the other files.
 
 
 def main() -> None:

@@ -298,10 +298,12 @@ impl Head {
                 }
                 self.asking.entry(connection).or_insert(now);
             }
-            (ToHead::Leave, Some(sender)) => {
+            (word @ (ToHead::Leave | ToHead::Quit), Some(sender)) => {
                 self.feeds.close(connection);
                 self.listeners.remove(&connection);
-                self.drains.remove(&sender.node);
+                if word == ToHead::Leave {
+                    self.drains.remove(&sender.node);
+                }
                 self.condemn(sender, Verdict::Gone);
                 self.losses.excuse(sender.node);
             }

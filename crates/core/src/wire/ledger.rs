@@ -22,8 +22,8 @@ pub enum ToLedger {
     Recent,
     /// The newest jobs that have ended, from the history too. `job` is a name, or the start of an id.
     Past { job: Option<String>, count: u32 },
-    /// The last saved lines of the newest job that `job` names.
-    SavedLog { job: String, task: Option<String>, lines: u32 },
+    /// The last saved lines of a job.
+    SavedLog { job: JobId, task: Option<String>, lines: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,19 +32,26 @@ pub enum FromLedger {
     Killed { job: JobId, by: String },
     /// Answers anything but `Reports`. It is JSON, because the history is.
     Answer(String),
+    /// Whether the head keeps a history. If so, a node is to keep its lines until they are there.
+    SavesLogs(bool),
+    /// The history has all that the job had printed on this node by that date.
+    LogSaved { job: JobId, until: Moment },
 }
 
 /// All that one node has counted for a job so far. A report replaces the last one, so it is safe to repeat or lose one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobReport {
     pub job: JobId,
-    /// Only the driver's node gives this and the outcome.
+    /// Only the driver's node gives this.
     pub description: Option<JobDescription>,
+    /// Other nodes give it only to tell a new head of a kill.
     pub outcome: Option<JobOutcome>,
     /// By the tasks' name.
     pub functions: Vec<(String, FunctionCounts)>,
     /// When a task of the job last printed on this node.
     pub printed_at: Option<Moment>,
+    /// Those lines are to be saved now, since the node is about to leave, or its log is filling up.
+    pub is_log_urgent: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

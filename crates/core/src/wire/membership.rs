@@ -288,6 +288,8 @@ pub enum ToHead {
     /// The member has answered the sender's `Probe`.
     Reached(Incarnation, ProbeStamp),
     Leave,
+    /// As `Leave`, from a member that has not drained.
+    Quit,
     /// Needs no `Hello`. Answered by `Status`.
     Status,
     /// The same, but these nodes are told to drain first.

@@ -22,6 +22,8 @@ pub(super) struct Archive {
     index: Option<BTreeSet<Key>>,
     /// The last record that pruning has looked at, since they were listed.
     pruned_to: Key,
+    /// What the address last led to.
+    identity: Option<String>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,12 +42,26 @@ pub(super) struct Found {
 
 impl Archive {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, index: None, pruned_to: Key::default() }
+        Self { storage, index: None, pruned_to: Key::default(), identity: None }
     }
 
     /// The next call lists the records again, and so finds those that another head has saved.
     pub fn forget_index(&mut self) {
         (self.index, self.pruned_to) = (None, Key::default());
+    }
+
+    /// Whether the address leads to other files than it did. It fails if the folder has gone, since writing would make
+    /// another, which the real one hides once it is mounted again.
+    pub fn has_moved(&mut self) -> io::Result<bool> {
+        match self.storage.identity()? {
+            identity if identity == self.identity => Ok(false),
+            None => Err(io::Error::other("its folder has gone; mount it, or make it again")),
+            identity => {
+                self.identity = identity;
+                self.forget_index();
+                Ok(true)
+            }
+        }
     }
 
     pub fn save(&mut self, job: JobId, record: &Record) -> io::Result<()> {
@@ -57,11 +73,10 @@ impl Archive {
 
     /// What has been saved of the same job.
     pub fn saved(&mut self, job: JobId, record: &Record) -> io::Result<Option<Record>> {
-        let key = self.index()?.get(&Key::of(job, record)).copied();
-        Ok(self.read(key.as_slice())?.records.pop())
+        Ok(self.read(&[Key::of(job, record)])?.records.pop())
     }
 
-    /// The newest records of jobs that have this name or an id that starts so, apart from those of `running`.
+    /// The newest records of jobs that have this name, or else an id that starts so, apart from those of `running`.
     pub fn search(
         &mut self,
         job: Option<&str>,
@@ -69,7 +84,8 @@ impl Archive {
         running: &BTreeSet<JobId>,
     ) -> io::Result<Found> {
         let hash = job.map(|name| xxh3_64(name.as_bytes()));
-        let id_start = job.filter(|text| text.bytes().all(|it| it.is_ascii_hexdigit()));
+        let is_a_name = self.index()?.iter().any(|key| Some(key.name_hash) == hash);
+        let id_start = job.filter(|text| !is_a_name && text.bytes().all(|it| it.is_ascii_hexdigit()));
         let is_wanted = |key: &Key| {
             hash.is_none_or(|hash| hash == key.name_hash)
                 || id_start.is_some_and(|start| key.job.to_string().starts_with(start))
@@ -92,13 +108,11 @@ impl Archive {
         self.storage.remove(path)
     }
 
-    /// The last lines of the newest job that `job` names, if there is one.
-    pub fn log(&mut self, job: &str, task: Option<&str>, count: usize) -> io::Result<Option<Log>> {
-        let Some(record) = self.search(Some(job), 1, &BTreeSet::new())?.records.pop() else {
-            return Ok(None);
-        };
-        let folder = format!("logs/{}", record.id);
+    /// The job's last lines. A damaged line is left out, and its file is named.
+    pub fn log(&mut self, job: JobId, task: Option<&str>, count: usize) -> io::Result<Log> {
+        let (folder, mut damaged) = (format!("logs/{job}"), BTreeSet::new());
         let (mut files, mut lines, mut bytes) = (self.storage.names(&folder)?, Vec::new(), 0);
+        files.retain(|name| name.strip_suffix(".jsonl").is_some_and(|saved| saved.parse::<u64>().is_ok()));
         // A new head saves again all that each node still has. So an older file counts only for earlier lines.
         let mut oldest = BTreeMap::new();
         while lines.len() < count
@@ -109,8 +123,10 @@ impl Archive {
             let text = self.storage.read(std::slice::from_ref(&path))?.pop().flatten().unwrap_or_default();
             let seen_from = oldest.clone();
             for json in text.lines().rev() {
-                let line: Line = serde_json::from_str(json)
-                    .map_err(|error| io::Error::other(format!("{path} is damaged: {error}")))?;
+                let Ok(line) = serde_json::from_str::<Line>(json) else {
+                    damaged.insert(path.clone());
+                    continue;
+                };
                 let is_new = seen_from.get(&line.node).is_none_or(|&from| line.at < from);
                 oldest.insert(
                     line.node.clone(),
@@ -123,7 +139,10 @@ impl Archive {
             }
         }
         lines.reverse();
-        Ok(Some(Log::saved(lines, bytes >= Window::MAX_BYTES)))
+        lines.sort_by(|a, b| a.at.total_cmp(&b.at));
+        let damaged = damaged.into_iter().reduce(|all, path| format!("{all}, {path}"));
+        let trouble = damaged.map(|paths| format!("Damaged lines are left out of {paths}."));
+        Ok(Log::saved(lines, bytes >= Window::MAX_BYTES, trouble))
     }
 
     /// Removes a few of the jobs that ended before `cutoff`. A file that it cannot read is left alone.

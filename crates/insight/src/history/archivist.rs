@@ -8,16 +8,17 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tenure_core::{JobId, Moment, NodeId};
+use tenure_core::{FromLedger, JobId, Moment, NodeId, TermId};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::archive::{Archive, Found};
 use super::entry::Entry;
-use super::ledger::Entries;
+use super::ledger::{Entries, Members};
 use super::storage::Storage;
-use crate::{Cluster, Log, words};
+use crate::logs::{Line, NewLines};
+use crate::{Cluster, Log, Survey, words};
 
 const ROUND_EVERY: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -56,11 +57,26 @@ pub(super) struct Archivist {
 }
 
 impl Archivist {
-    pub fn start(History { storage, days }: History, entries: Entries, cluster: Cluster) -> io::Result<Self> {
+    pub fn start(
+        History { storage, days }: History,
+        entries: Entries,
+        members: Members,
+        cluster: Cluster,
+    ) -> io::Result<Self> {
         let (address, (requests, taken)) =
             (storage.address().to_owned(), mpsc::sync_channel(WAITING_REQUESTS));
         let (archive, listed) = (Archive::new(storage), Instant::now());
-        let keeper = Keeper { archive, days, entries, cluster, logs: BTreeMap::new(), listed, failure: None };
+        let keeper = Keeper {
+            archive,
+            days,
+            entries,
+            members,
+            cluster,
+            logs: BTreeMap::new(),
+            listed,
+            term: None,
+            failure: None,
+        };
         thread::Builder::new().name("tenure-history".into()).spawn(move || keeper.run(&taken))?;
         Ok(Self { address, requests })
     }
@@ -73,10 +89,10 @@ impl Archivist {
         })
     }
 
-    pub async fn log(&self, job: String, task: Option<String>, lines: usize) -> Result<Option<Log>, String> {
+    pub async fn log(&self, job: JobId, task: Option<String>, lines: usize) -> Result<Log, String> {
         self.ask(move |keeper| {
-            keeper.save_due_jobs()?;
-            keeper.archive.log(&job, task.as_deref(), lines)
+            keeper.follow_changes()?;
+            keeper.archive.log(job, task.as_deref(), lines)
         })
         .await
     }
@@ -115,6 +131,9 @@ struct Keeper {
     archive: Archive,
     days: f64,
     entries: Entries,
+    members: Members,
+    /// The term that its index and `logs` are of.
+    term: Option<TermId>,
     cluster: Cluster,
     logs: BTreeMap<JobId, SavedLog>,
     listed: Instant,
@@ -126,6 +145,8 @@ struct Keeper {
 struct SavedLog {
     /// For each node, by its own clock, the date of the first line that has yet to be saved.
     next: BTreeMap<NodeId, Moment>,
+    /// How much each node had failed to keep, as of the last save.
+    lost_bytes: BTreeMap<NodeId, u64>,
     /// Paths and sizes, oldest first.
     files: VecDeque<(String, usize)>,
 }
@@ -157,15 +178,28 @@ impl Keeper {
             self.listed = Instant::now();
             self.archive.forget_index();
         }
-        // A standby has no jobs. It must not list the history yet, or it would miss the last leader's newest records.
         if self.entries.lock().is_empty() {
             return Ok(());
         }
         self.save_due_jobs()?;
-        self.archive.prune(words::now() - self.days * SECONDS_IN_A_DAY)
+        self.term.map_or(Ok(()), |_| self.archive.prune(words::now() - self.days * SECONDS_IN_A_DAY))
+    }
+
+    /// Forgets what it knew of the history, if another head has led meanwhile or the folder is another.
+    fn follow_changes(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.term, self.members.term()) != self.term {
+            self.archive.forget_index();
+            self.logs.values_mut().for_each(|log| log.next.clear());
+        }
+        if self.archive.has_moved()? {
+            self.entries.lock().values_mut().for_each(|entry| entry.saved = None);
+            self.logs.values_mut().for_each(|log| log.next.clear());
+        }
+        Ok(())
     }
 
     fn search(&mut self, job: Option<&str>, count: usize) -> io::Result<Found> {
+        self.follow_changes()?;
         let running = self.jobs_where(|entry| entry.is_described() && !entry.state().has_ended());
         let mut found = self.archive.search(job, count, &running)?;
         let unsaved = |why| {
@@ -181,22 +215,23 @@ impl Keeper {
 
     /// The records go first, because a log may have to wait for a node that does not answer.
     fn save_due_jobs(&mut self) -> io::Result<()> {
+        self.follow_changes()?;
         for job in self.jobs_where(|entry| entry.is_due_to_be_saved()) {
             self.save_record(job)?;
         }
         let entries = self.entries.lock();
         self.logs.retain(|job, _| entries.contains_key(job));
         drop(entries);
-        self.save_logs()
+        // A standby that asked itself for the roster would take that call for a sign that the leader is lost.
+        self.members.term().map_or(Ok(()), |_| self.save_logs())
     }
 
     fn save_record(&mut self, job: JobId) -> io::Result<()> {
         let entries = self.entries.clone();
-        let first =
-            entries.lock().get(&job).filter(|entry| entry.saved.is_none()).and_then(|it| it.record(job));
-        // An earlier head may have counted the work of nodes that have died since.
-        if let Some(earlier) = first.map(|record| self.archive.saved(job, &record)).transpose()?.flatten() {
-            entries.lock().entry(job).and_modify(|entry| entry.raise_floor(earlier.functions));
+        let own = entries.lock().get(&job).and_then(|entry| entry.record(job));
+        // It is read each time, since this head may have been paused, and not know yet that another has taken over.
+        if let Some(saved) = own.map(|record| self.archive.saved(job, &record)).transpose()?.flatten() {
+            entries.lock().entry(job).and_modify(|entry| entry.adopt(saved));
         }
         let made = Instant::now();
         let Some(record) = entries.lock().get(&job).and_then(|entry| entry.record(job)) else {
@@ -211,27 +246,47 @@ impl Keeper {
         let jobs = self.jobs_where(|entry| entry.is_log_due());
         // One survey serves them all, so a node that does not answer is waited for once.
         let Some(Ok(mut survey)) = (!jobs.is_empty()).then(|| self.cluster.survey()) else { return Ok(()) };
-        for job in jobs {
-            let began = Instant::now();
-            let Some(printers) = self.entries.lock().get(&job).map(|entry| entry.printers.clone()) else {
+        jobs.into_iter().try_for_each(|job| self.save_log(job, &mut survey))
+    }
+
+    fn save_log(&mut self, job: JobId, survey: &mut Survey) -> io::Result<()> {
+        let began = Instant::now();
+        let take = |entry: &mut Entry| {
+            entry.is_log_urgent = false;
+            entry.printers.clone()
+        };
+        let Some(printers) = self.entries.lock().get_mut(&job).map(take) else { return Ok(()) };
+        let log = self.logs.entry(job).or_default();
+        let nodes = Vec::from_iter(printers.keys().copied());
+        let mut groups = vec![&nodes[..]];
+        while let Some(group) = groups.pop() {
+            let since =
+                group.iter().map(|&node| (node, log.next.get(&node).copied().unwrap_or_default())).collect();
+            let NewLines { mut lines, next, lost_bytes, is_partial } = survey.new_lines(job, &since);
+            if is_partial && group.len() > 1 {
+                groups.extend(group.chunks(group.len().div_ceil(4)));
                 continue;
-            };
-            let log = self.logs.entry(job).or_default();
-            let mut next = printers
-                .keys()
-                .map(|&node| (node, log.next.get(&node).copied().unwrap_or_default()))
-                .collect();
-            let lines = survey.new_lines(job, &mut next);
+            }
+            for (&node, &lost) in &lost_bytes {
+                if is_partial || lost > log.lost_bytes.get(&node).copied().unwrap_or_default() {
+                    let at = next.get(&node).map_or(printers[&node], |next| Moment(next.0 - 1));
+                    lines.push(Line::of_gap(job, node, at));
+                }
+            }
             if !lines.is_empty() {
                 log.files.push_back(self.archive.append_log(job, &lines)?);
             }
-            log.next.extend(next);
-            let is_done = |node, at| printers.get(&node) == Some(&at) && !survey.was_silent(node);
-            self.entries.lock().entry(job).and_modify(|entry| entry.on_log_saved(began, is_done));
-            while log.files.len() > 1 && log.files.iter().map(|(_, size)| size).sum::<usize>() > LOG_BYTES {
-                self.archive.remove(&log.files[0].0)?;
-                log.files.pop_front();
+            for &node in lost_bytes.keys() {
+                self.members.tell(node, FromLedger::LogSaved { job, until: printers[&node] });
             }
+            log.next.extend(next);
+            log.lost_bytes.extend(lost_bytes);
+        }
+        let is_done = |node, at| printers.get(&node) == Some(&at) && !survey.was_silent(node);
+        self.entries.lock().entry(job).and_modify(|entry| entry.on_log_saved(began, is_done));
+        while log.files.len() > 1 && log.files.iter().map(|(_, size)| size).sum::<usize>() > LOG_BYTES {
+            self.archive.remove(&log.files[0].0)?;
+            log.files.pop_front();
         }
         Ok(())
     }

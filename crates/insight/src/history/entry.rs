@@ -33,6 +33,8 @@ pub(super) struct Entry {
     floor: BTreeMap<String, Totals>,
     /// The nodes on which its tasks have printed since the last save.
     pub printers: BTreeMap<NodeId, Moment>,
+    /// A node is about to leave, or its log is filling up.
+    pub is_log_urgent: bool,
     log_saved: Instant,
     created: Instant,
     pub changed: Instant,
@@ -54,6 +56,7 @@ impl Entry {
             by_node,
             floor,
             printers,
+            is_log_urgent: false,
             log_saved,
             created,
             changed,
@@ -65,6 +68,7 @@ impl Entry {
         self.changed = Instant::now();
         self.description = report.description.or(self.description.take());
         self.printers.extend(report.printed_at.map(|at| (node, at)));
+        self.is_log_urgent |= report.is_log_urgent;
         report.outcome.into_iter().for_each(|outcome| self.end(outcome));
         let mut row = Vec::new();
         for (name, counts) in report.functions {
@@ -115,9 +119,13 @@ impl Entry {
 
     pub fn is_log_due(&self) -> bool {
         let is_final = || self.state().has_ended() && self.changed >= self.log_saved;
-        !self.printers.is_empty()
-            && self.saved.is_some()
-            && (is_final() || self.has_interval_passed(self.log_saved))
+        let is_time = || self.saved.is_some() && (is_final() || self.has_interval_passed(self.log_saved));
+        !self.printers.is_empty() && (self.is_log_urgent || is_time())
+    }
+
+    /// Whether no other head can know better.
+    pub fn has_surely_ended(&self) -> bool {
+        self.state().is_final() || matches!(self.verdict, Some((Verdict::Gone, _)))
     }
 
     /// `began` is when `printers` was read for this save.
@@ -138,8 +146,16 @@ impl Entry {
         self.description.is_some()
     }
 
-    pub fn raise_floor(&mut self, functions: BTreeMap<String, Totals>) {
+    /// Takes up what a head has saved of the job. That may have counted nodes that have died since, or seen its end.
+    pub fn adopt(&mut self, Record { state, reason, until, functions, .. }: Record) {
         raise(&mut self.floor, functions);
+        let outcome = match state {
+            State::Succeeded => JobOutcome::Succeeded,
+            State::Failed => JobOutcome::Failed(reason.unwrap_or_default()),
+            State::Killed => JobOutcome::Killed(reason.unwrap_or_default()),
+            State::Running | State::Silent | State::Lost => return,
+        };
+        (self.outcome, self.ended) = (Some((outcome, Instant::now())), Some(until));
     }
 
     /// Keeps only the sums, for a job of which no more reports are expected.

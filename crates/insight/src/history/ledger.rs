@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tenure_core::{FromHead, FromLedger, JobId, JobReport, Member, NodeId, ToLedger};
+use tenure_core::{FromHead, FromLedger, JobId, JobOutcome, JobReport, Member, NodeId, TermId, ToLedger};
 use tokio::sync::mpsc::WeakSender;
 
 use super::archivist::{Archivist, History};
@@ -31,8 +31,7 @@ type Connection = WeakSender<FromHead>;
 #[derive(Default)]
 pub struct Ledger {
     entries: Entries,
-    /// The members that have reported on any job, and so may have its processes.
-    members: Mutex<BTreeMap<NodeId, Connection>>,
+    members: Members,
     tidied: Mutex<Option<Instant>>,
     archivist: Option<Archivist>,
 }
@@ -56,13 +55,54 @@ impl Entries {
     }
 }
 
+/// The connections of the members that have reported in this term. There are none while the head stands by.
+#[derive(Clone, Default)]
+pub(super) struct Members(Arc<Mutex<Option<Term>>>);
+
+struct Term {
+    id: TermId,
+    connections: BTreeMap<NodeId, Connection>,
+}
+
+impl Members {
+    pub fn term(&self) -> Option<TermId> {
+        lock(&self.0).as_ref().map(|term| term.id)
+    }
+
+    pub fn tell(&self, node: NodeId, message: FromLedger) {
+        self.with(|all| all.get(&node).into_iter().for_each(|it| send(it, message.clone())));
+    }
+
+    fn tell_all(&self, message: &FromLedger) {
+        self.with(|all| all.values().for_each(|it| send(it, message.clone())));
+    }
+
+    fn with(&self, action: impl FnOnce(&mut BTreeMap<NodeId, Connection>)) {
+        if let Some(term) = &mut *lock(&self.0) {
+            action(&mut term.connections);
+        }
+    }
+}
+
 impl Ledger {
     /// `cluster` is this head's own, and is asked for the jobs' logs.
     pub fn new(history: Option<History>, cluster: Cluster) -> io::Result<Self> {
         let ledger = Self::default();
-        let archivist =
-            history.map(|it| Archivist::start(it, ledger.entries.clone(), cluster)).transpose()?;
+        let archivist = history
+            .map(|it| Archivist::start(it, ledger.entries.clone(), ledger.members.clone(), cluster))
+            .transpose()?;
         Ok(Self { archivist, ..ledger })
+    }
+
+    pub fn begin_term(&self, id: TermId) {
+        self.end_term();
+        *lock(&self.members.0) = Some(Term { id, connections: BTreeMap::new() });
+    }
+
+    /// Running jobs are the next leader's to record. Only those that this head has seen end are still saved.
+    pub fn end_term(&self) {
+        *lock(&self.members.0) = None;
+        self.entries.lock().retain(|_, entry| entry.has_surely_ended());
     }
 
     /// Call it within a Tokio runtime. It returns at once, and an answer that needs the storage is sent later.
@@ -99,20 +139,30 @@ impl Ledger {
 
     /// Saves what is unsaved, and waits for that for a few seconds at most.
     pub fn flush(&self) {
+        self.entries.lock().values_mut().for_each(|entry| entry.is_log_urgent = true);
         self.archivist.iter().for_each(Archivist::flush);
     }
 
     fn on_reports(&self, node: NodeId, reports: Vec<JobReport>, caller: &Connection) {
-        lock(&self.members).insert(node, caller.clone());
+        self.members.with(|all| _ = all.insert(node, caller.clone()));
+        if reports.is_empty() || reports.iter().any(|it| it.printed_at.is_some()) {
+            send(caller, FromLedger::SavesLogs(self.archivist.is_some()));
+        }
         for report in reports {
-            let job = report.job;
-            self.entries.update(job, |entry| {
-                entry.on_report(node, report);
-                // This member may have been paused or cut off when the others were told.
-                if let Some(by) = entry.killer() {
-                    send(caller, FromLedger::Killed { job, by: by.to_owned() });
+            let (job, knows_of_kill) = (report.job, matches!(report.outcome, Some(JobOutcome::Killed(_))));
+            let (was_killed, killer) = self.entries.update(job, |entry| {
+                let was_killed = entry.killer().is_some();
+                if !(was_killed && knows_of_kill && node != job.driver()) {
+                    entry.on_report(node, report);
                 }
+                (was_killed, entry.killer().map(String::from))
             });
+            match killer {
+                // An earlier head has killed it, perhaps while its driver was paused or cut off.
+                Some(by) if !was_killed => self.members.tell_all(&FromLedger::Killed { job, by }),
+                Some(by) if !knows_of_kill => send(caller, FromLedger::Killed { job, by }),
+                _ => {}
+            }
         }
         let mut tidied = lock(&self.tidied);
         if tidied.is_none_or(|at| at.elapsed() >= TIDY_EVERY) {
@@ -124,8 +174,8 @@ impl Ledger {
     /// Returns false if the job had already ended in another way.
     fn kill(&self, job: JobId, by: String) -> bool {
         let is_killed = self.entries.update(job, |entry| entry.kill(by.clone()));
-        for member in lock(&self.members).values().filter(|_| is_killed) {
-            send(member, FromLedger::Killed { job, by: by.clone() });
+        if is_killed {
+            self.members.tell_all(&FromLedger::Killed { job, by });
         }
         is_killed
     }
@@ -140,20 +190,15 @@ impl Ledger {
         Past::new(history, recent, stored, job.as_deref(), count)
     }
 
-    async fn saved_log(
-        &self,
-        job: String,
-        task: Option<String>,
-        lines: usize,
-    ) -> Result<Option<Log>, String> {
+    async fn saved_log(&self, job: JobId, task: Option<String>, lines: usize) -> Result<Option<Log>, String> {
         match &self.archivist {
-            Some(archivist) => archivist.log(job, task, lines).await,
+            Some(archivist) => archivist.log(job, task, lines).await.map(Some),
             None => Ok(None),
         }
     }
 
     fn tidy(&self) {
-        lock(&self.members).retain(|_, connection| connection.strong_count() > 0);
+        self.members.with(|all| all.retain(|_, connection| connection.strong_count() > 0));
         let mut entries = self.entries.lock();
         let is_quiet = |entry: &Entry| entry.changed.elapsed() >= REPORTS_EXPECTED_FOR;
         entries.retain(|_, entry| entry.is_described() || entry.killer().is_some() || !is_quiet(entry));

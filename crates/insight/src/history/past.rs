@@ -17,9 +17,9 @@ pub struct Past {
     /// The address that the head was given with `--history`.
     pub history: Option<String>,
     /// The last to start is first.
-    jobs: Vec<Record>,
+    pub(crate) jobs: Vec<Record>,
     /// Why some jobs may be missing.
-    troubles: Vec<String>,
+    pub(crate) troubles: Vec<String>,
 }
 
 impl Past {
@@ -35,6 +35,9 @@ impl Past {
         let is_wanted =
             |record: &Record| record.state.has_ended() && job.is_none_or(|job| record.is_called(job));
         let mut jobs: Vec<_> = latest.into_values().filter(is_wanted).collect();
+        if jobs.iter().any(|it| Some(&*it.name) == job) {
+            jobs.retain(|it| Some(&*it.name) == job);
+        }
         jobs.sort_by(|a, b| b.started.total_cmp(&a.started));
         jobs.truncate(count);
         Self { history, jobs, troubles: saved.troubles }

@@ -94,6 +94,11 @@ impl State {
         !matches!(self, Self::Running | Self::Silent)
     }
 
+    /// Whether its driver or a person has said how it ended. Any other state is only what a head has inferred.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Succeeded | Self::Failed | Self::Killed)
+    }
+
     pub fn word(self) -> String {
         format!("{self:?}").to_lowercase()
     }

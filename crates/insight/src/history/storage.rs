@@ -35,6 +35,11 @@ impl Storage {
         &self.address
     }
 
+    /// It changes when the address leads to other files, as after a mount. `None` if it leads nowhere.
+    pub fn identity(&mut self) -> io::Result<Option<String>> {
+        self.call(&["identity"])
+    }
+
     pub fn write(&mut self, path: &str, text: &str) -> io::Result<()> {
         self.call(&["write", path, text])
     }
