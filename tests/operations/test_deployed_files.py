@@ -61,10 +61,5 @@ def test_control_a_head_outside_its_systemd_unit_can_write_a_history_folder(sand
 
 
 OPEN_CASES = {
-    "test_a_head_under_its_systemd_unit_can_write_a_history_folder": "outside-13",
     "test_a_token_file_with_a_byte_order_mark_works_or_is_named": "outside-17",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_head_under_its_systemd_unit_can_write_a_history_folder": "the head is listening",
 }

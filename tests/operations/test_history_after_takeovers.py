@@ -81,10 +81,3 @@ def test_heads_do_not_write_to_etcd_while_nobody_joins_or_dies(office, how):
     before = int(office.ask_etcd()["header"]["revision"])
     time.sleep(10)
     assert int(office.ask_etcd()["header"]["revision"]) - before <= 2
-
-
-OPEN_CASES = {
-    "test_a_head_that_leads_again_does_not_show_an_ended_job_as_running[paused]": "operator-11",
-    "test_a_jobs_record_stays_as_it_ended_after_a_takeover[paused]": "operator-4",
-    "test_heads_do_not_write_to_etcd_while_nobody_joins_or_dies[paused]": "operator-30",
-}

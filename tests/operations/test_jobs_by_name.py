@@ -111,14 +111,3 @@ def test_the_logs_of_a_name_are_those_of_its_latest_run(office, folder):
     head.process.wait(30)
     office.head(flags[0], f"--dir={office.root}/{'monday' if folder == 'old' else 'tuesday'}")
     assert [it["text"] for it in ask("logs", "--job=job.py")["lines"]] == ["tuesday"]
-
-
-OPEN_CASES = {
-    "test_a_name_that_two_submitted_jobs_have_kills_neither[not_yet_joined]": "operator-8",
-    "test_a_name_that_two_submitted_jobs_have_kills_neither[own_names]": "operator-8",
-    "test_a_submitted_job_can_be_killed_by_the_id_that_submit_printed[lost_its_machine]": "operator-26",
-    "test_killing_one_of_a_scripts_jobs_leaves_its_other_job[submitted]": "operator-27",
-    "test_the_logs_of_a_name_are_those_of_its_latest_run[old]": "operator-12",
-    "test_waiting_for_a_name_never_gives_an_earlier_jobs_success[dies]": "operator-7",
-    "test_waiting_for_a_name_never_gives_an_earlier_jobs_success[is_paused]": "operator-7",
-}

@@ -63,12 +63,3 @@ def kill_a_job_whose_driver_is_cut_off(head_restarts: bool):
 @pytest.mark.parametrize("head_restarts", [True, pytest.param(False, id="control")])
 def test_a_killed_job_stays_killed_though_its_driver_was_cut_off(sandboxed, head_restarts):
     sandboxed(kill_a_job_whose_driver_is_cut_off, head_restarts)
-
-
-OPEN_CASES = {
-    "test_a_killed_job_stays_killed_though_its_driver_was_cut_off[True]": "leads-17",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_killed_job_stays_killed_though_its_driver_was_cut_off[True]": "the killed job has made booking",
-}

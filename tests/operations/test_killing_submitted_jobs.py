@@ -118,8 +118,5 @@ def test_killing_a_job_ends_a_daemon_that_it_started_before_its_node_was_restart
 
 
 OPEN_CASES = {
-    "test_a_job_that_is_killed_while_its_folder_is_fetched_does_not_run[slow]": "operator-9",
-    "test_a_job_whose_scratch_file_does_not_fit_its_run_ends_when_it_is_killed[too_large]": "operator-25",
-    "test_a_killed_job_is_no_success_and_keeps_its_checkpoints[logs_it]": "operator-2",
     "test_killing_a_job_ends_a_daemon_that_it_started_before_its_node_was_restarted[restarted]": "operator-28",
 }

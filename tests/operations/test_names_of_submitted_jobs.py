@@ -72,11 +72,3 @@ def test_a_job_that_is_said_to_be_killed_does_not_go_on_to_succeed(desk, machine
     host.resume()
     outcome = command("wait", job).returncode, (desk.root / "booked").exists()
     assert killing.returncode != 0 or outcome == (137, False), killing.stderr
-
-
-OPEN_CASES = {
-    "test_a_job_that_is_said_to_be_killed_does_not_go_on_to_succeed[paused]": "system-5",
-    "test_a_name_that_a_driver_and_a_submitted_job_have_kills_neither[late]": "system-6",
-    "test_the_logs_of_a_name_are_not_those_of_a_job_whose_id_starts_so[restarted]": "system-10",
-    "test_waiting_for_a_job_does_not_give_the_success_of_one_that_it_submitted[unnamed]": "system-4",
-}

@@ -146,14 +146,3 @@ def test_a_drain_fails_if_its_node_stops_before_it_has_drained(office, sent):
     node.process.send_signal(sent)
     assert node.process.wait(30) != 0
     assert drain.exit_code() != 0, drain.output
-
-
-OPEN_CASES = {
-    "test_a_damaged_file_of_a_saved_log_hides_no_other[cut_short]": "operator-29",
-    "test_a_damaged_file_of_a_saved_log_hides_no_other[stray_file]": "operator-29",
-    "test_a_drain_fails_if_its_node_stops_before_it_has_drained[timed_out]": "operator-10",
-    "test_a_drain_loses_no_line_of_a_job_that_has_a_history[drained]": "operator-5?",
-    "test_a_running_jobs_counts_do_not_fall[drained]": "operator-14",
-    "test_a_running_jobs_saved_lines_are_shown_after_their_node_has_left[drained]": "operator-13",
-    "test_the_history_keeps_20_mib_of_output[1000]": "operator-6?",
-}

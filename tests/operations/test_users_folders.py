@@ -30,9 +30,3 @@ def test_a_driver_does_not_remove_the_folder_of_a_live_node(office, name):
         office.node(f"--dir={notes.parent}")
         office.run("tenure.init()").succeed()
     assert notes.exists()
-
-
-OPEN_CASES = {
-    "test_a_driver_does_not_remove_the_folder_of_a_live_node[node-1]": "operator-3",
-    "test_pruning_leaves_a_folder_that_never_had_a_run[launch]": "operator-1",
-}

@@ -189,9 +189,5 @@ def test_control_every_field_and_line_of_the_first_history_is_shown(desk, tmp_pa
 
 
 OPEN_CASES = {
-    "test_a_head_that_starts_before_its_shared_folder_lists_the_history[True]": "resume-24",
-    "test_a_job_that_ends_while_the_shared_folder_is_away_is_saved_once_it_is_back[True]": "resume-23",
     "test_a_launch_does_not_start_afresh_while_its_shared_folder_is_away[True]": "resume-31",
-    "test_a_submitted_job_goes_on_after_the_bucket_was_out_of_reach[times_out]": "resume-15",
-    "test_saving_goes_on_after_the_bucket_was_out_of_reach[times_out]": "resume-15",
 }

@@ -145,16 +145,6 @@ def test_a_job_that_leaves_a_scratch_file_larger_than_memory_runs_once_and_ends(
 
 
 OPEN_CASES = {
-    "test_a_job_ends_though_a_bucket_cannot_take_the_name_of_a_file_that_it_left[z\\xfcrich.csv]": "resume-30",
-    "test_a_job_ends_whose_script_has_its_own_key_to_its_bucket[False]": "resume-29",
     "test_a_job_that_differs_from_its_run_is_not_launched_again[tenure.put(time.time())]": "resume-34",
-    "test_a_job_that_leaves_a_scratch_file_larger_than_memory_runs_once_and_ends[huge]": "resume-30",
-    "test_a_killed_job_whose_script_skips_failed_trades_is_no_success[True]": "resume-17",
-    "test_a_script_in_the_folder_of_its_run_is_sent_or_refused[]": "resume-32",
-    "test_a_submission_that_never_gets_the_run_leaves_its_checkpoints[--day=2]": "resume-16",
-    "test_a_submission_that_never_gets_the_run_leaves_its_checkpoints[--dry-run]": "resume-16",
-    "test_a_submission_that_never_gets_the_run_leaves_its_checkpoints[--help]": "resume-16",
     "test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes[os.path.abspath('data')]": "resume-28",
-    "test_status_0_closes_the_run_so_that_the_next_night_starts_afresh[in_a_subprocess]": "resume-13",
-    "test_status_0_closes_the_run_so_that_the_next_night_starts_afresh[os_exit]": "resume-13",
 }

@@ -110,16 +110,3 @@ def test_pruning_frees_a_full_disk(night, tmp_path, mib):
     assert (
         "pruned" in Program([*small_disk, "sh", "-c", steps, program("tenure")], tmp_path / "prune").succeed()
     )
-
-
-OPEN_CASES = {
-    "test_a_driver_in_one_long_native_call_keeps_its_run[a_second_driver-PyDLL]": "resume-18",
-    "test_a_driver_in_one_long_native_call_keeps_its_run[pruning-PyDLL]": "resume-18",
-    "test_pruning_frees_a_full_disk[full]": "resume-33",
-    "test_pruning_spares_a_driver_that_starts_afresh_at_that_address[meanwhile]": "resume-20?",
-    "test_pruning_spares_a_submitted_job_that_waits_for_its_next_launch[True]": "resume-19",
-}
-
-EXPECTED_ERRORS = {
-    "test_pruning_frees_a_full_disk[full]": "No space left on device",
-}

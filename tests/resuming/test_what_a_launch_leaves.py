@@ -110,11 +110,3 @@ def test_a_leaving_driver_saves_its_last_names_after_a_short_outage(cluster, nig
     remount("rw")
     driver.succeed()
     assert [it["checkpoints"] for it in night.listed()] == [10], driver.stderr
-
-
-OPEN_CASES = {
-    "test_a_leaving_driver_saves_its_last_names_after_a_short_outage[0]": "leads-13",
-    "test_a_submitted_job_keeps_what_its_first_launch_wrote_in_its_folder[machine]": "leads-10",
-    "test_pruning_spares_a_live_drivers_run_whose_claim_is_damaged[True-all]": "leads-15",
-    "test_pruning_spares_a_live_drivers_run_whose_claim_is_damaged[True-old]": "leads-15",
-}

@@ -47,10 +47,3 @@ def test_a_private_file_that_a_submitted_script_links_to_is_not_copied(desk, way
     saved = [it for it in (desk.root / "history").rglob("*") if it.is_file() and not it.is_symlink()]
     assert saved and [it.name for it in saved if b"desk-7" in it.read_bytes()] == []
     assert not as_another_user(desk.root / "history", "grep -rls desk-7 .")
-
-
-OPEN_CASES = {
-    "test_a_local_cluster_does_not_remove_a_nodes_folder_in_the_users_cache[node-1]": "system-7",
-    "test_a_private_file_that_a_submitted_script_links_to_is_not_copied[linked]": "system-9",
-    "test_pruning_a_run_leaves_a_folder_that_is_named_by_a_date_and_a_jobs_id[20270109-a0a7013c9e81516e]": "system-8",
-}

@@ -145,13 +145,6 @@ def test_another_user_cannot_keep_a_node_out_of_a_sticky_folder(office, case):
 
 
 OPEN_CASES = {
-    "test_a_submitted_script_imports_nothing_from_a_folder_that_has_replaced_its_own[planted]": "operator-18",
     "test_a_subprocess_imports_no_other_users_code_in_a_local_cluster[planted]": "operator-22",
     "test_a_subprocess_imports_no_other_users_code_on_a_full_node[planted]": "operator-22",
-    "test_another_user_cannot_keep_a_node_out_of_a_sticky_folder[planted]": "operator-24",
-    "test_another_users_uv_toml_does_not_choose_a_submitted_jobs_packages[planted]": "operator-15",
-}
-
-EXPECTED_ERRORS = {
-    "test_another_user_cannot_keep_a_node_out_of_a_sticky_folder[planted]": "tenure.lock",
 }

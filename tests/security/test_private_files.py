@@ -119,14 +119,3 @@ def test_a_token_that_others_can_read_is_refused(office, mode):
         assert head.process.returncode > 0 and ".config/tenure/token" in log
     else:
         assert "is listening" in log
-
-
-OPEN_CASES = {
-    "test_a_token_that_others_can_read_is_refused[readable]": "operator-23",
-    "test_another_user_cannot_read_a_jobs_output_code_or_values[saved_value]": "operator-16",
-    "test_another_user_cannot_read_a_jobs_output_code_or_values[submitted_private_file]": "operator-16",
-    "test_another_user_cannot_read_a_jobs_output_code_or_values[tasks_output]": "operator-16",
-    "test_another_user_cannot_read_a_jobs_output_code_or_values[written_private_file]": "operator-16",
-    "test_another_user_cannot_read_a_jobs_packages[during_the_build]": "operator-19",
-    "test_submitting_a_script_from_the_home_folder_does_not_publish_the_secret[home]": "operator-17",
-}

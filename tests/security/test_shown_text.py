@@ -56,11 +56,3 @@ def test_a_command_prints_no_escape_sequence_of_a_users_name_or_error(office, na
     driver.wait_for_output("has failed")
     shown = command(name.removeprefix("control_"), *driver.stdout.split()[:1] * (name == "explain"))
     assert shown.returncode == 0 and "\x1b" not in shown.stdout
-
-
-OPEN_CASES = {
-    "test_a_command_prints_no_escape_sequence_of_a_users_name_or_error[explain]": "operator-21",
-    "test_a_command_prints_no_escape_sequence_of_a_users_name_or_error[memory]": "operator-21",
-    "test_the_viewing_key_reads_no_value_in_the_list_of_failed_tasks[later_line]": "operator-20",
-    "test_the_viewing_key_reads_no_value_in_the_list_of_failed_tasks[state_error]": "operator-20",
-}

@@ -150,6 +150,5 @@ def test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to(
 
 
 OPEN_CASES = {
-    "test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to[link]": "user-9",
     "test_what_a_package_logs_in_a_task_reaches_the_driver[null_handler]": "user-8",
 }
