@@ -104,7 +104,7 @@ def test_a_failure_names_the_exception_and_the_task_where_it_began(local):
     finish(ref)
     told = tenure.explain(ref)
     assert told["state"] == "failed"
-    assert f"task fail (result {origin.hex()}) raised ValueError: no such curve" in told["summary"]
+    assert f"task fail (result {origin.hex()}) raised ValueError: no such on node" in told["summary"]
 
 
 def test_a_loss_and_its_rebuild_are_in_the_history(cluster, trace):

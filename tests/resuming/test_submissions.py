@@ -13,8 +13,9 @@ from cluster import kill_all, program
 
 from support.processes import Program, command, is_running
 from support.trace import eventually
-from tenure._resume.run import LEASE_S
+from tenure._resume.run import LEASE_S, Claim
 from tenure._submit.agents import Agents
+from tenure._submit.submission import Job, Outcome, Submission
 
 RESTART_LIMIT_S = 60
 
@@ -115,6 +116,33 @@ def test_success_closes_a_run_whose_address_is_in_the_script(desk, night):
     source = f"tenure.init(resume={night.address!r})\ntenure.get(tenure.checkpoint('a', square.remote, 2))"
     assert command("wait", desk.submit(source, has_run=False)).returncode == 0
     assert [it["state"] for it in night.listed()] == ["finished"]
+
+
+def test_a_run_is_closed_though_the_node_that_recorded_its_success_has_died(desk, night):
+    night.write("init()\ntenure.get(tenure.checkpoint('a', square.remote, 2))")
+    desk.start(1)
+    night.succeed()
+    submission = Submission(night.address, job := "0123456789")
+    submission.create(Job(job, "night.py", time.time(), ["night.py"], {}, 0, True), b"")
+    submission.launches.make(launch := Claim.after(None)._replace(manifest={"node": "1"}))
+    submission.end(launch, Outcome(0, "succeeded", {night.address: submission.run.last_claim().folder}))
+    assert command("wait", job, f"--run={night.address}").returncode == 0
+    assert [it["state"] for it in night.listed()] == ["finished"]
+
+
+def test_a_script_that_logs_the_refusal_of_a_checkpoint_does_not_close_the_run(desk, night):
+    desk.start(1)
+    source = """
+        tenure.init(resume=True)
+        try:
+            tenure.get(tenure.checkpoint("first", square.remote, trace.note("launch")))
+        except tenure.exceptions.ResumeError as error:
+            print(error)
+        else:
+            sys.exit(3)
+    """
+    assert [command("wait", desk.submit(source)).returncode for _ in range(2)] == [3, 0]
+    assert [(it["state"], it["checkpoints"]) for it in night.listed()] == [("abandoned", 1)]
 
 
 @pytest.mark.cores(2)

@@ -45,15 +45,14 @@ def open_to_others(folder):
     return [it for it in paths if it.lstat().st_mode & (stat.S_IRWXG | stat.S_IRWXO)]
 
 
-def test_a_job_under_a_umask_of_0_leaves_nothing_open(request, private_machine, tmp_path):
-    request.addfinalizer(lambda umask=os.umask(0): os.umask(umask))  # noqa: B008
-    cluster = request.getfixturevalue("cluster")
+def test_a_job_under_a_umask_of_0_leaves_nothing_open(cluster, tmp_path):
+    no_umask = ["sh", "-c", 'umask 0 && exec "$@"', "sh"]
     os.environ["TENURE_ADDRESS"] = cluster.address
     cluster.head.kill()
-    cluster.head.command.append(f"--history={tmp_path}/history")
+    cluster.head.command = [*no_umask, *cluster.head.command, f"--history={tmp_path}/history"]
     cluster.head.start()
     eventually(lambda: command("status").returncode == 0, "the head")
-    node = cluster.add_node()
+    node = cluster.add_node(prefix=no_umask)
     cluster.wait_for_nodes()
     make(make(tmp_path / "project") / "model.py", mode=0o644, text="def price(): print('priced')")
     source = """if True:
