@@ -120,11 +120,7 @@ def test_the_next_call_has_a_change_to_a_module(script, tmp_path, watches_pages,
     run(script, "import market\ntenure.send('market')", data[1], "market.")
 
 
-def test_the_check_sees_another_process_write_though_this_one_takes_no_page_fault(
-    script, watches_pages, request
-):
-    if watches_pages:  # It is not strict, since any page fault of the driver's own reveals the write.
-        request.applymarker(pytest.mark.xfail(reason="Only this process's faults are counted.", strict=False))
+def test_the_check_sees_another_process_write_though_this_one_takes_no_page_fault(script, watches_pages):
     script(f"""
         import ctypes, os, subprocess, sys
         import numpy as np
@@ -168,7 +164,7 @@ from tenure._native import Parts, Signs
 
 rows, table = [[0] for _ in range(20_000)], np.zeros(1 << 19)
 def watch():
-    parts, signs = Parts(tuple(rows)), Signs(is_alone=True)
+    parts, signs = Parts(tuple(rows)), Signs()
     parts.add_array(0, table)
     signs.add_parts(parts)
     assert signs.hold() and signs.hold() and parts.watches_pages() == {watches_pages}

@@ -18,8 +18,6 @@ use crate::parts::{Look, Parts};
 
 #[pyclass(module = "tenure._native", frozen)]
 pub struct Signs {
-    /// Whether the program has no other Python thread, whose system calls could write among Python's objects.
-    is_alone: bool,
     /// It is never held while a function is called. `None` reports a change for good.
     lists: Mutex<Option<Lists>>,
 }
@@ -50,9 +48,8 @@ struct Call {
 #[pymethods]
 impl Signs {
     #[new]
-    #[pyo3(signature = (is_alone = false))]
-    fn new(is_alone: bool) -> Self {
-        Self { is_alone, lists: Mutex::new(Some(Lists::default())) }
+    fn new() -> Self {
+        Self { lists: Mutex::new(Some(Lists::default())) }
     }
 
     /// These names have the objects that they have now, or still have none. Returns those objects.
@@ -113,7 +110,7 @@ impl Signs {
 
     pub fn have_changed(&self, py: Python<'_>) -> PyResult<bool> {
         let mut calls = Calls::new();
-        if self.differ_natively(py, &mut Look::new(self.is_alone), &mut calls) {
+        if self.differ_natively(py, &mut Look::default(), &mut calls) {
             return Ok(true);
         }
         for (function, arguments, result) in calls {

@@ -6,7 +6,7 @@ import itertools
 import sys
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 
 from tenure._api import session
@@ -43,9 +43,14 @@ def read(iterables: Sequence[Iterable[Any]], snapshots: "Snapshots") -> tuple[li
         raise TypeError("map() needs at least one iterable. Give the fixed arguments by keyword.")
     if ObjectRef in map(type, iterables):
         raise TypeError("map() takes iterables by position. Give a handle that all items share by keyword.")
-    sliceable = Batch, range, getattr(sys.modules.get("numpy"), "ndarray", None)
-    length = min((len(it) for it in iterables if isinstance(it, Sized)), default=None)
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    sliceable = Batch, range, array
+    # The `len` of any other, such as a table, need not be its number of items.
     columns: list[Any] = list(iterables)
+    length = min((len(it) for it in columns if type(it) in (*sliceable, *_CONTAINERS)), default=None)
+    for at, column in enumerate(columns):
+        if type(column) is array and column.dtype.hasobject:  # It may have whatever a list may.
+            columns[at] = list(column[:length])
     others = [at for at, it in enumerate(iterables) if type(it) not in sliceable]
     if all(type(iterables[at]) in _CONTAINERS for at in others):
         for at in others:
@@ -193,6 +198,8 @@ class Packer:
         if type(items[0]) is ObjectRef:
             self.handles.add(items[0])
             return "one value", items[0]
+        if type(items) is not list:  # The pickle of a strided slice has a layout that depends on its length.
+            items = sys.modules["numpy"].ascontiguousarray(items)
         pickled, is_plain = _pickled_with(self._pickle, items, span)
         data, buffers, handles = pickled
         # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of

@@ -1,7 +1,8 @@
 """Tells, after each item, whether it has changed the arguments that a part's items share.
 
 A `Watch` decides. It takes too long over arrays and data frames, so those are first shown to be untouched in
-quicker ways.
+quicker ways. A reducer may leave out what an item has changed, so the watch is also given every object that
+the collector sees. Whatever it cannot read counts as changed.
 """
 
 import operator
@@ -11,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tenure._inspection import reach
+from tenure._inspection.digests import footprints
 from tenure._native import Parts
 from tenure._values import private_memory
 from tenure._values.watch import Watch
@@ -21,34 +23,59 @@ _CONTAINERS = dict, frozenset, list, set, slice, tuple
 
 class FixedArguments:
     def __init__(self, values: list[object]) -> None:
-        found = reach.with_closures(values)
-        closures = map(reach.parts_of_function, reach.functions_among(found))
-        objects, pandas = found.values(), sys.modules.get("pandas")
+        objects, pandas = _all_objects_in(values), sys.modules.get("pandas")
         frames = [it for it in objects if type(it) in (pandas.DataFrame, pandas.Series)] if pandas else []
         self._views = [*filter(private_memory.is_view_of_the_store, objects)]
         self._layouts = [*map(_layout_of, self._views)]
         self._frames, self._are_frames_untouched = frames, _look_at(frames)
         self._of_bulk, self._of_rest = Watch(), Watch()
         self._of_bulk.begin(*self._views, *frames)
-        self._of_rest.begin(*values, *closures, apart_from=[*self._views, *frames])
+        self._of_rest.begin(*objects, apart_from=[*self._views, *frames])
+        is_open = _AllButBulk()
+        for it in objects:
+            if is_open[type(it)] and type(it) not in _CONTAINERS:
+                self._of_rest.add_attributes(it)
 
     def have_changed(self) -> bool:
         if self._frames and not self._are_frames_untouched():
-            if self._of_bulk.has_surely_changed():
+            if self._of_bulk.has_changed():
                 return True
             if self._are_frames_untouched is not bool:  # They have only filled a cache.
                 self._are_frames_untouched = _look_at(self._frames)
-        return self._of_rest.has_surely_changed() or self._layouts != [*map(_layout_of, self._views)]
+        return self._of_rest.has_changed() or self._layouts != [*map(_layout_of, self._views)]
 
     def were_written_unseen(self) -> bool:
         """Only native code that ignores their flag can write to read-only arrays, so this is asked once."""
-        return not self.have_changed() and self._of_bulk.has_surely_changed()
+        return not self.have_changed() and self._of_bulk.has_changed()
+
+
+class _AllButBulk(reach.OpenClasses):
+    def __missing__(self, kind: type) -> bool:
+        """The reducers of arrays, frames and random generators show all their state."""
+        return self.setdefault(kind, not footprints.may_have_one(kind) and super().__missing__(kind))
+
+
+def _all_objects_in(values: list[object]) -> list[Any]:
+    found, array = reach.Objects(), getattr(sys.modules.get("numpy"), "ndarray", ())
+    while new := {
+        k: it for k, it in reach.objects_in(values, found, _AllButBulk()).items() if k not in found
+    }:
+        found |= new
+        bulk = [it for it in new.values() if issubclass(type(it), array) or _is_of_pandas(type(it))]
+        arrays = (it for it in reach.objects_in(bulk, (), _PartsOfFrames()).values() if isinstance(it, array))
+        values = [cell for it in arrays if it.dtype.kind == "O" for cell in it.flat]
+        values += (part for it in reach.functions_among(new) for part in reach.parts_of_function(it))
+    return [*found.values()]
+
+
+def _is_of_pandas(kind: type) -> bool:
+    return kind not in _CONTAINERS and reach.package_of(kind) == "pandas"
 
 
 class _PartsOfFrames(reach.OpenClasses):
     def __missing__(self, kind: type) -> bool:
         # The others list a column's readers, or are an index's hash table. No pickle has them.
-        is_data = reach.package_of(kind) == "pandas" and not kind.__name__.endswith(("ValuesRefs", "Engine"))
+        is_data = _is_of_pandas(kind) and not kind.__name__.endswith(("ValuesRefs", "Engine"))
         return is_data or kind in _CONTAINERS
 
 

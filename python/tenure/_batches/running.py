@@ -172,7 +172,7 @@ def _column(source: Source, argument: Any, span: range) -> tuple[Iterator[object
     start, stop = offset + span.start, offset + span.stop
     if type(values) is list:
         return Drain(values, start, stop), True
-    return iter(values[start:stop]), type(values) is not range and values.dtype.hasobject
+    return iter(values[start:stop]), False
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:

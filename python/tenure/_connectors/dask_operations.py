@@ -16,6 +16,8 @@ from typing import Any
 from dask._task_spec import DataNode, GraphNode, Task
 from dask.utils import SerializableLock
 
+from tenure._inspection import reach
+from tenure._values.checksums import checksum_of
 from tenure._values.shared_memory import writes_to_shared_memory
 
 _LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
@@ -117,16 +119,27 @@ def _empty_like(*args: Any, **kwargs: Any) -> Any:
 def _store_chunk(
     x: Any, out: Any, index: Any, region: Any, lock: Any, return_stored: bool, *rest: Any, **options: Any
 ) -> Any:
-    import numpy
+    """A write that changes this task's copy of the target would be lost with that copy."""
     from dask.array.core import load_store_chunk
 
-    is_a_copy = isinstance(out, numpy.ndarray) and out.flags.writeable and not writes_to_shared_memory(out)
-    if is_a_copy or any(it.__module__.partition(".")[0] in ("pandas", "scipy") for it in type(out).__mro__):
+    before = _private_contents(out)
+    stored = load_store_chunk(x, out, index, region, lock, return_stored, *rest, **options)
+    if before is not None and _private_contents(out) not in (before, None):
         raise ValueError(
             "This graph stores into an array in memory, of which each task has only a copy. "
             "Assign the result of `compute` to it instead."
         )
-    return load_store_chunk(x, out, index, region, lock, return_stored, *rest, **options)
+    return stored
+
+
+def _private_contents(target: object) -> int | None:
+    """A checksum, or `None` if it has opened a file or the like, and so cannot be pickled."""
+    import numpy
+
+    arrays = [it for it in reach.objects_in([target]).values() if isinstance(it, numpy.ndarray)]
+    with contextlib.suppress(Exception):
+        return None if any(map(writes_to_shared_memory, arrays)) else checksum_of(target)
+    return None
 
 
 def _refuse_locked_writes(part: object) -> None:

@@ -20,6 +20,7 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure
 from tenure._connectors import pool_worker
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, as_raised
+from tenure._inspection import reach
 from tenure._values.writable import loader
 
 if TYPE_CHECKING:
@@ -170,7 +171,7 @@ def _has_own_state(function: Any) -> bool:
     if type(function) is not FunctionType:
         return True
     parts = function.__closure__, function.__defaults__, function.__kwdefaults__, vars(function)
-    return "<" in function.__qualname__ and any(parts)
+    return any(parts) and reach.is_pickled_by_value(function)
 
 
 def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tuple[list[Any], float]:

@@ -7,7 +7,6 @@ import math
 import operator
 import os
 import pickle
-import threading
 import weakref
 from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType, ModuleType
@@ -167,9 +166,7 @@ class Sending:
                 self.signs = signs
 
     def _take_signs(self) -> Signs:
-        threads = Parts((vars(threading)["_active"],))
-        signs = Signs(is_alone=sum(not it.name.startswith("tenure") for it in threading.enumerate()) == 1)
-        signs.add_parts(threads)
+        signs = Signs()
         sender.note_signs(signs)
         self.watch.note_signs(signs)
         if loaded.is_worker:

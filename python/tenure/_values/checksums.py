@@ -56,7 +56,7 @@ class Checksums:
         """Returns the functions, classes and modules in them."""
         code: list[object] = []
         for is_bulk in (True, False):  # One logger must not cause a table to be read at each call.
-            if group := [it for it in values if footprints.may_have_one(it) is is_bulk]:
+            if group := [it for it in values if footprints.may_have_one(type(it)) is is_bulk]:
                 memo, reader = self._passed_over.copy(), _Reader(self._views, is_first=True)
                 self._groups.append((group, memo, reader.checksum_of(group, memo)))
                 code += reader.code

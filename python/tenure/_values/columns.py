@@ -65,13 +65,15 @@ def _reduce_arrow_column(column: Any) -> Any:
 
 
 def reduce_manager(manager: Any, seen: set[int]) -> Any:
-    """Two frames may share a column until either is written to, and loaded ones would not know that.
+    """Two columns may share an array until either is written to, and loaded ones would not know that.
 
-    `seen` has the ids of pandas' records of such sharing, for the frames that are in the pickle already.
+    `seen` has the ids of pandas' records of such sharing, for the columns that are in the pickle already.
     """
-    records = [id(getattr(it, "refs", it)) for it in manager.blocks]
-    shared = [at for at, it in enumerate(records) if it in seen]
-    seen.update(records)
+    shared = []
+    for at, block in enumerate(manager.blocks):
+        if (record := id(getattr(block, "refs", block))) in seen:
+            shared.append(at)
+        seen.add(record)
     if not shared:
         return NotImplemented
     copy = manager.copy(deep=False)  # It has new views of NumPy's arrays, and each view is pickled whole.

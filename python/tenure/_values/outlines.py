@@ -1,7 +1,8 @@
 """Pickles arguments and results, with native code for as much of a value as it can take (`value/outline.rs`).
 
 That is built-in data, and the instances that Python would pickle by its default rules. Anything else is a
-*leaf*, which the Python pickler writes first.
+*leaf*, which the Python pickler writes first. That changes the order of loading, so an instance whose loading
+runs any of its class's code is a leaf too.
 """
 
 import collections
@@ -24,14 +25,10 @@ from tenure._values.pickling import MakePickler, Pickled, ValuePickler
 _FEWEST_OBJECTS = 32
 """A smaller value with leaves is quicker to pickle in one pass."""
 
-_HOOKS = reach.PICKLING_METHODS - {"__setstate__"} | {
-    "__class__",
-    "__getattr__",
-    "__getattribute__",
-    "__iter__",
-}
+_HOOKS = reach.PICKLING_METHODS | {"__class__", "__getattr__", "__getattribute__", "__iter__", "__new__"}
 _OF_NAMED_TUPLES = vars(collections.namedtuple("Row", ()))["__getnewargs__"].__code__
 _OF_DATACLASSES = vars(dataclasses)["_dataclass_getstate"]
+_PLAIN_HOOKS = _OF_NAMED_TUPLES, _OF_DATACLASSES.__code__, vars(dataclasses)["_dataclass_setstate"].__code__
 _WITH_NATIVE_REDUCERS = datetime.date, datetime.datetime, datetime.time, datetime.timedelta, decimal.Decimal
 
 _Layout = tuple[str, tuple[str, ...]]
@@ -107,17 +104,27 @@ def _usual_layout_of(instance: Any) -> _Layout:
         name, slots = "fields", tuple(it.name for it in dataclasses.fields(kind))
     if any(type(getattr(kind, it, None)) is not MemberDescriptorType for it in slots):
         return _LEAF
-    if slots or name == "fields" or issubclass(kind, tuple):
-        return _LEAF if kind.__dictoffset__ else ("named tuple" if issubclass(kind, tuple) else name, slots)
+    if issubclass(kind, tuple):  # Any other tuple's items are one argument of its `__new__`.
+        is_named = any(map(_is_a_named_tuple, kind.__mro__))
+        return ("named tuple", slots) if is_named and not kind.__dictoffset__ else _LEAF
+    if slots or name == "fields":
+        has_setter = name == "slots" and any("__setattr__" in vars(it) for it in kind.__mro__[:-1])
+        return _LEAF if kind.__dictoffset__ or has_setter else (name, slots)
     has_own_dict = any(type(vars(it).get("__dict__")) is property for it in kind.__mro__)
     return ("dict", ()) if kind.__dictoffset__ and not has_own_dict else _LEAF
 
 
+def _is_a_named_tuple(cls: type) -> bool:
+    """Whether `namedtuple` has made this very class."""
+    return getattr(vars(cls).get("__getnewargs__"), "__code__", None) is _OF_NAMED_TUPLES
+
+
 def _has_no_hooks(kind: type) -> bool:
-    for cls in kind.__mro__[:-1]:
-        if cls is not tuple and not cls.__flags__ & vars(copyreg)["_HEAPTYPE"]:
+    for cls in (it for it in kind.__mro__[:-1] if it is not tuple):
+        if not cls.__flags__ & vars(copyreg)["_HEAPTYPE"]:
             return False
-        for name in () if cls is tuple else _HOOKS.intersection(vars(cls)):
-            if getattr(vars(cls)[name], "__code__", None) not in (_OF_NAMED_TUPLES, _OF_DATACLASSES.__code__):
+        for name in _HOOKS.intersection(vars(cls)):
+            is_plain = getattr(vars(cls)[name], "__code__", None) in _PLAIN_HOOKS
+            if not is_plain and not (name == "__new__" and _is_a_named_tuple(cls)):
                 return False
     return kind is not object

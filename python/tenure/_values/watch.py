@@ -89,6 +89,13 @@ class Watch:
             vars(obj), lazy_annotations.of(obj)
         self._parts.add(0, obj)
 
+    def add_attributes(self, obj: Any) -> None:
+        """Notes which object each of them is, whether or not its pickle has that."""
+        if type(obj).__dictoffset__:
+            with contextlib.suppress(AttributeError):
+                self._parts.add(0, object.__getattribute__(obj, "__dict__"))
+        self._parts.add(0, obj)
+
     def begin(self, *values: object, apart_from: Iterable[object] = ()) -> None:
         """Call it before the values are pickled, or a change in between would never be sent."""
         seen: reach.Objects = {id(it): it for it in apart_from}

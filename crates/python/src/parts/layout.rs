@@ -14,8 +14,6 @@ use pyo3::types::{PyDict, PyTuple, PyType};
 pub const WORD: usize = size_of::<usize>();
 const INLINE_VALUES: c_ulong = 1 << 2;
 const MANAGED_DICT: c_ulong = 1 << 4;
-/// Python's own allocator serves up to 512 bytes, which must include an object's header.
-const LARGEST_POOLED_BYTES: usize = 448;
 
 /// Offsets in words.
 const CLASS: usize = 1;
@@ -25,7 +23,6 @@ const DICT_OFFSET: usize = 36;
 const BASES_AND_ORDER: usize = 42;
 const LIST_LENGTH: usize = 2;
 const LIST_ITEMS: usize = 3;
-const LIST_CAPACITY: usize = 4;
 const SET_MASK: usize = 4;
 const SET_TABLE: usize = 5;
 const DICT_VERSION: usize = 3;
@@ -51,13 +48,11 @@ unsafe extern "C" {
 pub struct Extent {
     pub address: usize,
     pub bytes: usize,
-    /// Whether it is in a page of Python's own allocator, to which threads outside Python do not write.
-    pub is_pooled: bool,
 }
 
 impl Extent {
-    fn of_words(start: *const usize, count: usize, is_pooled: bool) -> Self {
-        Self { address: start.expose_provenance(), bytes: count * WORD, is_pooled }
+    fn of_words(start: *const usize, count: usize) -> Self {
+        Self { address: start.expose_provenance(), bytes: count * WORD }
     }
 }
 
@@ -67,7 +62,6 @@ pub struct Layouts {
     /// The built-in classes whose changes all show in the memory that `extents_of` lists.
     known_classes: Vec<usize>,
     minor_version: u8,
-    has_pools: bool,
 }
 
 static LAYOUTS: PyOnceLock<Option<Layouts>> = PyOnceLock::new();
@@ -101,34 +95,30 @@ impl Layouts {
                 known_classes.push(py.import(module)?.getattr(name)?.as_ptr().addr());
             }
         }
-        let is_in_dev_mode = py.import("sys")?.getattr("flags")?.getattr("dev_mode")?.is_truthy()?;
         Ok(Some(Self {
             // SAFETY: it is a class, and is alive.
             traverse_of_subclasses: unsafe { slot(subclass.as_ptr().cast(), ffi::Py_tp_traverse) }.addr(),
             known_classes,
             minor_version: py.version_info().minor,
-            has_pools: std::env::var_os("PYTHONMALLOC").is_none() && !is_in_dev_mode,
         }))
     }
 
     /// Lists memory that cannot stay the same if the object's parts change. False, with none listed, if it cannot.
     pub fn extents_of(&self, object: &Bound<'_, PyAny>, mut list: impl FnMut(Extent)) -> bool {
         let (class, words) = (object.get_type_ptr(), object.as_ptr().cast::<usize>().cast_const());
-        let mut add = |start: *const usize, count: usize, block_bytes: usize| {
-            list(Extent::of_words(start, count, self.has_pools && block_bytes <= LARGEST_POOLED_BYTES));
-        };
+        let mut add = |start: *const usize, count: usize| list(Extent::of_words(start, count));
         // SAFETY: the offsets are those of this version, and lie in the object, its header or what it owns.
         unsafe {
             let (flags, size) = (ffi::PyType_GetFlags(class), *class.cast::<usize>().add(BASIC_SIZE));
             let pointer = |offset: usize| *words.add(offset).cast::<*const usize>();
             if ffi::PyType_Check(object.as_ptr()) != 0 {
                 for (offset, count) in [(CLASS, 1), (BASES_AND_ORDER, 2)] {
-                    add(words.add(offset), count, size);
+                    add(words.add(offset), count);
                 }
                 return true;
             }
             if ffi::PyDict_CheckExact(object.as_ptr()) != 0 && self.minor_version < 13 {
-                add(words.add(DICT_VERSION), 1, size);
+                add(words.add(DICT_VERSION), 1);
                 return true;
             }
             let mut base = class;
@@ -148,9 +138,9 @@ impl Layouts {
                 if has_values_without_a_dict {
                     return false;
                 }
-                add(dict, 1, size);
+                add(dict, 1);
             } else if *class.cast::<isize>().add(DICT_OFFSET) < 0 {
-                add(_PyObject_GetDictPtr(object.as_ptr()), 1, usize::MAX);
+                add(_PyObject_GetDictPtr(object.as_ptr()), 1);
             }
             // The basic size of an `int` or a `str` may be more than an exact one has, and none of that changes.
             let is_atom = class == base && flags & ffi::Py_TPFLAGS_HAVE_GC == 0;
@@ -158,13 +148,12 @@ impl Layouts {
             add(
                 words.add(CLASS),
                 if is_atom { 1 } else { size / WORD - CLASS - usize::from(ends_with_weak_list) },
-                size,
             );
             if ffi::PyList_Check(object.as_ptr()) != 0 {
-                add(pointer(LIST_ITEMS), *words.add(LIST_LENGTH), *words.add(LIST_CAPACITY) * WORD);
+                add(pointer(LIST_ITEMS), *words.add(LIST_LENGTH));
             } else if ffi::PySet_Check(object.as_ptr()) != 0 {
                 let count = 2 * (*words.add(SET_MASK) + 1);
-                add(pointer(SET_TABLE), count, count * WORD);
+                add(pointer(SET_TABLE), count);
             } else if ffi::PyDict_Check(object.as_ptr()) != 0 && self.minor_version >= 13 {
                 // Earlier versions count each change in a word of the dict itself.
                 tables_of_dict(pointer(DICT_KEYS), pointer(DICT_VALUES), add);
@@ -176,27 +165,22 @@ impl Layouts {
 
 /// # Safety
 /// They are the fields of a live dict of Python 3.13 or 3.14.
-unsafe fn tables_of_dict(
-    keys: *const usize,
-    values: *const usize,
-    mut add: impl FnMut(*const usize, usize, usize),
-) {
+unsafe fn tables_of_dict(keys: *const usize, values: *const usize, mut add: impl FnMut(*const usize, usize)) {
     // SAFETY: see `struct _dictkeysobject` and `struct _dictvalues` in CPython.
     unsafe {
         if values.is_null() {
             let [_, log2_index_bytes, kind] = *keys.add(1).cast::<[u8; 3]>();
             let (index_bytes, entry_words) = (1usize << log2_index_bytes, if kind == 0 { 3 } else { 2 });
-            let block_bytes = index_bytes * entry_words * WORD;
-            add(keys.add(KEYS_ENTRY_COUNT), 1, block_bytes);
+            add(keys.add(KEYS_ENTRY_COUNT), 1);
             // The word with the sizes also has a version that the interpreter sets as it specializes code.
-            add(keys.add(1), 1, block_bytes);
+            add(keys.add(1), 1);
             let entries = keys.add(KEYS_INDICES).byte_add(index_bytes);
-            add(entries, *keys.add(KEYS_ENTRY_COUNT) * entry_words, block_bytes);
+            add(entries, *keys.add(KEYS_ENTRY_COUNT) * entry_words);
         } else {
             // Shared keys are only ever added to. A header is followed by the values, and then by their order.
             let [capacity, size] = (*values.cast::<[u8; 2]>()).map(usize::from);
             let count = 1 + capacity + size.div_ceil(WORD);
-            add(values, count, (count + 8) * WORD);
+            add(values, count);
         }
     }
 }
@@ -214,7 +198,7 @@ pub fn is_inside(extent: Extent, object: &Bound<'_, PyAny>) -> bool {
 pub fn fields_of(object: &Bound<'_, PyAny>) -> Extent {
     // SAFETY: its class is alive.
     let size = unsafe { *object.get_type_ptr().cast::<usize>().add(BASIC_SIZE) };
-    Extent::of_words(object.as_ptr().cast::<usize>().wrapping_add(CLASS), size / WORD - CLASS, false)
+    Extent::of_words(object.as_ptr().cast::<usize>().wrapping_add(CLASS), size / WORD - CLASS)
 }
 
 /// The fields of an array and of those that it is a view of, its shape and strides, and then its data.
@@ -227,7 +211,7 @@ pub unsafe fn extents_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> V
     unsafe {
         let mut owner = words;
         while !owner.is_null() && *owner.add(CLASS) == *words.add(CLASS) {
-            found.push(Extent::of_words(owner.add(ARRAY_DATA), ARRAY_FLAGS - ARRAY_DATA, false));
+            found.push(Extent::of_words(owner.add(ARRAY_DATA), ARRAY_FLAGS - ARRAY_DATA));
             owner = *owner.add(ARRAY_BASE).cast::<*const usize>();
         }
         let rank = *words.add(ARRAY_RANK).cast::<c_int>() as usize;
@@ -235,7 +219,7 @@ pub unsafe fn extents_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> V
         if rank > 0 {
             let [shape, strides] =
                 [ARRAY_SHAPE, ARRAY_STRIDES].map(|it| *words.add(it).cast::<*const isize>());
-            found.extend([shape, strides].map(|it| Extent::of_words(it.cast(), rank, false)));
+            found.extend([shape, strides].map(|it| Extent::of_words(it.cast(), rank)));
             for (&length, stride) in
                 slice::from_raw_parts(shape, rank).iter().zip(slice::from_raw_parts(strides, rank))
             {
@@ -246,7 +230,7 @@ pub unsafe fn extents_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> V
                 (address, bytes) = (address.wrapping_add_signed(reach.min(0)), bytes + reach.unsigned_abs());
             }
         }
-        found.push(Extent { address, bytes, is_pooled: false });
+        found.push(Extent { address, bytes });
     }
     found
 }

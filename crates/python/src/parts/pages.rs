@@ -57,8 +57,6 @@ struct Tracker {
     protected_again: VecDeque<(u64, Ranges)>,
     /// The version after the last protection that is no longer remembered.
     forgotten: u64,
-    /// The process's count of page faults from just before `written` was read.
-    fault_count: Option<i64>,
     /// The time spent on reading written pages since they were last protected.
     spent_ns: usize,
 }
@@ -95,17 +93,7 @@ fn with_tracker<T>(action: impl FnOnce(&mut Tracker) -> Option<T>) -> Option<T> 
 /// One pass over some scans, during which no Python code runs. The kernel is asked at most once for all of them.
 #[derive(Default)]
 pub struct Look {
-    /// Whether an unchanged count of page faults may stand for the kernel's list. A fault is counted just after it has
-    /// lifted the protection, so this needs pages that only the holder of the GIL writes.
-    pub trusts_fault_count: bool,
-    has_counted: bool,
     has_listed: bool,
-}
-
-impl Look {
-    pub fn new(trusts_fault_count: bool) -> Self {
-        Self { trusts_fault_count, ..Self::default() }
-    }
 }
 
 /// Keeps some pages watched.
@@ -157,16 +145,10 @@ impl Watch {
 
     /// The pages written since `version`, or `None` if the watch has ended. `reading_ns` is what the caller spends at
     /// each check on pages that were written.
-    pub fn written(
-        &mut self,
-        look: &mut Look,
-        may_count: bool,
-        version: u64,
-        reading_ns: usize,
-    ) -> Option<Written> {
+    pub fn written(&mut self, look: &mut Look, version: u64, reading_ns: usize) -> Option<Written> {
         self.generation.is_current().then_some(())?;
         with_tracker(|tracker| {
-            tracker.refresh(look, may_count)?;
+            tracker.refresh(look)?;
             tracker.spent_ns += reading_ns;
             self.asking_ns = tracker.asking_ns;
             if tracker.version == version {
@@ -218,7 +200,6 @@ impl Tracker {
             version: 0,
             protected_again: VecDeque::new(),
             forgotten: 0,
-            fault_count: None,
             spent_ns: 0,
         })
     }
@@ -240,8 +221,8 @@ impl Tracker {
         self.asking_ns = self.watched.len() * REQUEST_NS + page_count(&self.watched);
     }
 
-    fn refresh(&mut self, look: &mut Look, may_count: bool) -> Option<()> {
-        if look.has_listed || (may_count && look.has_counted) {
+    fn refresh(&mut self, look: &mut Look) -> Option<()> {
+        if look.has_listed {
             return Some(());
         }
         // A page that is written all the time is cheaper to read than to protect. So the written ones are protected only
@@ -253,13 +234,9 @@ impl Tracker {
             private_mappings()?;
             self.protect()?;
         }
-        let count = Some(fault_count()?);
-        look.has_counted = true;
-        if !may_count || count != self.fault_count {
-            let written = self.list(0)?;
-            self.version += u64::from(written != self.written);
-            (self.written, self.fault_count, look.has_listed) = (written, count, true);
-        }
+        let written = self.list(0)?;
+        self.version += u64::from(written != self.written);
+        (self.written, look.has_listed) = (written, true);
         Some(())
     }
 
@@ -270,7 +247,7 @@ impl Tracker {
         if self.protected_again.len() > REMEMBERED_PROTECTIONS {
             self.forgotten = self.protected_again.pop_front()?.0;
         }
-        (self.fault_count, self.spent_ns) = (None, 0);
+        self.spent_ns = 0;
         Some(())
     }
 
@@ -296,16 +273,8 @@ fn page_count(ranges: &Ranges) -> usize {
     ranges.iter().map(|it| it.len() / PAGE_BYTES).sum()
 }
 
-fn fault_count() -> Option<i64> {
-    // SAFETY: zeros are a valid `rusage`, which the call fills in.
-    unsafe {
-        let mut usage: libc::rusage = mem::zeroed();
-        (libc::getrusage(libc::RUSAGE_SELF, &mut usage) == 0).then_some(usage.ru_minflt + usage.ru_majflt)
-    }
-}
-
 /// `None` if the process has mapped a device or a ring of the kernel's, which may write to memory with no page fault.
-/// So may another process of MPI, with a fault that is not counted here.
+/// So may a network card, for MPI.
 fn private_mappings() -> Option<Ranges> {
     let mut found = Ranges::new();
     for line in String::from_utf8_lossy(&fs::read("/proc/self/maps").ok()?).lines() {

@@ -14,7 +14,7 @@ use super::pages::{self, Look, PAGE_BYTES, Watch, Written};
 /// Rough costs. They choose between two exact ways to check, so a wrong one only costs time.
 const BYTES_PER_NS: usize = 16;
 const ASKING_A_HOLDER_NS: usize = 20;
-const COUNTING_FAULTS_NS: usize = 1000;
+const ASKING_THE_KERNEL_NS: usize = 1000;
 const BEGINNING_A_WATCH_NS: usize = 1_000_000;
 /// Making a scan or a watch takes about as long as this many checks.
 const CHECKS_PER_PREPARATION: usize = 12;
@@ -27,8 +27,6 @@ pub struct Span {
     known: u32,
     bytes: u16,
     kind: Kind,
-    /// Whether its page may have memory to which threads outside Python write.
-    is_exposed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,12 +38,11 @@ enum Kind {
 }
 
 impl Span {
-    pub fn over(Extent { mut address, bytes, is_pooled }: Extent) -> impl Iterator<Item = Self> {
+    pub fn over(Extent { mut address, bytes }: Extent) -> impl Iterator<Item = Self> {
         let end = address + bytes;
         iter::from_fn(move || {
             let bytes = (end - address).min(PAGE_BYTES - address % PAGE_BYTES);
-            let is_exposed = !is_pooled && bytes < PAGE_BYTES;
-            let span = Self { address, known: 0, bytes: bytes as u16, kind: Kind::Words, is_exposed };
+            let span = Self { address, known: 0, bytes: bytes as u16, kind: Kind::Words };
             address += bytes;
             (bytes > 0).then_some(span)
         })
@@ -125,8 +122,6 @@ struct Pages {
     /// The numbers of the watched spans, in the order of their pages.
     by_page: Vec<u32>,
     unwatched: Vec<u32>,
-    /// Whether no watched span is exposed.
-    may_count_faults: bool,
     /// The kernel's list as of the last check that found no change.
     version: u64,
     /// The spans to read for as long as that list stays the same, in order.
@@ -184,13 +179,12 @@ impl Scan {
         if self.pages.is_none() && self.should_watch() {
             self.is_watch_wanted = Some(false);
             self.pages = pages::are_available().then(|| self.begin_watch()).flatten();
-            *look = Look::new(look.trusts_fault_count); // What it has heard leaves out the new pages.
+            *look = Look::default(); // What it has heard leaves out the new pages.
         }
         if let Some(mut pages) = self.pages.take() {
-            let may_count = look.trusts_fault_count && pages.may_count_faults;
-            let is_quicker = may_count || pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
+            let is_quicker = pages.watch.asking_ns < self.cost_ns || self.spent_ns == 0;
             let found = if is_quicker {
-                let written = pages.watch.written(look, may_count, pages.version, pages.reading_ns);
+                let written = pages.watch.written(look, pages.version, pages.reading_ns);
                 written.map(|it| self.read_written(&mut pages, it, &has_changed))
             } else {
                 Some(self.read_all(&has_changed))
@@ -225,7 +219,7 @@ impl Scan {
 
     fn should_watch(&self) -> bool {
         let has_paid = self.spent_ns > BEGINNING_A_WATCH_NS + CHECKS_PER_PREPARATION * self.spans.len();
-        self.is_watch_wanted.unwrap_or(has_paid && self.cost_ns > COUNTING_FAULTS_NS)
+        self.is_watch_wanted.unwrap_or(has_paid && self.cost_ns > ASKING_THE_KERNEL_NS)
     }
 
     fn begin_watch(&self) -> Option<Pages> {
@@ -233,22 +227,11 @@ impl Scan {
         let mut all: Vec<u32> = (0..self.spans.len() as u32).collect();
         all.sort_by_cached_key(|it| span(it).page());
         let (watch, ranges) = Watch::begin(all.iter().map(|it| span(it).page()))?;
-        let exposed_ns: usize = self.spans.iter().filter(|it| it.is_exposed).map(Span::cost_ns).sum();
-        let may_count_faults = exposed_ns < watch.asking_ns;
         let (by_page, unwatched) = all.into_iter().partition(|it| {
             let range = ranges.get(ranges.partition_point(|range| range.end <= span(it).address));
             range.is_some_and(|range| range.contains(&span(it).address))
-                && !(may_count_faults && span(it).is_exposed)
         });
-        Some(Pages {
-            watch,
-            by_page,
-            unwatched,
-            may_count_faults,
-            version: 0,
-            due: Vec::new(),
-            reading_ns: 0,
-        })
+        Some(Pages { watch, by_page, unwatched, version: 0, due: Vec::new(), reading_ns: 0 })
     }
 
     fn read_written(

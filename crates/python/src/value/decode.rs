@@ -8,7 +8,7 @@ use pyo3::exceptions::{PyBufferError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyDict, PyList, PyMemoryView, PySlice, PyTuple};
+use pyo3::types::{PyDict, PyList, PyMemoryView, PyTuple};
 use tenure_codec::{Header, Parts};
 
 use super::{Source, heap, plain};
@@ -69,10 +69,9 @@ fn load_pickle<'py>(
             loaded => return loaded,
         }
     }
-    let whole = PyMemoryView::from(Bound::new(py, source.private_buffer())?.as_any())?;
     let views = PyList::empty(py);
-    for buffer in buffers {
-        views.append(whole.get_item(PySlice::new(py, buffer.start as isize, buffer.end as isize, 1))?)?;
+    for buffer in source.private_buffers(buffers) {
+        views.append(PyMemoryView::from(Bound::new(py, buffer)?.as_any())?)?;
     }
     unpickle(&pickle, Some(views), handles)
 }

@@ -94,19 +94,28 @@ impl Source {
         Buffer { source: Arc::clone(self), range }
     }
 
-    pub(super) fn private_buffer(self: &Arc<Self>) -> PrivateBuffer {
-        let len = self.bytes().len();
+    /// Each is an object of its own, since a reducer may take a view's `obj` for the view's bytes.
+    pub(super) fn private_buffers(self: &Arc<Self>, ranges: &[Range<usize>]) -> Vec<PrivateBuffer> {
+        let copy = Arc::new(self.private_copy());
+        let buffer = |range: &Range<usize>| {
+            assert!(self.bytes().get(range.clone()).is_some(), "a buffer runs past the end of its value");
+            PrivateBuffer { copy: Arc::clone(&copy), range: range.clone() }
+        };
+        ranges.iter().map(buffer).collect()
+    }
+
+    fn private_copy(self: &Arc<Self>) -> PrivateCopy {
         if let Bytes::Pinned { view, .. } = &self.0
-            && len >= SMALLEST_MAPPED_BYTES
+            && self.bytes().len() >= SMALLEST_MAPPED_BYTES
             && let Ok(mut mapping) = view.map_privately()
         {
             let start = AtomicPtr::new(mapping.bytes_mut().as_mut_ptr());
             let _memory = PrivateMemory::Mapped { _mapping: mapping, _pinned: Arc::clone(self) };
-            return PrivateBuffer { start, len, _memory };
+            return PrivateCopy { start, _memory };
         }
         let (mut storage, range) = copy_to_boundary(self.bytes());
         let start = AtomicPtr::new(storage[range].as_mut_ptr());
-        PrivateBuffer { start, len, _memory: PrivateMemory::Copied { _storage: storage } }
+        PrivateCopy { start, _memory: PrivateMemory::Copied { _storage: storage } }
     }
 }
 
@@ -151,11 +160,16 @@ impl Buffer {
     }
 }
 
-/// All of a value's bytes, writable. No other read of the value sees what is written.
+/// Part of a result's value, writable. No other read of the value sees what is written.
 #[pyclass(frozen, module = "tenure._native")]
 pub struct PrivateBuffer {
+    copy: Arc<PrivateCopy>,
+    range: Range<usize>,
+}
+
+/// All of a value's bytes.
+struct PrivateCopy {
     start: AtomicPtr<u8>,
-    len: usize,
     _memory: PrivateMemory,
 }
 
@@ -167,7 +181,9 @@ enum PrivateMemory {
 #[pymethods]
 impl PrivateBuffer {
     unsafe fn __getbuffer__(slf: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
-        let (start, len) = (slf.get().start.load(Ordering::Relaxed), slf.get().len as ffi::Py_ssize_t);
+        let Self { copy, range } = slf.get();
+        let start = copy.start.load(Ordering::Relaxed).wrapping_add(range.start);
+        let len = range.len() as ffi::Py_ssize_t;
         // SAFETY: Python passes a view to fill. It takes a reference to `slf`, which keeps the bytes where
         // they are. Rust never reads or writes them.
         match unsafe { ffi::PyBuffer_FillInfo(view, slf.as_ptr(), start.cast(), len, 0, flags) } {

@@ -32,8 +32,7 @@ _LOGGERS = {"logging.Logger", "logging.RootLogger"}
 _BOOKKEEPING = {"BlockValuesRefs", "PyCapsule", "RLock", "lock", "SignalDict", "cython_function_or_method"}
 
 
-def may_have_one(value: object) -> bool:
-    kind = type(value)
+def may_have_one(kind: type) -> bool:
     if kind is getattr(sys.modules.get("numpy"), "ndarray", None) or package_of(kind) == "pandas":
         return True
     return (name := name_of_class(kind)) in _WITH_OWN_FIELDS or name in _LOGGERS
@@ -41,7 +40,7 @@ def may_have_one(value: object) -> bool:
 
 def add(parts: Parts, tag: int, value: object) -> bool:
     """Returns whether the value has a footprint. If not, some of its parts may still have been added."""
-    if not may_have_one(value):
+    if not may_have_one(type(value)):
         return False
     array = getattr(sys.modules.get("numpy"), "ndarray", None)
     pending: list[Any] = [value]
@@ -56,7 +55,7 @@ def add(parts: Parts, tag: int, value: object) -> bool:
         elif kind is dict or kind is list or kind is tuple:
             parts.add(tag, it)
             pending += [*it, *it.values()] if kind is dict else it
-        elif may_have_one(it):
+        elif may_have_one(kind):
             own = vars(it) if kind.__dictoffset__ else {}
             parts.add(tag, it)
             parts.add(tag, own)

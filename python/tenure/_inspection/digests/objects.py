@@ -80,7 +80,7 @@ class Objects:
 
     def read_other(self, node: Node, obj: object) -> Content:
         """The graph calls this for each object that it cannot read itself."""
-        if self._watches and footprints.may_have_one(obj):
+        if self._watches and footprints.may_have_one(type(obj)):
             self._add_footprint(node, obj)
         hold = functools.partial(self._parts.add, node) if self._watches else hold_nothing
         content = self.contents.of_node(obj, hold)
