@@ -10,7 +10,6 @@ import builtins
 import functools
 import inspect
 import itertools
-import math
 import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator
@@ -31,7 +30,7 @@ from tenure._api import session as _session
 from tenure._api.options import STREAMING, GroupedOptions, Options
 from tenure._code import sender
 from tenure._functions import loaded
-from tenure._functions.sending import Sending, numbers
+from tenure._functions.sending import Sending
 from tenure._inspection import history, reach
 from tenure._interpreter import expiry, lazy_annotations
 from tenure._native import Client, Code, Template
@@ -102,11 +101,11 @@ class _Function:
         check_signature(self.function, self.name, args, kwargs)
         self.accepted_shapes.add(shape)
 
-    def template(self, client: Client, options: Options) -> tuple[Template, Sending]:
+    def template(self, client: Client, options: Options, call: object = None) -> tuple[Template, Sending]:
         # What an earlier session pickled may contain its handles.
         if self._pickled_in != (session := client.session_key):
             self._pickled_in, self._pickled = session, None
-        code, sending, templates = self._pickle_if_needed()
+        code, sending, templates = self._pickle_if_needed(call)
         if (template := templates.get(options)) is not None:
             return template, sending
         if len(templates) >= _TEMPLATES_PER_FUNCTION:
@@ -189,10 +188,10 @@ class _Function:
     def _drop_pickle(self) -> None:
         self._identity, self._pickled, self.sending = int.from_bytes(os.urandom(8)), None, None
 
-    def _pickle_if_needed(self) -> _Pickled:
+    def _pickle_if_needed(self, call: object) -> _Pickled:
         if (known := self._pickled) is None or known.sending is not self.sending:
             self.given = puts.that_can_travel(self.given | self._inherited)
-            sending = Sending(self.function, self.given, self._anchored)
+            sending = Sending(self.function, self.given, self._anchored, call)
             code = Code(sending, self.name, self._identity, classes.now())
             if sending.may_be_reset:
                 # Setting it to the value that it has cannot be seen, and must undo what earlier children did.
@@ -323,23 +322,22 @@ class TaskFunction(Generic[Handles_co]):
         if (code := sender.current) is not None:
             code.note_call()
         handles: Handles_co = NotImplemented
-        new_from: int | None = None
+        call: object = None
         while handles is NotImplemented:
             self._function.look_for_changes()
             known = self._template
             if known is None or known[1] is not self._function.sending or not client.defined(known[0]):
-                known = self._function.template(client, self._options)
+                known = self._function.template(client, self._options, call)
                 self._template = None if _is_kept_by_a_worker(known[0]) else known
                 self._function.note_user(self)
                 if self._function.expires and classes.running is not None:
                     loaded.at_end.append(functools.partial(setattr, self, "_template", None))
             if self._suits(known[1], (*args, *kwargs.values())):
-                check = known[1].is_current
-                check = check if new_from is None else functools.partial(check, new_from)
+                check = functools.partial(known[1].is_current, call)
                 handles = known[1].submit(client.submit, known[0], args, kwargs, check)
-                if handles is NotImplemented and new_from is None:
-                    new_from = next(numbers)
-                elif new_from is None:
+                if handles is NotImplemented:
+                    call = call or object()
+                elif call is None:
                     known[1].note_full_check()
         return handles
 
@@ -351,10 +349,10 @@ class TaskFunction(Generic[Handles_co]):
         """
         if (code := sender.current) is not None:
             code.note_call()
-        function, new_from = self._function, math.inf
+        function, call = self._function, None
         while True:
             function.look_for_changes()
-            template, sending = function.template(client, self._options)
+            template, sending = function.template(client, self._options, call)
             pickled = function._pickled
             function.note_user(self)
             if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
@@ -362,9 +360,9 @@ class TaskFunction(Generic[Handles_co]):
             _check_keys(sending, itertools.chain(arguments, items))
             yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
             if not puts.by_handle or function.has_variables_for(tuple(arguments), sending):
-                if sending.is_current(new_from):
+                if sending.is_current(call):
                     return
-                new_from = min(new_from, next(numbers))
+                call = call or object()
 
     def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
         name = self._function.name

@@ -7,7 +7,7 @@ from tenure._code import sender
 from tenure._inspection import declarations
 from tenure._state import surroundings
 from tenure._state.surroundings import inherited, moment
-from tenure._state.surroundings.options import without_defaults
+from tenure._state.surroundings.options import lending_to_this_thread, without_defaults
 from tenure._values import script_reducers
 
 OPTIONS = "the options of "
@@ -21,7 +21,7 @@ class CallersState(NamedTuple):
     snapshot: _state.Snapshot
     surroundings: surroundings.Surroundings
     reducers: script_reducers.Reducers
-    signs: tuple[object, ...]
+    signs: tuple[object, object, dict[str, object]]
     """They are cheap to read, and are equal for as long as the surroundings are."""
     settings: dict[str, object]
     """By name, the parts of the surroundings that a worker has only if it has started with them."""
@@ -38,14 +38,21 @@ class CallersState(NamedTuple):
 
 def current(kind: surroundings.Kind, last: CallersState | None, is_callback: bool = False) -> CallersState:
     """`last` itself if nothing has changed. A callback's thread lacks the program's decimal context and the
-    like, so it keeps the last surroundings."""
+    like, so it is given the last call's."""
+    if last is None or not is_callback:
+        return _current(kind, last, {})
+    with lending_to_this_thread(last.surroundings.now.options):
+        return _current(kind, last, {name: it for name, it in last.signs[2].items() if name != "locale"})
+
+
+def _current(kind: surroundings.Kind, last: CallersState | None, lent: dict[str, object]) -> CallersState:
     if (code := sender.current) is not None:
         code.note_call()
     snapshot, reducers = _state.current(), script_reducers.current()
     of_a_task = surroundings.current()
-    options = inherited.read(_INHERITED_OPTIONS) if kind != "spawn" else {}
+    options = inherited.read(_INHERITED_OPTIONS) | lent if kind != "spawn" else {}
     signs = of_a_task, moment.now(), options
-    if last is not None and (is_callback or signs == last.signs):
+    if last is not None and signs == last.signs:
         is_same = snapshot is last.snapshot and reducers is last.reducers
         return last if is_same else last._replace(snapshot=snapshot, reducers=reducers)
     around = surroundings.current(kind)

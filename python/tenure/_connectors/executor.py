@@ -163,8 +163,7 @@ class Executor(concurrent.futures.Executor):
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
     def _pack(self, call: functools.partial[Any]) -> Call:
-        self._pool.follow_caller(self._is_in_callback())
-        return self._pool.pack(call)
+        return self._pool.pack_with_present_state(call, self._is_in_callback())
 
     def _name_of(self, function: object) -> str:
         return self._name or str(getattr(function, "__name__", type(function).__name__))

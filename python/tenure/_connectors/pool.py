@@ -87,6 +87,15 @@ class _Spare:
 _spare = _Spare()
 
 
+class _Started(NamedTuple):
+    """One state of a pool's caller, in each form that the pool needs. It is only ever replaced whole."""
+
+    state: callers_state.CallersState
+    inheritance: Inheritance
+    start: Start | bytes | ObjectRef[Start]
+    workers: Workers
+
+
 class Pool:
     def __init__(
         self,
@@ -104,54 +113,57 @@ class Pool:
         self._script = Script(is_fork) if is_fork or initializer is not None else None
         self.has_initializer = initializer is not None
         self._lock = threading.RLock()
-        self._state: callers_state.CallersState | None = None
-        self._inheritance: Inheritance | None = None
+        self._started: _Started | None = None
         self._id = int.from_bytes(os.urandom(8))
-        self.start: Start | bytes | ObjectRef[Start] | None = None
         self._last_state: tuple[State | None, bytes | None] = None, None
-        self.workers: Workers | None = None
         self._own_groups: dict[int, Callable[[], object]] = {}
         """All that it has had, each with what ends it."""
 
     def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
         with self._lock:
-            if self.start is None:
+            if (started := self._started) is None:
                 return self._pack_first(call, reducer)
-            return Call(self, *self._pickle(call, reducer))
+            state, packed = self._pickle(call, reducer)
+            return Call(started, self._plainest(state), packed)
+
+    def pack_with_present_state(self, call: object, is_callback: bool) -> "Call":
+        """Each thread has its own decimal context and the like, so no other may come in between."""
+        with self._lock:
+            self.follow_caller(is_callback)
+            return self.pack(call)
 
     def follow_caller(self, is_callback: bool = False) -> None:
         """The calls that are packed from now on have the state that the caller has now."""
         with self._lock:
-            if (last := self._state) is None or (
-                now := callers_state.current(self._kind, last, is_callback)
-            ) is last:
+            if (last := self._started) is None:
                 return
-            assert self._inheritance is not None
-            if (names := now.fixed_differences(last)) and self._kind == "fork of one":
+            if (now := callers_state.current(self._kind, last.state, is_callback)) is last.state:
+                return
+            if (names := now.fixed_differences(last.state)) and self._kind == "fork of one":
                 raise _cannot_follow(names)
             around = now.surroundings
             if not names:  # Setting the rest again would undo what the initializer and the calls have set.
-                around = self._inheritance.surroundings._replace(history=around.history, pins=around.pins)
+                around = last.inheritance.surroundings._replace(history=around.history, pins=around.pins)
             if self._script is not None:
                 self._script.note_inherited(now.snapshot)
-            inheritance = self._inheritance._replace(
+            inheritance = last.inheritance._replace(
                 snapshot=now.snapshot, surroundings=around, unmentioned=self._pickle_unmentioned(now)
             )
-            self._begin(now, inheritance, None if names else self.workers)
+            self._begin(now, inheritance, None if names else last.workers)
 
     def end(self) -> None:
         """Its workers go once they are idle, and their nodes keep the results that they own."""
         for end in list(self._own_groups.values()):
             end()
-        self._initializer = self._script = self._state = self._inheritance = self.start = None
+        self._initializer = self._script = self._started = None
 
     def leave_workers(self) -> None:
         """To the next pool like this one, if that comes soon. Call it before `end`."""
-        if self._script is None and self.workers is not None and not session.client().is_worker:
-            del self._own_groups[self.workers.group[0]]
-            _spare.keep(self.workers)
+        if self._script is None and self._started is not None and not session.client().is_worker:
+            del self._own_groups[self._started.workers.group[0]]
+            _spare.keep(self._started.workers)
 
-    def plainest(self, state: State | None) -> State | bytes | None:
+    def _plainest(self, state: State | None) -> State | bytes | None:
         """A call whose arguments are all built-in values needs no Python pickler."""
         if state is not None and any(
             it.handles or type(it.pickled) is ObjectRef for it in state.pieces.values()
@@ -205,8 +217,7 @@ class Pool:
             None if initializer is None else state,
             initializer,
         )
-        self._begin(now, inheritance, None)
-        return Call(self, state, packed)
+        return Call(self._begin(now, inheritance, None), self._plainest(state), packed)
 
     def _pickle_unmentioned(self, state: callers_state.CallersState) -> tuple[State | None, Deferred]:
         try:
@@ -217,7 +228,7 @@ class Pool:
 
     def _begin(
         self, state: callers_state.CallersState, inheritance: Inheritance, workers: Workers | None
-    ) -> None:
+    ) -> _Started:
         """With no `workers`, the calls go to new ones."""
         if workers is None:
             fixed = self._kind, inheritance.snapshot.group, inheritance.surroundings.group
@@ -227,14 +238,14 @@ class Pool:
             self._own_groups |= {workers.group[0]: workers.end} if workers.group[1] else {}
         packed = Deferred(inheritance)
         start = Start(self._id, next(_start_numbers), self._kind, self._is_fork, workers.group[1], packed)
+        sent: Start | bytes | ObjectRef[Start] = start
         # Dask submits a whole graph at once, so all its calls would hold a large start at the same time.
         if not packed.detach_if_small(_INLINE_START_BYTES):
-            self.start = put(start)
+            sent = put(start)
         elif isinstance(data := packed.plainest(), bytes):
-            self.start = pickle.dumps(start._replace(load=data), 5)
-        else:
-            self.start = start
-        self._state, self._inheritance, self.workers = state, inheritance, workers
+            sent = pickle.dumps(start._replace(load=data), 5)
+        started = self._started = _Started(state, inheritance, sent, workers)
+        return started
 
 
 def _cannot_follow(names: list[str]) -> StateError:
@@ -293,9 +304,8 @@ def variants_of(task: RemoteFunction[Any]) -> Variants:
 class Call:
     """A packed call, with the script's state as it was then."""
 
-    def __init__(self, pool: Pool, state: State | None, packed: Deferred) -> None:
-        assert pool.workers is not None
-        self._start, self.workers, self._state = pool.start, pool.workers, pool.plainest(state)
+    def __init__(self, started: _Started, state: State | bytes | None, packed: Deferred) -> None:
+        self._start, self.workers, self._state = started.start, started.workers, state
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
     def is_small(self) -> bool:

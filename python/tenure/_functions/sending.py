@@ -2,8 +2,6 @@
 
 import copyreg
 import io
-import itertools
-import math
 import operator
 import os
 import pickle
@@ -34,8 +32,6 @@ from tenure.exceptions import StateError
 
 _LARGE_BYTES = 32 << 10
 """A smaller pickle has no copy of a view of the store."""
-
-numbers = itertools.count()
 
 
 class _TaskPickler(FunctionPickler):
@@ -100,7 +96,11 @@ class Sending:
     """A task's function on its way, with its caller's state. Pickling it fills in the rest."""
 
     def __init__(
-        self, function: object, given: puts.Given = frozenset(), anchored: anchors.Wanted | None = None
+        self,
+        function: object,
+        given: puts.Given = frozenset(),
+        anchored: anchors.Wanted | None = None,
+        call: object = None,
     ) -> None:
         self.function, self.given = function, given
         self.globals = anchors.Globals(set() if anchored is None else anchored)
@@ -116,8 +116,8 @@ class Sending:
         self.watch = Watch()
         self.has_state = not str(getattr(function, "__module__", "")).startswith("tenure.")
         """False for the function of a pool, whose calls carry the state of the pool's start."""
-        self.number = next(numbers)
-        """Its snapshot and its surroundings are newer than any lower number."""
+        self._call = call
+        """Stands for the call whose own thread took the snapshot, if that was on a second try."""
         self.snapshot = _state.current() if self.has_state else None
         self.surroundings = surroundings.current() if self.has_state else None
         self.reducers = script_reducers.current()
@@ -140,15 +140,15 @@ class Sending:
             return 0
         return self.snapshot.group ^ self.surroundings.group ^ subclasses.group_of(_alive(self._subclasses))
 
-    def is_current(self, new_from: float = math.inf) -> bool:
+    def is_current(self, call: object = None) -> bool:
         """The last check before a call is submitted. Each thread has its own surroundings.
 
-        From the number `new_from` on, a snapshot was taken during this call. Another thread may change a
-        module all the time, and the call must not wait for that to stop.
+        Another thread may change a module all the time, and a call must not wait for that to stop. So on
+        a second try, the snapshot that it has itself taken will do.
         """
         if not self.has_state:
             return True
-        is_current = self.number >= new_from or _state.current() is self.snapshot
+        is_current = (call is not None and call is self._call) or _state.current() is self.snapshot
         is_current = is_current and surroundings.current() is self.surroundings
         is_current = is_current and script_reducers.current() is self.reducers
         is_current = is_current and not (self.globals.names and self.globals.lacks_anchors())

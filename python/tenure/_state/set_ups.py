@@ -29,6 +29,21 @@ class SetUp(NamedTuple):
         return checksum(repr((self.call.key, keys, self.surroundings.group)).encode())
 
 
+class _Global(NamedTuple):
+    namespace: dict[str, Any]
+    watch: Watch | None
+    """`None` if it cannot be pickled. Each worker then has what its own set-up has made."""
+    is_changed: bool = False
+    copy: copies.Copy | None = None
+
+    @staticmethod
+    def watching(namespace: dict[str, Any], name: str) -> "_Global":
+        watch = Watch(follows_code=True)
+        watch.add_variables(namespace, [name])
+        watch.begin()
+        return _Global(namespace, None if watch.has_changed() else watch)
+
+
 class LaterGlobals:
     """A set-up may leave a function of the script in a module, and the script may then change its globals.
 
@@ -36,37 +51,34 @@ class LaterGlobals:
     """
 
     def __init__(self) -> None:
-        self._watches: dict[str, tuple[dict[str, Any], Watch]] = {}
-        self._changed: dict[str, copies.Copy | None] = {}
+        self._globals: dict[str, _Global] = {}
+        """A watch is replaced only together with its copy, so an interrupt cannot lose a change."""
 
     def watch(self, names: copies.ScriptGlobals) -> None:
-        for name, namespace in names.items():
-            watch = Watch(follows_code=True)
-            watch.add_variables(namespace, [name])
-            watch.begin()
-            self._watches[name] = namespace, watch
-            self._changed.pop(name, None)
-            if watch.has_changed():  # It cannot be pickled, so each worker has what its own set-up has made.
-                del self._watches[name]
+        self._globals |= {name: _Global.watching(namespace, name) for name, namespace in names.items()}
+
+    def _watches(self) -> list[Watch]:
+        return [it.watch for it in self._globals.copy().values() if it.watch is not None]
 
     def has_changed(self) -> bool:
-        return bool(self._watches) and any(it.has_changed() for _, it in list(self._watches.values()))
+        return bool(self._globals) and any(it.has_changed() for it in self._watches())
 
     def note_signs(self, signs: Signs) -> None:
-        for _, watch in list(self._watches.values()):
+        for watch in self._watches():
             watch.note_signs(signs)
 
     def changed(self) -> dict[str, copies.Copy | None]:
         """One that is gone, or cannot be pickled, is `None`. A task that reads it then gets a `NameError`."""
-        for name, (namespace, watch) in list(self._watches.items()):
-            if watch.has_changed():
-                self.watch({name: namespace})
+        for name, (namespace, watch, *_) in self._globals.copy().items():
+            if watch is not None and watch.has_changed():
+                renewed = _Global.watching(namespace, name)
                 try:
-                    self._changed[name], more = copies.dump_with_globals(namespace[name], {})
-                    self.watch({it: more[it] for it in more.keys() - self._watches.keys()})
+                    copy, more = copies.dump_with_globals(namespace[name], {})
                 except Exception:
-                    self._changed[name] = None
-        return self._changed.copy()
+                    copy, more = None, {}
+                self.watch({it: more[it] for it in more if it not in self._globals})
+                self._globals[name] = renewed._replace(is_changed=True, copy=copy)
+        return {name: it.copy for name, it in self._globals.items() if it.is_changed}
 
 
 def describe(

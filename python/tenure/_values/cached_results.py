@@ -50,20 +50,25 @@ class Results:
         self._cache = Cache(cached, frozenset())
         is_compared = classes.running is None and not declarations.is_local(_name_of(cached))
         self._objects = Objects(Contents(_SCOPE), watches=True) if is_compared else None
-        self._version: object = None
+        self._version: object = self._cache.version()
+        """That of the cache when its results were last found equal to `digests`."""
         self.digests = self._read()
 
     def has_changed(self) -> bool:
-        if self._objects is None or (
-            self._version == self._cache.version() and not self._objects.has_changed()
-        ):
+        if self._objects is None:
+            return bool(self.digests)
+        if (version := self._cache.version()) == self._version and not self._objects.has_changed():
             return False
-        return self._read() != self.digests
+        self._version = None
+        if self._read() != self.digests:
+            return True
+        self._version = version
+        return False
 
     def _read(self) -> dict[int, Variable]:
         if (objects := self._objects) is None:
             return {}
-        self._version, roots = self._cache.version(), list[int]()
+        roots = list[int]()
         objects.read_changed()
         entries = self._cache.entries()
         mutable = [entries[at] for at, _ in objects.contents.of_parts([it for _, it in entries]).children]

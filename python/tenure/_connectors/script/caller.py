@@ -91,9 +91,12 @@ class Piece:
             return True
         if self._watch is not None and not self._watch.has_changed():
             return False
-        self._watch = Watch()
-        self._watch.begin(self.value, apart_from=self._borrowed())
-        return self._read() != self._checksum
+        self._watch, watch = None, Watch()
+        watch.begin(self.value, apart_from=self._borrowed())
+        if self._read() != self._checksum:
+            return True
+        self._watch = watch  # Only now is it known to watch what was sent.
+        return False
 
 
 functions: WeakValueDictionary[int, object] = WeakValueDictionary()

@@ -12,7 +12,7 @@ import operator
 import pickle
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, NoReturn
 
 import cloudpickle
@@ -284,6 +284,17 @@ def for_this_thread(wanted: dict[str, Options], now: dict[str, Options]) -> dict
     """The options of pandas and QuantLib stay as they are now, since all threads share them."""
     shared = {name: it for name, it in now.items() if name in _OF_ALL_THREADS}
     return {name: it for name, it in wanted.items() if name not in _OF_ALL_THREADS} | shared
+
+
+@contextlib.contextmanager
+def lending_to_this_thread(wanted: dict[str, Options]) -> Iterator[None]:
+    """Those that each thread has for itself, unless this one has set its own."""
+    ready = ((name, *_ready[name]) for name in OF_EACH_THREAD if name in _ready and name in wanted)
+    with contextlib.ExitStack() as stack:
+        for name in [name for name, module, library in ready if not library.read(module)]:
+            stack.callback(_write, name, {})
+            _write(name, wanted[name])
+        yield
 
 
 def without_defaults(options: dict[str, Options]) -> dict[str, Options]:
