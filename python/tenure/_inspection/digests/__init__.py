@@ -4,7 +4,8 @@ Equal digests must mean equal state. So whatever cannot be read is reported as a
 only make two equal values look different.
 
 - `scope`: which modules are the job's, and what the user has declared `local` or `constant`.
-- `contents`: what one object consists of, with `built_in_types`, `definitions`, `layouts` and `libraries`.
+- `contents`: what one object consists of, with `built_in_types`, `definitions`, `annotations`, `layouts`,
+  `libraries` and `sql`.
 - `objects`: the graph of those objects, and the exact check that none of them has changed.
 - `reader`: a digest for each variable, from that graph.
 - `slow_checks`: the warning that names a variable which slows every call.

@@ -17,7 +17,7 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
-from tenure._inspection.digests import caches, definitions, libraries
+from tenure._inspection.digests import annotations, caches, definitions, libraries, sql
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
 from tenure._inspection.digests.layouts import Layout, layout_of, name_of_class, package_of
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
@@ -108,6 +108,7 @@ class Contents:
             read_value
             or issubclass(kind, StandIn | logging.Logger | libraries.Memory)
             or definitions.is_remote(kind)
+            or sql.applies_to(kind)
             or layout.defining_attributes
             or layout.is_of_each_process
             or layout.is_immutable
@@ -168,6 +169,8 @@ class Contents:
             return [peek(kind, "__name__"), *libraries.values_of(value, layout.defining_attributes).values()]
         if layout.is_of_each_process:
             return ["of each process"]
+        if issubclass(kind, str) and sql.applies_to(kind):
+            return sql.parts_of_name(value)
         if issubclass(kind, logging.Logger):
             return ["logger", value.name]
         if issubclass(kind, pathlib.PurePath) and layout.is_immutable:
@@ -217,6 +220,8 @@ class Contents:
             content.is_volatile = True
             return ["weak reference", weakref.ref.__call__(obj)]
         layout = self.layout(kind)
+        if sql.applies_to(kind):
+            return sql.parts_of(obj, lambda: self.attributes_of(obj, layout, with_private=True), hold)
         hold(namespace_of(obj))
         hold(obj)
         content.is_volatile = True
@@ -250,7 +255,7 @@ class Contents:
             for part in definition, *(it for it in gc.get_referents(definition) if type(it) is dict):
                 hold(part)
             return ["cached", *chain(*caches.attributes_of(definition).items())]
-        own = namespace_of(definition)
+        own, hints = namespace_of(definition), annotations.of(definition, hold)
         hold(definition)
         if issubclass(kind, type):
             return self._parts_of_class(definition, hold)
@@ -259,7 +264,7 @@ class Contents:
         if issubclass(kind, ModuleType):
             return ["module", *attributes]
         parts = definitions.parts_of_function(definition, self.scope.is_job, hold)
-        return parts if definitions.is_dispatcher(definition) else [*parts, *attributes]
+        return parts if definitions.is_dispatcher(definition) else [*parts, hints, *attributes]
 
     def _parts_of_class(self, cls: type, hold: Hold) -> list[object]:
         layers = [cls]
@@ -270,7 +275,7 @@ class Contents:
         members: dict[str, object] = {}
         for layer in reversed(layers):
             hold(*gc.get_referents(namespace_of(layer)))
-            members |= definitions.members_of(layer, self.exemptions.names_in(peek(cls, "__mro__")))
+            members |= definitions.members_of(layer, self.exemptions.names_in(peek(cls, "__mro__")), hold)
         return [
             "class",
             peek(cls, "__qualname__"),

@@ -1,5 +1,6 @@
 """Modules, classes and functions. One that can be imported counts by name, and is compared at its home."""
 
+import contextlib
 import enum
 import functools
 import gc
@@ -9,6 +10,7 @@ from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptor
 from typing import Any
 
 from tenure._inspection import history
+from tenure._inspection.digests import annotations
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._inspection.reach import Cached
 
@@ -24,6 +26,7 @@ BOOKKEEPING = frozenset(
 )
 """The names in a module or a class that the interpreter or the runtime keeps for itself."""
 
+_DERIVED_FIELDS = {"__dict__", "__pointer_type__", "__signature__", "__weakref__"}
 _HEAP_TYPE = 1 << 9
 _DISPATCHER = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
 
@@ -77,20 +80,33 @@ def name_of(definition: Any, is_job: Callable[[str], bool]) -> tuple[str, str] |
     return home if found is definition else None
 
 
-def members_of(cls: type, skipped: frozenset[str]) -> dict[str, Any]:
+def members_of(cls: type, skipped: frozenset[str], hold: Callable[[object], None]) -> dict[str, Any]:
     """The attributes of a class that are compared."""
     if issubclass(cls, enum.Enum):
         skipped |= {"_value2member_map_"}  # A `Flag` adds each combination that the program makes.
         if all(namespace_of(cls).get(name) is it for name, it in cls.__members__.items()):
             skipped |= {"_member_map_"}  # Each member is compared under its own name.
-    return {
+    members = {
         name: member
-        for name, member in dict(namespace_of(cls)).items()
+        for name, member in (dict(namespace_of(cls)) | _kept_by_metaclass(cls)).items()
         if name not in BOOKKEEPING
         and name not in skipped
         and not str(name).startswith("__pydantic_")
         and not (type(member) in (MemberDescriptorType, GetSetDescriptorType) and member.__objclass__ is cls)
     }
+    hints = () if "__annotations__" in skipped else annotations.of(cls, hold)
+    return members | {"__annotations__": hints} if hints else members
+
+
+def _kept_by_metaclass(cls: type) -> dict[str, object]:
+    """A native metaclass has fields of its own, as msgspec's has for a struct's defaults."""
+    found = {}
+    for metaclass in peek(type(cls), "__mro__"):
+        for name, field in () if metaclass is type or metaclass is object else namespace_of(metaclass).items():
+            if type(field) in (MemberDescriptorType, GetSetDescriptorType) and name not in _DERIVED_FIELDS:
+                with contextlib.suppress(AttributeError):  # It is not set.
+                    found[name] = field.__get__(cls)
+    return found
 
 
 def parts_of_code(code: CodeType) -> list[object]:

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from tenure._inspection.digests import definitions
+from tenure._inspection.digests import definitions, sql
 from tenure._inspection.digests.contents import ATOMS, Contents
 from tenure._inspection.digests.footprints import has_ordinary_memory
 from tenure._inspection.digests.layouts import name_of_class
@@ -59,7 +59,8 @@ def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
         return ()
     if layout.defining_attributes:
         try:
-            return [(f".{name}", it) for name, it in values_of(value, layout.defining_attributes).items()]
+            shown = [it for it in layout.defining_attributes if it != "query"]  # A URL's may have a password.
+            return [(f".{name}", it) for name, it in values_of(value, shown).items()]
         except Exception:  # The variable is reported as unreadable.
             return ()
     if name_of_class(kind) == "numpy.ndarray" and value.ndim == 1 and has_ordinary_memory(value):
@@ -70,8 +71,9 @@ def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
     for base in list, tuple:
         if issubclass(kind, base):
             return ((f"[{at}]", it) for at, it in enumerate(base.__iter__(value)))
-    attributes = contents.attributes_of(value, layout, with_private=not layout.has_a_library_reducer)
-    return [(f".{name}", it) for name, it in attributes]
+    is_sql = sql.applies_to(kind)  # A pool's private attributes have its password.
+    attributes = contents.attributes_of(value, layout, with_private=not (layout.has_a_library_reducer or is_sql))
+    return [(f".{name}", it) for name, it in (sql.compared(value, attributes) if is_sql else attributes)]
 
 
 def _parts_of_function(function: Any, contents: Contents) -> Iterator[tuple[str, object]]:

@@ -36,14 +36,18 @@ _OF_EACH_PROCESS = {
     "pydantic._internal._model_construction._PydanticWeakRef",
     "pydantic_core._pydantic_core.SchemaSerializer",
     "pydantic_core._pydantic_core.SchemaValidator",
+    # pytest's marks have the arguments of earlier tests, and the rest lead to its whole session.
+    "_pytest.config.Config",
+    "_pytest.fixtures.FixtureFunctionDefinition",
+    "_pytest.fixtures.FixtureFunctionMarker",
+    "_pytest.fixtures.FixtureRequest",
+    "_pytest.mark.structures.Mark",
+    "_pytest.mark.structures.MarkGenerator",
+    "_pytest.mark.structures.ParameterSet",
+    "_pytest.nodes.Node",
+    "sqlalchemy.orm.state.InstanceState",
 }
 """The instances of these classes and their subclasses count as equal."""
-
-_PACKAGES_OF_EACH_PROCESS = {"_pytest", "sqlalchemy"}
-"""Their objects are full of addresses and caches. pytest's marks also have the arguments of earlier tests."""
-
-_STATEMENTS = {"sqlalchemy.sql.dml", "sqlalchemy.sql.elements", "sqlalchemy.sql.selectable"}
-"""These modules' objects are compared all the same, since they decide what a query returns."""
 
 _IMMUTABLE = {
     *("__future__", "_operator", "datetime", "fractions", "operator", "pathlib", "pathlib._local"),
@@ -78,22 +82,42 @@ _DEFINING_ATTRIBUTES = {
     "QuantLib.QuantLib.Date": "serialNumber() __repr__()",
     "QuantLib.QuantLib.DayCounter": "name()",
     "QuantLib.QuantLib.Period": "length() units()",
-    "_ctypes.CFuncPtr": "__name__ restype",
-    "_ctypes.PyCFuncPtr": "__name__ restype",
+    "_ctypes.CFuncPtr": "__name__ restype argtypes errcheck _objects",
+    "_ctypes.PyCFuncPtr": "__name__ restype argtypes errcheck _objects",
     "_struct.Struct": "format",
     "annotationlib.ForwardRef": "__forward_arg__",
     "ctypes.CDLL": "_name",
     "dask.delayed.DelayedLeaf": "_obj _pure _nout",
     "dataclasses.Field": "name type default default_factory init repr hash compare kw_only metadata",
-    "joblib.memory.MemorizedFunc": "func ignore",
-    "joblib.memory.Memory": "location",
-    "numba.core.dispatcher.Dispatcher": "py_func",
+    "joblib.memory.MemorizedFunc": "func ignore store_backend.location mmap_mode cache_validation_callback",
+    "joblib.memory.Memory": "location mmap_mode",
+    "msgspec._core.Factory": "factory",
+    "msgspec.structs.StructConfig": "array_like eq forbid_unknown_fields frozen omit_defaults order "
+    "repr_omit_defaults tag tag_field",
+    "numba.core.dispatcher.Dispatcher": "py_func targetoptions locals",
     "numba.np.ufunc.dufunc.DUFunc": "_dispatcher",
     "numba.np.ufunc.gufunc.GUFunc": "__wrapped__ signature",
-    "numba.np.ufunc.ufuncbuilder.UFuncDispatcher": "py_func",
+    "numba.np.ufunc.ufuncbuilder.UFuncDispatcher": "py_func targetoptions locals",
     "numpy.busdaycalendar": "weekmask holidays",
-    "sqlalchemy.engine.base.Engine": "url",
-    "sqlalchemy.sql.elements.BindParameter": "value",
+    "sqlalchemy.engine.interfaces.Dialect": "paramstyle native_datetime _on_connect_isolation_level "
+    "_json_serializer _json_deserializer",
+    "sqlalchemy.engine.url.URL": "drivername username password host port database query",
+    # These are made from the models and their tables, which are compared.
+    "sqlalchemy.orm.attributes.QueryableAttribute": "class_ key",
+    "sqlalchemy.orm.decl_api.registry": "metadata",
+    "sqlalchemy.orm.instrumentation.ClassManager": "class_",
+    "sqlalchemy.orm.interfaces.MapperProperty": "parent key",
+    "sqlalchemy.orm.mapper.Mapper": "class_ local_table",
+    "sqlalchemy.orm.path_registry.PathRegistry": "path",
+    "sqlalchemy.orm.util.AliasedClass": "_aliased_insp",
+    "sqlalchemy.orm.util.AliasedInsp": "mapper selectable name",
+    "typing.ForwardRef": "__forward_arg__",
+    "typing.NewType": "__name__ __supertype__",
+    "typing.ParamSpec": "__name__",
+    "typing.TypeAliasType": "__name__",
+    "typing.TypeVar": "__name__",
+    "typing.TypeVarTuple": "__name__",
+    "typing_extensions.TypeAliasType": "__name__",
 }
 """An instance counts as these attributes. Its others are addresses, ids, times or compiled code, and its
 identity does not matter."""
@@ -167,12 +191,11 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
 
 
 def _is_of_each_process(kind: type) -> bool:
-    if issubclass(kind, io.StringIO | io.BytesIO) or module_of(kind) in _STATEMENTS:
+    if issubclass(kind, io.StringIO | io.BytesIO):
         return False
     if peek(kind, "__name__").lower() == "swigvarlink":  # SWIG's `cvar` is the library's own state.
         return True
-    is_listed = not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, peek(kind, "__mro__")))
-    return is_listed or package_of(kind) in _PACKAGES_OF_EACH_PROCESS
+    return not _OF_EACH_PROCESS.isdisjoint(map(name_of_class, peek(kind, "__mro__")))
 
 
 def name_of_class(kind: type) -> str:

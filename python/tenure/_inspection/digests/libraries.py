@@ -2,6 +2,8 @@
 
 import contextvars
 import copyreg
+import functools
+import gc
 import itertools
 import sys
 import threading
@@ -10,7 +12,7 @@ from types import MappingProxyType
 from typing import Any
 
 from tenure._inspection.digests.layouts import name_of_class
-from tenure._inspection.digests.scope import module_of, peek
+from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._inspection.mapped_files import check_readable
 from tenure._native import hash_pieces
 
@@ -54,18 +56,34 @@ def reduced(obj: Any) -> list[object]:
     reduce = copyreg.dispatch_table.get(type(obj))
     recipe = obj.__reduce_ex__(4) if reduce is None else reduce(obj)
     if isinstance(recipe, str):
-        return [recipe]
+        return _parts_of_named(obj, recipe)
     return [*recipe[:3], *(None if items is None else list(items) for items in recipe[3:5])]
+
+
+def _parts_of_named(obj: Any, name: str) -> list[object]:
+    """A reducer's name stands for an object only if it leads back to that."""
+    is_ufunc, module = name_of_class(type(obj)) == "numpy.ufunc", getattr(obj, "__module__", None)
+    if is_ufunc and name.endswith(" (vectorized)"):  # Only the collector is shown its function.
+        return [name, obj.nin, obj.nout, *(it for it in gc.get_referents(obj) if type(it) is not dict)]
+    homes = itertools.chain([sys.modules.get(str(module))], sys.modules.copy().values())
+    for home in homes:
+        found = functools.reduce(lambda it, part: namespace_of(it).get(part), name.split("."), home)
+        if found is obj or (isinstance(found, classmethod | staticmethod) and found.__func__ is obj):
+            return [name]
+    if peek(type(obj), "__name__").endswith("cython_function_or_method") and "<" not in name:
+        return [name, module]  # It is behind a decorator, and has no closure.
+    raise TypeError("its pickle is a name that does not lead to it")
 
 
 def values_of(obj: Any, attributes: list[str]) -> dict[str, object]:
     """An attribute that ends in `()` is called."""
     values: dict[str, object] = {}
     for name in attributes:
-        value = getattr(obj, name.removesuffix("()"), None)
+        value: Any = obj
+        for part in name.removesuffix("()").split("."):
+            value = getattr(value, part, None)
         value = value() if value is not None and name.endswith("()") else value
-        value = tuple(value.items()) if type(value) is MappingProxyType else value
-        values[name] = str(value) if peek(type(value), "__name__") == "URL" else value
+        values[name] = tuple(value.items()) if isinstance(value, MappingProxyType | dict) else value
     if values.get("name()") in _DAY_COUNTERS_WITH_DATES:
         raise TypeError("its name does not show its dates")
     return values
@@ -190,6 +208,7 @@ def _parts_of_thread_local(local: threading.local) -> list[object]:
 
 _READERS: dict[str, Callable[[Any], list[object]]] = {
     "_contextvars.ContextVar": _parts_of_context_variable,
+    "_ctypes.CThunkObject": gc.get_referents,
     "_hashlib.HASH": lambda it: [it.name, it.digest()],
     "builtins.bytearray": lambda it: [bytes(it)],
     "builtins.memoryview": lambda it: [it.format, it.shape, it.tobytes()],

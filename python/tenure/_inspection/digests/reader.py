@@ -303,7 +303,7 @@ class _Search:
         for part in cls, *gc.get_referents(namespace_of(cls)):
             self._hold(part)
         members = definitions.members_of(
-            cls, self._objects.contents.exemptions.names_in(peek(cls, "__mro__"))
+            cls, self._objects.contents.exemptions.names_in(peek(cls, "__mro__")), self._hold
         )
         for name in sorted(members, key=str):
             yield from self._roots_at(module, f"{path}.{name}", members[name])
