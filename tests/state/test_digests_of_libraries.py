@@ -71,7 +71,9 @@ def test_another_argument_is_a_difference(imports, template):
     first, *others = variants(template)
     source = f"{imports}\nmake = lambda code: eval(code)\nX = make({first!r})"
     assert compare(source, change=f"first.X = first.make({first!r})") == {}
-    assert [it for it in others if "first.X" not in compare(source, change=f"first.X = first.make({it!r})")] == []
+    assert [
+        it for it in others if "first.X" not in compare(source, change=f"first.X = first.make({it!r})")
+    ] == []
 
 
 MODELS = """

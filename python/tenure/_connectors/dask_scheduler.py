@@ -85,6 +85,7 @@ def _run(
     start: pool_worker.Start | bytes,
     state: State | bytes | None,
     load: Callable[[], Any] | bytes,
+    function: int,
     seed: bytes | None,
     keys: list[Hashable],
     /,
@@ -99,7 +100,10 @@ def _run(
         return loader(load)(), writable(tuple(map(operator.call, inputs)))
 
     try:
-        with pool_worker.running(start, state, load_all) as (node, values), dask_operations.seeded(seed):
+        with (
+            pool_worker.running(start, state, load_all, function) as (node, values),
+            dask_operations.seeded(seed),
+        ):
             value = node(dict(zip(keys, values, strict=True)))
         return guarded(value), (executor.node_if_unfinished(), pool_worker.has_job_modules())
     finally:
@@ -134,7 +138,7 @@ def _submit(
             handles[key] = results.put(guarded(node.value))
         else:
             reducer = dask_operations.Reducer()
-            handles[key], receipt = pool.pack(node, reducer).submit(
+            handles[key], receipt = pool.pack(node, node, reducer).submit(
                 tasks, key_split(key), reducer.seed, inputs, *(handles[read] for read in inputs)
             )
             unfinished.add(receipt)

@@ -132,7 +132,7 @@ class Map:
                 function = Apart([function])
             else:
                 function, rows = operator.call, Apart([(function, *row) for row in rows])
-        return self.executor._pack(functools.partial(_run_calls, function, rows))
+        return self.executor._pack(functools.partial(_run_calls, function, rows), self._function)
 
 
 class _Calls(CallFuture[list[Any]]):

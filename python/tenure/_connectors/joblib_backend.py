@@ -3,11 +3,12 @@
 import contextlib
 import copy
 import functools
+import itertools
 import sys
 import threading
 import weakref
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, InvalidStateError
 from typing import Any
 
 import joblib
@@ -19,6 +20,7 @@ from tenure._batches import sizes
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
+from tenure._inspection import callees
 from tenure._native import ObjectRef
 from tenure._values.shared_memory import read_only, writes_to_shared_memory
 from tenure._values.writable import loader
@@ -77,14 +79,17 @@ class _Batches(Executor):
         self._is_aborted = False
         self.shared: _Shared = {}
 
-    def _pack(self, call: functools.partial[Any]) -> Call:
-        batch: Any = call.func
+    def _pack(self, call: functools.partial[Any], function: object) -> Call:
+        batch: Any = function
+        function = batch.items[0][0]
         try:
-            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
+            return self._pool.pack(
+                call, function, functools.partial(_reduce_large_array, self.shared, len(batch) == 1)
+            )
         except _SharedInBatchError:
             batch = copy.copy(batch)
             batch.items = [(_load_and_call, (Apart([item]),), {}) for item in batch.items]
-        return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
+        return self._pool.pack(batch, function, functools.partial(_reduce_large_array, self.shared, True))
 
     def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
         super()._start(future, call, name)
@@ -113,6 +118,38 @@ class _Batches(Executor):
             killer.name, killer.daemon = "tenure-abort", True
             with contextlib.suppress(RuntimeError):  # The program is exiting, which ends its tasks.
                 killer.start()
+
+
+def _by_function(batch: Any) -> list[Any]:
+    """A worker can refuse another function than its last only between tasks (`quantlib.Worker`)."""
+    functions = {id(it): it for it, _, _ in batch.items}
+    keys = {number: callees.key_of(it) for number, it in functions.items()}
+    if len(set(keys.values())) == 1:
+        return [batch]
+    runs = []
+    for _, items in itertools.groupby(batch.items, lambda it: keys[id(it[0])]):
+        runs.append(run := copy.copy(batch))
+        run.items = list(items)
+        run._size = len(run.items)
+    return runs
+
+
+def _joined(futures: list[Future[Any]]) -> Future[Any]:
+    """It has all their lists in one, or the first error."""
+    joined = Future[Any]()
+
+    def note(done: Future[Any]) -> None:
+        with contextlib.suppress(InvalidStateError):  # Another has settled it.
+            try:
+                done.result()
+                if all(it.done() for it in futures):
+                    joined.set_result([value for it in futures for value in it.result()])
+            except BaseException as error:
+                joined.set_exception(error)
+
+    for future in futures:
+        future.add_done_callback(note)
+    return joined
 
 
 def _cancel(handles: list[ObjectRef[Any]], force: bool) -> None:
@@ -178,7 +215,8 @@ class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
 
     def submit(self, func: Callable[[], object], callback: Callable[[Future[Any]], None]) -> Future[Any]:
         assert self._batches is not None
-        future = self._batches.submit(func)
+        futures = [self._batches.submit(it) for it in _by_function(func)]
+        future = futures[0] if len(futures) == 1 else _joined(futures)
         future.add_done_callback(callback)
         return future
 

@@ -32,6 +32,7 @@ from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._decorator import RemoteFunction
+from tenure._inspection import callees
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
 from tenure._state import surroundings
@@ -119,18 +120,20 @@ class Pool:
         self._own_groups: dict[int, Callable[[], object]] = {}
         """All that it has had, each with what ends it."""
 
-    def pack(self, call: object, reducer: Reducer | None = None) -> "Call":
+    def pack(self, call: object, function: object, reducer: Reducer | None = None) -> "Call":
+        """`function` is the program's, which the call may wrap."""
         with self._lock:
             if (started := self._started) is None:
-                return self._pack_first(call, reducer)
-            state, packed = self._pickle(call, reducer)
-            return Call(started, self._plainest(state), packed)
+                started, state, packed = self._pack_first(call, reducer)
+            else:
+                state, packed = self._pickle(call, reducer)
+            return Call(started, self._plainest(state), packed, callees.key_of(function))
 
-    def pack_with_present_state(self, call: object, is_callback: bool) -> "Call":
+    def pack_with_present_state(self, call: object, function: object, is_callback: bool) -> "Call":
         """Each thread has its own decimal context and the like, so no other may come in between."""
         with self._lock:
             self.follow_caller(is_callback)
-            return self.pack(call)
+            return self.pack(call, function)
 
     def follow_caller(self, is_callback: bool = False) -> None:
         """The calls that are packed from now on have the state that the caller has now."""
@@ -202,7 +205,7 @@ class Pool:
         finally:
             mentions.by_identity.clear()  # `reduce` is in a cycle, which must not keep the arguments alive.
 
-    def _pack_first(self, call: object, reducer: Reducer | None) -> "Call":
+    def _pack_first(self, call: object, reducer: Reducer | None) -> tuple[_Started, State | None, Deferred]:
         now, initializer = callers_state.current(self._kind, None), None
         if self._script is not None:
             self._script.note_inherited(now.snapshot)
@@ -217,7 +220,7 @@ class Pool:
             None if initializer is None else state,
             initializer,
         )
-        return Call(self._begin(now, inheritance, None), self._plainest(state), packed)
+        return self._begin(now, inheritance, None), state, packed
 
     def _pickle_unmentioned(self, state: callers_state.CallersState) -> tuple[State | None, Deferred]:
         try:
@@ -268,7 +271,7 @@ def _end_group(group: int) -> None:
 class _GroupedOptions(Options):
     group: tuple[int, bool] | None = None
     home: int | None = None
-    deferred_from = 3
+    deferred_from = 4
     """All but the arguments of `running`, none of which imports anything as it arrives."""
 
     @property
@@ -304,7 +307,10 @@ def variants_of(task: RemoteFunction[Any]) -> Variants:
 class Call:
     """A packed call, with the script's state as it was then."""
 
-    def __init__(self, started: _Started, state: State | bytes | None, packed: Deferred) -> None:
+    def __init__(
+        self, started: _Started, state: State | bytes | None, packed: Deferred, function: int
+    ) -> None:
+        self._function = function
         self._start, self.workers, self._state = started.start, started.workers, state
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
@@ -332,7 +338,9 @@ class Call:
         if isinstance(self._packed, backlog.Queued):
             self._packed = self._packed.load()  # That frees its chunks.
         packed = self._packed.plainest() if isinstance(self._packed, Deferred) else self._packed
-        return tasks(name, self.workers.group, home).remote(self._start, self._state, packed, *args)
+        return tasks(name, self.workers.group, home).remote(
+            self._start, self._state, packed, self._function, *args
+        )
 
 
 _cpus: dict[str, int] = {}

@@ -21,7 +21,7 @@ from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
 from tenure._inspection import modules, reach, refusal
 from tenure._script_globals import namespaces
-from tenure._state.surroundings import Kind, Surroundings, generators, imports
+from tenure._state.surroundings import Kind, Surroundings, generators, imports, quantlib
 from tenure._values import classes
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
@@ -76,9 +76,12 @@ _unpickled = functools.lru_cache(maxsize=4)(pickle.loads)
 
 @contextlib.contextmanager
 def running(
-    sent_start: Start | bytes, sent: State | bytes | None, load: Callable[[], _T] | bytes
+    sent_start: Start | bytes, sent: State | bytes | None, load: Callable[[], _T] | bytes, function: int
 ) -> Iterator[_T]:
-    """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
+    """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs.
+
+    `function` stands for the program's function, as `callees.key_of` gives it.
+    """
     start: Start = _unpickled(sent_start) if isinstance(sent_start, bytes) else sent_start
     state: State | None = _unpickled(sent) if isinstance(sent, bytes) else sent
     with carrying_exit():
@@ -89,6 +92,8 @@ def running(
             namespaces.of_the_running_task = worker.current.main_globals
         loaded = [loader(load)()]
         _state.check()
+        if not is_only_worker():
+            quantlib.worker.check_function(function)
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
         _state.confirm()
 
@@ -171,6 +176,7 @@ def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> N
         namespaces.of_the_running_task = worker.current.main_globals
         with _as_initializer():
             initializer.value()
+        quantlib.worker.accept_settings()
 
 
 def _enter(snapshot: _state.Snapshot, modules: Iterable[str]) -> None:

@@ -16,6 +16,7 @@ from tenure import _state
 from tenure._code import unsent
 from tenure._code.unsent import missing, placeholders
 from tenure._code.unsent.places import UnsentDataError
+from tenure._inspection import callees
 from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
@@ -31,8 +32,7 @@ class Loaded:
     def __init__(self) -> None:
         if environment_failure is not None:
             raise RuntimeEnvSetupError(environment_failure)
-        self._classes: dict[type, classes.Attributes] = {}
-        self._bases: dict[type, tuple[type, ...]] = {}
+        self._classes: dict[type, classes.Saved] = {}
         self._as_sent: dict[type, str] = {}
         self._time = 0
         self._token = object()
@@ -61,14 +61,12 @@ class Loaded:
         if self._received is not None:
             self._received[0].after_imports()
         self._generators, torch_generator.loading = torch_generator.loading, []
-        self._classes = {cls: dict(vars(cls)) for cls in classes.running.settled}
-        self._bases = {cls: cls.__bases__ for cls in self._classes}
+        self._classes = {cls: classes.Saved(cls) for cls in classes.running.settled}
         self._as_sent = classes.running.origins.copy()
         functions, _namespaces.loading = _namespaces.loading, None
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
         self._functions, copied_parts.loading = functions, []
-        inner = getattr(function, "func", function)
-        self._key: object = getattr(inner, "__code__", type(inner))
+        self._key = callees.key_of(function)
         """The same for every pickle of one function."""
 
     def is_stale(self) -> bool:
@@ -92,9 +90,8 @@ class Loaded:
         _entered, self._in_use = self, []
         anchors.receive(self._anchors)
         _namespaces.of_the_running_task = self._functions[0].__globals__ if self._functions else {}
-        for cls, attributes in self._classes.items():
-            classes.restore(cls, attributes)
-            classes.set_bases(cls, self._bases[cls])
+        for saved in self._classes.values():
+            saved.restore()
         if self._script is not None:
             self._script.enter()
 
@@ -153,7 +150,7 @@ class Loaded:
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""
         for cls in self._in_use:
-            self._classes[cls], self._bases[cls] = dict(vars(cls)), cls.__bases__
+            self._classes[cls] = classes.Saved(cls)
         if self._script is not None:
             self._script.leave()
 
@@ -197,6 +194,15 @@ def running_function() -> tuple[Loaded, object]:
     """That of the running task, and what stands for its call's set-ups, sent values and surroundings."""
     assert _entered is not None
     return _entered, tuple(it.group for it in _entered._received or ())
+
+
+def own_value_of(variable: str | type) -> tuple[object, ...]:
+    """A global or a class of the script, if the running task's function has brought that."""
+    assert _entered is not None
+    if isinstance(variable, type):
+        return (variable,) if variable in _entered._classes else ()
+    script = _entered._script
+    return (script.namespace.get(variable),) if script is not None and variable in script.names else ()
 
 
 def definitions() -> Iterator[type | FunctionType]:

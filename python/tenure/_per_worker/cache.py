@@ -1,7 +1,7 @@
 """The objects that this worker has built.
 
 **A task is given a cached object only if building it now would start from the same state**: the same set-ups,
-sent values, settings and environment, and the same values of the script's globals that the builder mentions.
+sent values, settings and environment, and the same values of the script's globals that the build mentions.
 Otherwise a result would depend on which worker ran its task.
 """
 
@@ -17,10 +17,10 @@ from weakref import WeakKeyDictionary
 from tenure._api import session
 from tenure._functions import loaded
 from tenure._inspection import refusal
-from tenure._native import ObjectRef, checksum, digest_pickle
+from tenure._native import ObjectRef
+from tenure._per_worker.definitions import Definitions, Premises, digest_of
 from tenure._per_worker.recipe import Call, Recipe
 from tenure._state.surroundings import moment, quantlib
-from tenure._values import pickling
 
 K = TypeVar("K")
 
@@ -29,23 +29,35 @@ _MOST_BYTES = 1 << 30
 """Before a build, the least recently used objects go until the rest are within both limits."""
 
 _Key = tuple[bytes, object]
-"""The name of the result that has the builder, and all else that the object may depend on."""
+"""The name of the result that has the builder, and the state that the builder starts with."""
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(eq=False)
 class Built:
+    key: _Key
+    premises: Premises
     value: object
     seconds: float
     resident_bytes: int
     """By how much the process grew while it was built."""
+    additions: quantlib.Additions
+    """What it, and the objects that it was built from, have added to QuantLib's tables."""
 
 
-_objects: dict[_Key, Built] = {}
+@dataclasses.dataclass
+class _Use:
+    """A recipe as one loaded function sees it. A caller sends a function again whenever its state changes."""
+
+    key: _Key
+    definitions: Definitions
+    built: Built | None
+
+
+_objects: list[Built] = []
 """The least recently used is first. It holds no recipe's handle, or that could never be freed."""
 
-_keys = WeakKeyDictionary[object, dict[bytes, _Key]]()
-"""For each loaded function, the keys of the recipes that its tasks were given. A caller pickles a function
-again whenever any of the state in a key has changed."""
+_uses = WeakKeyDictionary[object, dict[bytes, _Use]]()
+"""For each loaded function, by the recipe's name."""
 
 
 def call(function: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> object:
@@ -54,78 +66,93 @@ def call(function: Callable[..., object], args: tuple[Any, ...], kwargs: dict[st
     return _apply(function, given | {place: it.value for place, it in build_among(given).items()})
 
 
-def build_among(arguments: Mapping[K, object], in_use: set[_Key] | None = None) -> dict[K, Built]:
+def build_among(arguments: Mapping[K, object]) -> dict[K, Built]:
     """The objects for those of the running task's arguments that are recipes."""
-    recipes = {place: (it, _key_of(it)) for place, it in arguments.items() if type(it) is Recipe}
-    in_use = {key for _, key in recipes.values()} | (in_use or set())
-    found = {}
-    for place, (recipe, key) in recipes.items():
-        found[place] = _objects[key] = _objects.pop(key) if key in _objects else _build(recipe, in_use)
+    found = _objects_for(arguments, set())
+    if found:
+        quantlib.worker.check_additions(frozenset[int]().union(*(it.additions for it in found.values())))
     return found
 
 
 def drop_freed() -> None:
     """Native code calls this between tasks, every few seconds, for as long as there are any objects."""
     client = session.client()
-    if freed := {name for name, _ in _objects if client.is_freed(name)}:
-        _drop([key for key in _objects if key[0] in freed])
+    if freed := set(filter(client.is_freed, {it.key[0] for it in _objects})):
+        _drop([it for it in _objects if it.key[0] in freed])
 
 
-def _key_of(recipe: Recipe) -> _Key:
-    function, state = loaded.running_function()
-    known, name = _keys.setdefault(function, {}), recipe._call.binary()
-    if name not in known:
-        # The builder shares this task's globals, so its pickle shows their values.
-        [builder, args, kwargs] = _load(recipe)
-        given = _by_place(args, kwargs)
-        data, buffers, _ = pickling.dump_value((builder, given), _KeyPickler)
-        digest = digest_pickle(data, [0] * len(buffers)) or checksum(data)
-        inner = tuple(_key_of(it) for it in given.values() if type(it) is Recipe)
-        known[name] = name, (state, digest, inner)
-    return known[name]
+def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Built]:
+    recipes = {place: (it, _use_of(it)) for place, it in arguments.items() if type(it) is Recipe}
+    in_use = in_use | {use.key for _, use in recipes.values()}
+    found = {}
+    for place, (recipe, use) in recipes.items():
+        if (built := use.built) is None:
+            built = next((it for it in _objects if it.key == use.key and it.premises.hold()), None)
+            built = use.built = built or _build(recipe, use, in_use)
+            use.definitions.save()
+            _uses.setdefault(loaded.running_function()[0], {})[use.key[0]] = use
+        use.definitions.put_back()
+        built.premises.put_back()
+        _objects[:] = *(it for it in _objects if it is not built), built
+        found[place] = built
+    return found
 
 
-class _KeyPickler(pickling.ValuePickler):
-    dates_classes = False
+def _use_of(recipe: Recipe) -> _Use:
+    (function, state), name = loaded.running_function(), recipe._call.binary()
+    if (known := _uses.get(function, {}).get(name)) is not None:
+        return known
+    with (definitions := Definitions()).noting_loads():
+        call = _load(recipe)
+    # The builder shares this task's globals, so its pickle shows their values.
+    return _Use((name, (state, digest_of(call))), definitions, None)
 
 
 def _load(recipe: Recipe) -> Call:
     return session.client().get([recipe._call], None)[0]
 
 
-def _build(recipe: Recipe, in_use: set[_Key]) -> Built:
+def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
     builder, args, kwargs = _load(recipe)
     given = _by_place(args, kwargs)
-    if handles := {place: it for place, it in given.items() if type(it) is ObjectRef}:
-        given |= zip(handles, session.client().get(list(handles.values()), None), strict=True)
-    in_use = in_use | {_key_of(it) for it in given.values() if type(it) is Recipe}
-    given |= {place: it.value for place, it in build_among(given, in_use).items()}
-    _make_room(in_use)
-    settings, size_before, began = moment.now().options, _resident_bytes(), time.perf_counter()
-    value = _apply(builder, given)
-    if moment.now().options != settings:
-        refusal.refuse(
-            f"{recipe._name}, given to tenure.per_worker, has changed a library's settings, such as "
-            "QuantLib's evaluation date. A task that found the object already built would run under other "
-            "settings. Change them in the caller, or restore them before the builder returns."
-        )
-    return Built(value, time.perf_counter() - began, max(_resident_bytes() - size_before, 0))
+    with (premises := Premises(use.definitions.variables)).noting_loads():
+        if handles := {place: it for place, it in given.items() if type(it) is ObjectRef}:
+            given |= zip(handles, session.client().get(list(handles.values()), None), strict=True)
+        inner = _objects_for(given, in_use)
+        given |= {place: it.value for place, it in inner.items()}
+        _make_room(in_use)
+        with quantlib.worker.building() as added:
+            settings, size_before, began = moment.now().options, _resident_bytes(), time.perf_counter()
+            value = _apply(builder, given)
+            seconds, size = time.perf_counter() - began, max(_resident_bytes() - size_before, 0)
+            if moment.now().options != settings:
+                refusal.refuse(
+                    f"{recipe._name}, given to tenure.per_worker, has changed a library's settings, such as "
+                    "QuantLib's evaluation date. A task that found the object already built would run under "
+                    "other settings. Change them in the caller, or restore them before the builder returns."
+                )
+    premises.save()
+    additions = frozenset(added).union(*(it.additions for it in inner.values()))
+    return Built(use.key, premises, value, seconds, size, additions)
 
 
 def _make_room(in_use: set[_Key]) -> None:
-    count, size, evicted = len(_objects), sum(it.resident_bytes for it in _objects.values()), []
-    for key, built in _objects.items():
-        if key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
-            count, size = count - 1, size - built.resident_bytes
-            evicted.append(key)
+    count, size, evicted = len(_objects), sum(it.resident_bytes for it in _objects), []
+    for at in range(count):
+        if _objects[at].key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
+            count, size = count - 1, size - _objects[at].resident_bytes
+            evicted.append(_objects[at])
     _drop(evicted)
 
 
-def _drop(keys: list[_Key]) -> None:
-    size = sum(_objects.pop(key).resident_bytes for key in keys)
-    for known in _keys.values():
-        for name, _ in keys:
-            known.pop(name, None)
+def _drop(dropped: list[Built]) -> None:
+    """It empties that list, so that the objects are freed here."""
+    size = sum(it.resident_bytes for it in dropped)
+    _objects[:] = [it for it in _objects if it not in dropped]
+    for known in _uses.values():
+        for name in [name for name, use in known.items() if use.built in dropped]:
+            del known[name]
+    dropped.clear()
     if size > _MOST_BYTES // 64:  # A large object may be part of a cycle.
         gc.collect()
 

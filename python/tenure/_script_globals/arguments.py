@@ -72,7 +72,8 @@ class _Pickler(ValuePickler):
             }
         self.kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
         state = (attributes, slots), classes.now() if self.dates_classes else 0
-        return _make_function, (classes.running is None, *arguments), state, None, None, _set_state
+        is_checked = classes.running is None or isinstance(brought, anchors.Globals)
+        return _make_function, (is_checked, *arguments), state, None, None, _set_state
 
 
 def _first_pickler(
@@ -163,13 +164,13 @@ class Script:
         self, namespace: namespaces.Namespace, names: set[str], functions: list[FunctionType]
     ) -> None:
         """`names` are those that the functions mention."""
-        self.namespace, self._names = namespace, names
+        self.namespace, self.names = namespace, names
         self.is_loading_arguments = False
         self.for_results = TasksGlobals(namespace, {it.__code__ for it in functions})
         self._times: dict[str, float] = {}
         """For the other names, the time of the value that the running task has been given."""
         self._users = Counter[str]()
-        """How many functions mention each of those. Without any, its handles and views must be let go."""
+        """How many functions mention each of those. Without any, it goes when no task is running."""
 
     @classmethod
     def of(cls, functions: list[FunctionType]) -> "Script | None":
@@ -194,6 +195,7 @@ class Script:
         global current
         current = None
         self.for_results.leave()
+        self._drop_unused()
 
     def prefer_own_methods(self, bodies: Iterable[tuple[type, classes.Attributes]]) -> None:
         """A class came with a `put` and with a newer result. The methods of the `put` have these globals."""
@@ -207,14 +209,30 @@ class Script:
     def admit(self, function: FunctionType, values: namespaces.Namespace, time: int) -> None:
         """The function's own globals stay, since the caller has checked those at the call."""
         self.for_results.note_argument(function.__code__)
-        if others := values.keys() - self._names:
-            self._users.update(others)
-            weakref.finalize(function, Script._release, weakref.ref(self), others).atexit = False
+        others = values.keys() - self.names
+        self._add_user(function, others)
         for name, value in values.items():
             if name in others:
                 self._add(name, value, math.inf if self.is_loading_arguments else time)
             elif name not in self.namespace:  # Only the function's code defines it.
                 self.namespace[name] = value
+
+    def keep_for(self, user: object, names: set[str]) -> namespaces.Namespace:
+        """Those that arguments have brought, for `put_back`. They stay for as long as the user does."""
+        others = (names - self.names) & self.namespace.keys()
+        self._add_user(user, others)
+        return {name: self.namespace[name] for name in others}
+
+    def put_back(self, values: namespaces.Namespace) -> None:
+        if self is not current:
+            self._times.clear()
+        for name, value in values.items():
+            self._add(name, value, 0)
+
+    def _add_user(self, user: object, names: set[str]) -> None:
+        if names:
+            self._users.update(names)
+            weakref.finalize(user, Script._release, weakref.ref(self), names).atexit = False
 
     def _add(self, name: str, value: object, time: float) -> None:
         """As with a class's attributes, the newest counts, and nothing changes once the task has started."""
@@ -226,10 +244,15 @@ class Script:
     @staticmethod
     def _release(reference: "weakref.ref[Script]", names: Iterable[str]) -> None:
         if (script := reference()) is not None:
-            for name in names:
-                script._users[name] -= 1
-                if not script._users[name]:
-                    script.namespace.pop(name, None)
+            script._users.subtract(names)
+            if script is not current:  # A task may still have a copy of the function, or a closure from it.
+                script._drop_unused()
+
+    def _drop_unused(self) -> None:
+        """Their handles and views must be let go."""
+        for name in [name for name, count in list(self._users.items()) if not count]:
+            self._users.pop(name, None)
+            self.namespace.pop(name, None)
 
 
 current: Script | None = None
@@ -243,10 +266,12 @@ def _methods_in(attributes: Mapping[str, Any]) -> Iterator[tuple[str, FunctionTy
             yield name, function
 
 
-def _make_function(is_drivers: bool, code: Any, copy: namespaces.Namespace, *rest: Any) -> Any:
+def _make_function(is_checked: bool, code: Any, copy: namespaces.Namespace, *rest: Any) -> Any:
+    """`is_checked` says that a caller sees to it that the task's function has the right globals for it."""
     # An actor's globals are not checked at its calls, so they may be older than an argument's.
     is_serving = classes.running is not None and classes.running.is_serving
-    if current is not None and not is_serving and (is_drivers or current.is_loading_arguments):
+    if current is not None and not is_serving and (is_checked or current.is_loading_arguments):
+        classes.note_loaded(cloudpickle._extract_code_globals(code))
         return cloudpickle._make_function(code, current.namespace, *rest)
     return classes.function_of_a_result(code, copy, *rest)
 

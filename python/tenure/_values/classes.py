@@ -22,7 +22,7 @@ import threading
 import typing
 import uuid
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import CodeType, FunctionType, GetSetDescriptorType, ModuleType
 from typing import Any
 from weakref import WeakSet
@@ -84,6 +84,9 @@ after_making: list[Callable[[], object]] = []
 
 class Task:
     """What the running task has done with classes."""
+
+    listeners: tuple[Callable[[str | type], None], ...] = ()
+    """They are told of each class that is loaded, and of each global that the loaded code mentions."""
 
     def __init__(self, lineage: int) -> None:
         self.lineage = lineage
@@ -452,7 +455,14 @@ def find_or_make(make: Callable[..., type], *arguments: Any) -> type:
     if cls is None:
         _empty.add(cls := _make_copy(make, arguments))
         _announce()
+    note_loaded((cls,))
     return cls
+
+
+def note_loaded(variables: Collection[str | type]) -> None:
+    for listener in () if running is None else running.listeners:
+        for variable in variables:
+            listener(variable)
 
 
 def find(tracking_id: str) -> type:
@@ -464,6 +474,7 @@ def find(tracking_id: str) -> type:
 def function_of_a_result(code: CodeType, namespace: dict[str, Any], *rest: Any) -> Any:
     if running is not None and namespace.get("__name__") == "__main__":
         running.other_functions.add(code.co_qualname)
+        note_loaded(cloudpickle._extract_code_globals(code) if running.listeners else ())
         if running.globals_for is not None:
             namespace = running.globals_for(namespace, code)
     return cloudpickle._make_function(code, namespace, *rest)
@@ -648,6 +659,23 @@ def _delete_all_but(cls: type, sent: Attributes) -> None:
     for name in present.keys() - sent.keys() - {"__module__", *vars(cls).get("_member_map_", ())}:
         with contextlib.suppress(AttributeError, TypeError):
             type.__delattr__(cls, name)
+
+
+class Saved:
+    """All that loading a pickle may replace in a class."""
+
+    def __init__(self, cls: type) -> None:
+        self._cls, self._attributes, self._bases = cls, dict(vars(cls)), cls.__bases__
+        members = vars(cls).get("_member_map_", {}) if issubclass(cls, enum.Enum) else {}
+        self._members = [(vars(it), vars(it).copy()) for it in members.values()]
+
+    def restore(self) -> None:
+        restore(self._cls, self._attributes)
+        set_bases(self._cls, self._bases)
+        for now, then in self._members:
+            for name in now.keys() - then.keys():
+                del now[name]
+            now.update(then)
 
 
 def restore(cls: type, attributes: Attributes) -> None:

@@ -12,7 +12,10 @@ from tenure._interpreter import lazy_annotations
 def of(definition: Any, hold: Callable[[object], None]) -> tuple[object, ...]:
     """Each name with its annotation. Reading a function's for the first time changes that function."""
     if type(definition) is types.FunctionType:
-        is_lazy, home = getattr(definition, "__annotate__", None), (definition.__module__, definition.__qualname__)
+        is_lazy, home = (
+            getattr(definition, "__annotate__", None),
+            (definition.__module__, definition.__qualname__),
+        )
         hints = None if is_lazy else definition.__annotations__
     elif issubclass(type(definition), type):
         own, home = namespace_of(definition), (module_of(definition), peek(definition, "__qualname__"))
@@ -33,7 +36,9 @@ def _canonical(hint: Any) -> object:
     """`typing` caches by equality, so the order within a union depends on what the process has imported."""
     if (kind := type(hint)) is list:
         return tuple(map(_canonical, hint))
-    if module_of(kind) not in ("collections.abc", "types", "typing") or not (origin := typing.get_origin(hint)):
+    if module_of(kind) not in ("collections.abc", "types", "typing") or not (
+        origin := typing.get_origin(hint)
+    ):
         return hint
     arguments = typing.get_args(hint)
     if origin is typing.Literal or origin is typing.Union or origin is types.UnionType:

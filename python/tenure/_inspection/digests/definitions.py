@@ -98,11 +98,13 @@ def members_of(cls: type, skipped: frozenset[str], hold: Callable[[object], None
     return members | {"__annotations__": hints} if hints else members
 
 
-def _kept_by_metaclass(cls: type) -> dict[str, object]:
+def _kept_by_metaclass(cls: type) -> dict[str, Any]:
     """A native metaclass has fields of its own, as msgspec's has for a struct's defaults."""
     found = {}
     for metaclass in peek(type(cls), "__mro__"):
-        for name, field in () if metaclass is type or metaclass is object else namespace_of(metaclass).items():
+        for name, field in (
+            () if metaclass is type or metaclass is object else namespace_of(metaclass).items()
+        ):
             if type(field) in (MemberDescriptorType, GetSetDescriptorType) and name not in _DERIVED_FIELDS:
                 with contextlib.suppress(AttributeError):  # It is not set.
                     found[name] = field.__get__(cls)

@@ -72,7 +72,9 @@ def _parts_of(value: Any, contents: Contents) -> Iterable[tuple[str, object]]:
         if issubclass(kind, base):
             return ((f"[{at}]", it) for at, it in enumerate(base.__iter__(value)))
     is_sql = sql.applies_to(kind)  # A pool's private attributes have its password.
-    attributes = contents.attributes_of(value, layout, with_private=not (layout.has_a_library_reducer or is_sql))
+    attributes = contents.attributes_of(
+        value, layout, with_private=not (layout.has_a_library_reducer or is_sql)
+    )
     return [(f".{name}", it) for name, it in (sql.compared(value, attributes) if is_sql else attributes)]
 
 

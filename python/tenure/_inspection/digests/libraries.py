@@ -61,18 +61,33 @@ def reduced(obj: Any) -> list[object]:
 
 
 def _parts_of_named(obj: Any, name: str) -> list[object]:
-    """A reducer's name stands for an object only if it leads back to that."""
-    is_ufunc, module = name_of_class(type(obj)) == "numpy.ufunc", getattr(obj, "__module__", None)
-    if is_ufunc and name.endswith(" (vectorized)"):  # Only the collector is shown its function.
-        return [name, obj.nin, obj.nout, *(it for it in gc.get_referents(obj) if type(it) is not dict)]
-    homes = itertools.chain([sys.modules.get(str(module))], sys.modules.copy().values())
-    for home in homes:
-        found = functools.reduce(lambda it, part: namespace_of(it).get(part), name.split("."), home)
-        if found is obj or (isinstance(found, classmethod | staticmethod) and found.__func__ is obj):
+    """A reducer's name stands for an object only if that is compiled code, or the name leads back to it."""
+    if (kind := name_of_class(type(obj))) in ("numpy.ufunc", "numpy._ArrayFunctionDispatcher"):
+        if not name.endswith(" (vectorized)"):
             return [name]
-    if peek(type(obj), "__name__").endswith("cython_function_or_method") and "<" not in name:
-        return [name, module]  # It is behind a decorator, and has no closure.
+        # Only the collector is shown its function.
+        return [name, obj.nin, obj.nout, *(it for it in gc.get_referents(obj) if type(it) is not dict)]
+    if kind.endswith(("cython_function_or_method", "fused_cython_function")):
+        return [name, *_closure_of_compiled(obj)]
+    found = sys.modules.get(str(getattr(obj, "__module__", module_of(type(obj)))))
+    for home in itertools.chain([found], sys.modules.copy().values()):
+        if functools.reduce(lambda it, part: namespace_of(it).get(part), name.split("."), home) is obj:
+            return [name]
     raise TypeError("its pickle is a name that does not lead to it")
+
+
+def _closure_of_compiled(owner: object) -> Iterator[object]:
+    """Cython keeps it in a structure, of which the collector sees only the fields that are objects."""
+    for scope in filter(_is_a_scope, gc.get_referents(owner)):
+        fields = [it for it in gc.get_referents(scope) if it is not type(scope)]
+        if type(scope).__basicsize__ > object.__basicsize__ + len(fields) * tuple.__itemsize__:
+            raise TypeError("its closure has native variables")
+        yield from itertools.filterfalse(_is_a_scope, fields)
+        yield from _closure_of_compiled(scope)
+
+
+def _is_a_scope(obj: object) -> bool:
+    return bool(peek(type(obj), "__name__").startswith("__pyx_scope_struct"))
 
 
 def values_of(obj: Any, attributes: list[str]) -> dict[str, object]:

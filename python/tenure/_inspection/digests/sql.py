@@ -79,7 +79,9 @@ def _is_memoized(bases: tuple[type, ...], name: str) -> bool:
         if f"_memoized_attr_{name}" in members or f"_memoized_method_{name}" in members:
             return True
         member = members.get(name)
-        maker = member.__code__.co_qualname if type(member) is FunctionType else peek(type(member), "__name__")
+        maker = (
+            member.__code__.co_qualname if type(member) is FunctionType else peek(type(member), "__name__")
+        )
         if "memoized" in maker:
             return True
     return False

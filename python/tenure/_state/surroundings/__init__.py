@@ -246,7 +246,6 @@ _entered: Surroundings | None = None
 _has_started = _has_run_a_task = False
 _refused: set[str] = set()
 """A refusal stands, so no later import, such as one that reports it, needs to raise it again."""
-_quantlib = quantlib.Worker()
 
 
 def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir: bool) -> None:
@@ -262,7 +261,7 @@ def note_start_of_worker(drivers_folder: folders.Current | None, has_working_dir
 
 def _verify(*, is_after_a_new_import: bool = False) -> None:
     assert _entered is not None
-    of_quantlib = _quantlib.findings(_entered.tables, may_have_more=is_after_a_new_import)
+    of_quantlib = quantlib.worker.findings(_entered.tables, may_have_more=is_after_a_new_import)
     of_libraries = *library_values.findings(), *imports.findings(), *of_quantlib
     _refuse_if_any([*variables.findings(), *of_libraries, *_old_code(_entered)])
 
@@ -306,8 +305,7 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
     _has_run_a_task = True
     if directory.is_moved:
         refusal.refuse("An earlier task has moved this worker to another directory.")
-    if _quantlib.is_unfit_for(function):
-        refusal.refuse("A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"])
+    quantlib.worker.check_function(function)
 
 
 def note_signs_of_rest(signs: Signs) -> None:

@@ -9,11 +9,14 @@ import functools
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import Any
 
-from tenure._inspection import declarations
+from tenure._inspection import declarations, refusal
 from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
 """For each kind of table, a checksum by index, calendar or pair of currencies. Empty ones are left out."""
+
+Additions = frozenset[int]
+"""The numbers of some changes that the builders of per-worker objects have made to the tables."""
 
 _FLAGS = {
     "includeReferenceDateEvents": False,
@@ -54,6 +57,10 @@ def read_settings(ql: Any) -> dict[str, Any]:
 def write_settings(ql: Any, options: dict[str, Any]) -> None:
     for listener in before_writing:
         listener()
+    _set(ql, options)
+
+
+def _set(ql: Any, options: dict[str, Any]) -> None:
     settings = ql.Settings.instance()
     for name, default in _FLAGS.items():
         setattr(settings, name, options.get(name, default))
@@ -166,8 +173,10 @@ class Worker:
 
     def __init__(self) -> None:
         self._is_compared = False
-        self._settings: object = None
+        self._settings: dict[str, Any] | None = None
         self._function: Hashable = None
+        self._additions: list[int] = []
+        """For each build that has changed the tables, how many writes it made."""
 
     def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
         """It looks once, after the first imports that bring QuantLib. What tasks add later is their own."""
@@ -177,9 +186,52 @@ class Worker:
             self._is_compared = True
             yield from _differences(callers, may_have_more=may_have_more)
 
-    def is_unfit_for(self, function: Hashable) -> bool:
-        """Setting the date back would undo a set-up that runs only once, so a fresh worker is needed."""
-        last, self._function = self._function, function
-        if library is None or last is None or last == function or declarations.is_local("QuantLib.Settings"):
+    def accept_settings(self) -> None:
+        """A pool's initializer has chosen them for all its calls."""
+        self._settings = None if library is None else read_settings(library)
+
+    def _are_settings_changed(self) -> bool:
+        if self._settings is None or declarations.is_local("QuantLib.Settings"):
             return False
         return read_settings(library) != self._settings
+
+    def check_function(self, function: Hashable) -> None:
+        """Setting the date back would undo a set-up that runs only once, so a fresh worker is needed."""
+        last, self._function = self._function, function
+        if last is not None and last != function and self._are_settings_changed():
+            refusal.refuse(
+                "A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"]
+            )
+
+    @contextlib.contextmanager
+    def building(self) -> Iterator[list[int]]:
+        """A per-worker object is built with the caller's settings. Its additions end up in the list."""
+        added, before, first_version = list[int](), _shared_tables(), version
+        with contextlib.ExitStack() as stack:
+            stack.callback(lambda: added.extend(self._note_additions(before, version - first_version)))
+            if self._settings is not None and self._are_settings_changed():
+                stack.callback(_set, library, read_settings(library))
+                _set(library, self._settings)
+            yield added
+
+    def _note_additions(self, before: Tables, write_count: int) -> list[int]:
+        if _shared_tables() != before:
+            self._additions.append(write_count)
+            return [len(self._additions) - 1]
+        return [0] if self._additions == [write_count] else []  # It has written the same entries again.
+
+    def check_additions(self, of_the_task: Additions) -> None:
+        """All objects share the tables, so a base market would have the fixings of a stressed one."""
+        if len(of_the_task) < len(self._additions):
+            refusal.refuse("Another task's per-worker object has changed QuantLib's fixings or holidays.")
+
+
+def _shared_tables() -> Tables:
+    return {
+        kind: it
+        for kind, it in (tables() or {}).items()
+        if it and not declarations.is_local(f"QuantLib.{kind}")
+    }
+
+
+worker = Worker()

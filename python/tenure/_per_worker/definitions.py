@@ -1,0 +1,89 @@
+"""The script's classes and globals that a built object relies on.
+
+A stored value brings them each time that it is loaded. A built object is not loaded again, and other tasks
+replace them meanwhile. So they are noted as they arrive, and put back for each task that is given the object.
+"""
+
+import contextlib
+import weakref
+from collections.abc import Iterator
+
+from tenure._functions import loaded
+from tenure._native import checksum, digest_pickle, hash_pieces
+from tenure._script_globals import arguments
+from tenure._values import classes, pickling
+
+Variable = str | type
+"""A global of the script, or one of its classes."""
+
+
+class Definitions:
+    def __init__(self) -> None:
+        self.variables = set[Variable]()
+        self._script = arguments.current and weakref.ref(arguments.current)
+        self._globals: dict[str, object] = {}
+        self._classes: dict[type, classes.Saved] = {}
+
+    @contextlib.contextmanager
+    def noting_loads(self) -> Iterator[None]:
+        task = classes.running
+        assert task is not None
+        outer, task.listeners = task.listeners, (*task.listeners, self.note)
+        try:
+            yield
+        finally:
+            task.listeners = outer
+
+    def note(self, variable: Variable) -> None:
+        self.variables.add(variable)
+
+    def save(self) -> None:
+        own = (it for it in self.variables if isinstance(it, type) and not classes.is_of_a_module(it))
+        self._classes = {cls: classes.Saved(cls) for cls in own}
+        if (script := arguments.current) is not None:
+            self._globals = script.keep_for(self, {it for it in self.variables if isinstance(it, str)})
+
+    def put_back(self) -> None:
+        """What the running task has brought itself stays."""
+        task = classes.running
+        assert task is not None
+        for cls, saved in self._classes.items():
+            if cls not in task.settled:
+                saved.restore()
+                task.settled[cls] = 0
+        if self._script is not None and (script := self._script()) is not None:
+            script.put_back(self._globals)
+        classes.note_loaded(self.variables)
+
+
+class Premises(Definitions):
+    """Those that a builder's handles have brought. Only a build shows which they are."""
+
+    def __init__(self, known: set[Variable]) -> None:
+        """`known` are compared in another way."""
+        super().__init__()
+        self.variables |= known
+        self._digests: dict[Variable, object] = {}
+
+    def note(self, variable: Variable) -> None:
+        if variable not in self.variables:
+            self._digests[variable] = digest_of(loaded.own_value_of(variable))
+        super().note(variable)
+
+    def hold(self) -> bool:
+        """Whether the running task would give that code the same values."""
+        return all(digest_of(loaded.own_value_of(it)) == digest for it, digest in self._digests.items())
+
+
+def digest_of(value: object) -> object:
+    """Of all its pickle, with its buffers and handles. If it has no pickle, this equals no other."""
+    try:
+        data, buffers, handles = pickling.dump_value(value, _UndatedPickler)
+    except Exception:
+        return object()
+    hashes = [hash_pieces([it]) for it in buffers]
+    return digest_pickle(data, hashes) or (checksum(data), *hashes), *(it.binary() for it in handles)
+
+
+class _UndatedPickler(pickling.ValuePickler):
+    dates_classes = False
