@@ -210,18 +210,5 @@ def test_control_a_closure_that_is_put_keeps_its_globals(answer):
 
 
 OPEN_CASES = {
-    "test_a_closure_that_a_builder_returns_keeps_its_globals": "clients-7",
-    "test_a_per_worker_object_does_not_get_the_globals_of_a_later_call": "clients-4",
-    "test_a_per_worker_object_does_not_keep_a_bump_that_has_been_undone[Pricer.spread]": "clients-4",
-    "test_a_per_worker_object_does_not_keep_a_bump_that_has_been_undone[RATE]": "clients-4",
-    "test_a_per_worker_object_follows_a_global_that_is_an_array_a_frame_or_a_handle[array]": "clients-2",
-    "test_a_per_worker_object_follows_a_global_that_is_an_array_a_frame_or_a_handle[frame]": "clients-2",
-    "test_a_per_worker_object_follows_a_global_that_is_an_array_a_frame_or_a_handle[handle]": "clients-2",
-    "test_a_per_worker_object_follows_the_globals_behind_a_handle_among_its_arguments[per_worker]": "clients-3",
-    "test_a_per_worker_object_follows_the_globals_behind_a_handle_among_its_arguments[put]": "clients-3",
     "test_a_task_with_a_quickly_built_object_does_not_wait_beside_idle_cpus": "clients-21",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_closure_that_a_builder_returns_keeps_its_globals": "NameError",
 }

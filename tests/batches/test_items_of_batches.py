@@ -245,24 +245,6 @@ def test_control_an_item_with_an_ordinary_error_fails_alone(answer):
 
 
 OPEN_CASES = {
-    "test_a_change_to_a_fixed_argument_that_its_pickle_does_not_show_reaches_no_later_item[PickledBySeed]": "clients-9",
-    "test_a_change_to_a_fixed_argument_that_its_pickle_does_not_show_reaches_no_later_item[WithALateLock]": "clients-9",
-    "test_a_function_that_is_an_item_keeps_its_globals[call-10]": "clients-6",
-    "test_a_function_that_is_an_item_keeps_its_globals[square-12100.0]": "clients-6",
     "test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone[asyncio.CancelledError()]": "clients-18",
     "test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone[tenure.exceptions.GetTimeoutError('late')]": "clients-18",
-    "test_each_handle_in_an_array_of_objects_arrives_as_its_own_value": "clients-1",
-    "test_keys_of_a_global_table_in_an_array_of_objects_are_found_or_refused": "clients-12",
-    "test_map_takes_all_the_columns_of_a_table_that_has_fewer_rows[pa.table]": "clients-8",
-    "test_map_takes_all_the_columns_of_a_table_that_has_fewer_rows[pd.DataFrame]": "clients-8",
-    "test_map_takes_all_the_columns_of_a_table_that_has_fewer_rows[pl.DataFrame]": "clients-8",
-    "test_the_methods_in_a_tasks_own_map_have_the_scripts_globals[fixed]": "clients-17",
-    "test_the_methods_in_a_tasks_own_map_have_the_scripts_globals[items]": "clients-17",
-    "test_the_rows_of_a_strided_array_do_not_depend_on_the_parts[demean-windows]": "clients-15",
-    "test_the_rows_of_a_strided_array_do_not_depend_on_the_parts[weigh-returns]": "clients-15",
-}
-
-EXPECTED_ERRORS = {
-    "test_the_methods_in_a_tasks_own_map_have_the_scripts_globals[fixed]": "NameError",
-    "test_the_methods_in_a_tasks_own_map_have_the_scripts_globals[items]": "NameError",
 }

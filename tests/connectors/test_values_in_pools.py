@@ -123,7 +123,5 @@ OPEN_CASES = {
     "test_a_put_values_methods_have_the_globals_of_a_pools_call[executor]": "clients-5",
     "test_a_put_values_methods_have_the_globals_of_a_pools_call[graph]": "clients-5",
     "test_a_put_values_methods_have_the_globals_of_a_pools_call[parallel]": "clients-5",
-    "test_a_store_into_an_array_like_in_memory_is_made_or_refused": "clients-11",
     "test_an_executors_map_gives_the_values_before_a_cancelled_call": "clients-18",
-    "test_each_call_of_an_executors_map_has_its_own_copy_of_a_wrapped_closure": "clients-10",
 }

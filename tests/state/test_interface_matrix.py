@@ -126,7 +126,6 @@ def test_a_call_has_the_number_of_its_time(script, place, interface):
 
 
 OPEN_CASES = {
-    "test_a_call_has_the_number_of_its_time[array-per_worker value]": "clients-2",
     "test_a_call_has_the_number_of_its_time[class with a handle-put]": "pyside-1",
     "test_a_call_has_the_number_of_its_time[class with a handle-put, child]": "pyside-1",
     "test_a_call_has_the_number_of_its_time[class with a handle-per_worker value]": "pyside-1",
@@ -159,8 +158,6 @@ OPEN_CASES = {
     "test_a_call_has_the_number_of_its_time[enum member-per_worker value]": "pyside-1",
     "test_a_call_has_the_number_of_its_time[enum member-per_worker method]": "pyside-1",
     "test_a_call_has_the_number_of_its_time[enum member-new actor, put]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[cached result-task]": "values-6",
-    "test_a_call_has_the_number_of_its_time[cached result-generator]": "values-6",
     "test_a_call_has_the_number_of_its_time[cached result-put]": "values-4",
     "test_a_call_has_the_number_of_its_time[cached result-put, child]": "values-4",
     "test_a_call_has_the_number_of_its_time[cached result-per_worker value]": "values-4",

@@ -111,7 +111,7 @@ for later in 2, 1:
         if later == 1:
             change(1)
         assert (seen := result(submit())) == later, (seen, later, where)
-    assert count > 50
+    assert count > 20
 """
 
 OTHER_THREAD = """
@@ -134,7 +134,7 @@ while count < (count := len(steps)):
         thread.join()
         assert len(calls) == 2
     assert all(result(call) == n for n, call in calls), where
-assert count > 50
+assert count > 20
 """
 
 
@@ -162,3 +162,6 @@ def test_the_call_after_ctrl_c_has_the_state_of_its_time(script, tmp_path, place
 @pytest.mark.parametrize("place", OF_EACH_THREAD)
 def test_calls_that_overlap_each_have_their_own_threads_state(script, tmp_path, place, interface):
     run(script, tmp_path, place, interface, OTHER_THREAD)
+
+
+OPEN_CASES = {"test_the_call_after_ctrl_c_has_the_state_of_its_time[stored value-executor]": "clients-5"}

@@ -80,10 +80,3 @@ def test_a_task_has_the_callers_default_of_a_struct(check):
 
 def test_control_a_task_has_the_callers_default_of_a_dataclass(check):
     check(USE_OF_A_DEFAULT, runs=RUNS.format(header="@dataclasses.dataclass\n    class Run:"))
-
-
-OPEN_CASES = {
-    "test_a_task_has_its_callers_database[assigned url]": "values-1",
-    "test_a_task_has_its_callers_database[configured factory]": "values-1",
-    "test_a_task_has_the_callers_default_of_a_struct": "values-14",
-}

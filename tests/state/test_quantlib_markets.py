@@ -88,11 +88,3 @@ def test_a_per_worker_market_keeps_its_fixing_after_another_is_built(script, ten
             print("refused")
         """)
     assert program.succeed().strip() in ("[0.01, 0.05, 0.01]", "refused")
-
-
-OPEN_CASES = {
-    "test_a_function_does_not_price_at_the_date_that_another_has_left[dask]": "user-2",
-    "test_a_function_does_not_price_at_the_date_that_another_has_left[decorated]": "user-2",
-    "test_a_function_does_not_price_at_the_date_that_another_has_left[joblib]": "user-2",
-    "test_a_per_worker_market_keeps_its_fixing_after_another_is_built[same_index]": "user-5",
-}

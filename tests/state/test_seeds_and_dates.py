@@ -59,7 +59,6 @@ def test_a_per_worker_builder_has_the_callers_evaluation_date(script, restores):
 
 
 OPEN_CASES = {
-    "test_a_per_worker_builder_has_the_callers_evaluation_date[False]": "leads-7",
     "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[default_rng]": "leads-4",
     "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[numpy_seed]": "leads-4",
     "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[random_seed]": "leads-4",

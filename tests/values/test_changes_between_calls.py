@@ -194,10 +194,6 @@ def test_control_an_executors_call_has_the_globals_after_a_harmless_signal(check
 
 
 OPEN_CASES = {
-    "test_a_change_to_a_cached_result_is_seen_after_several_calls": "values-6",
-    "test_a_task_has_the_sent_context_variable_of_its_own_thread": "values-16?",
     "test_an_executor_sees_a_change_to_a_wrapper_after_its_first_call[cached result]": "values-7",
     "test_an_executor_sees_a_change_to_a_wrapper_after_its_first_call[registered type]": "values-7",
-    "test_an_executors_call_has_the_decimal_context_of_its_own_thread": "values-15?",
-    "test_an_executors_call_has_the_globals_after_ctrl_c_in_an_earlier_submit": "values-17",
 }

@@ -205,13 +205,9 @@ def test_control_a_call_from_the_main_thread_has_the_environment_of_its_submissi
 
 
 OPEN_CASES = {
-    "test_a_call_from_an_executors_callback_has_the_environment_of_its_submission": "pyside-3",
     "test_a_put_value_has_the_class_attributes_of_the_call[InDollars-Currency.USD]": "pyside-1",
     "test_a_put_value_has_the_class_attributes_of_the_call[Local-Local]": "pyside-1",
     "test_a_put_value_has_the_class_attributes_of_the_call[WithAHandle-WithAHandle]": "pyside-1",
-    "test_a_task_has_the_function_behind_a_modules_ufunc": "pyside-5",
-    "test_a_task_has_the_limit_in_an_annotation": "pyside-6",
-    "test_a_task_has_the_schema_of_its_callers_engine": "pyside-4",
     "test_keys_of_a_global_table_in_a_column_are_found_or_refused[np.array(desks)]": "pyside-2",
     "test_keys_of_a_global_table_in_a_column_are_found_or_refused[pd.Series(desks)]": "pyside-2",
 }

@@ -296,5 +296,4 @@ OPEN_CASES = {
     "test_an_arguments_method_finds_the_scripts_subclasses": "values-13",
     "test_an_arguments_method_has_the_table_behind_a_bound_method_as_at_the_call": "values-2",
     "test_an_attribute_of_a_remote_function_is_as_at_the_call": "values-10",
-    "test_an_enums_member_is_as_at_the_call_after_another_task_has_read_an_older_one": "values-11",
 }

@@ -213,21 +213,13 @@ def test_control_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a
 
 
 OPEN_CASES = {
-    "test_a_buffer_in_private_memory_has_only_its_own_bytes": "values-18",
     "test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view": "values-22",
-    "test_a_tuples_subclass_with_empty_slots_keeps_its_items[one item]": "values-8",
-    "test_a_tuples_subclass_with_empty_slots_keeps_its_items[two items]": "values-8",
     "test_a_value_keeps_what_a_librarys_pickle_would_lose[slices-argument]": "values-12",
     "test_a_value_keeps_what_a_librarys_pickle_would_lose[slices-result]": "values-12",
     "test_a_value_keeps_what_a_librarys_pickle_would_lose[subclass-argument]": "values-12",
     "test_a_value_keeps_what_a_librarys_pickle_would_lose[subclass-result]": "values-12",
-    "test_a_write_to_a_column_leaves_its_copy_in_the_same_frame_alone[argument]": "values-19",
-    "test_a_write_to_a_column_leaves_its_copy_in_the_same_frame_alone[global]": "values-19",
-    "test_a_write_to_a_column_leaves_its_copy_in_the_same_frame_alone[result]": "values-19",
-    "test_the_objects_of_a_large_value_are_loaded_in_pickles_order": "values-20",
 }
 
 EXPECTED_ERRORS = {
     "test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view": "memory allocation of",
-    "test_a_tuples_subclass_with_empty_slots_keeps_its_items[two items]": "TypeError",
 }

@@ -53,7 +53,7 @@ class _Use:
     built: Built | None
 
 
-_objects: list[Built] = []
+_objects: dict[Built, None] = {}
 """The least recently used is first. It holds no recipe's handle, or that could never be freed."""
 
 _uses = WeakKeyDictionary[object, dict[bytes, _Use]]()
@@ -93,7 +93,7 @@ def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Bu
             _uses.setdefault(loaded.running_function()[0], {})[use.key[0]] = use
         use.definitions.put_back()
         built.premises.put_back()
-        _objects[:] = *(it for it in _objects if it is not built), built
+        _objects[built] = _objects.pop(built, None)
         found[place] = built
     return found
 
@@ -120,7 +120,7 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
             given |= zip(handles, session.client().get(list(handles.values()), None), strict=True)
         inner = _objects_for(given, in_use)
         given |= {place: it.value for place, it in inner.items()}
-        _make_room(in_use)
+        _drop(_surplus(in_use))
         with quantlib.worker.building() as added:
             settings, size_before, began = moment.now().options, _resident_bytes(), time.perf_counter()
             value = _apply(builder, given)
@@ -136,23 +136,23 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
     return Built(use.key, premises, value, seconds, size, additions)
 
 
-def _make_room(in_use: set[_Key]) -> None:
+def _surplus(in_use: set[_Key]) -> list[Built]:
     count, size, evicted = len(_objects), sum(it.resident_bytes for it in _objects), []
-    for at in range(count):
-        if _objects[at].key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
-            count, size = count - 1, size - _objects[at].resident_bytes
-            evicted.append(_objects[at])
-    _drop(evicted)
+    for built in _objects:
+        if built.key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
+            count, size = count - 1, size - built.resident_bytes
+            evicted.append(built)
+    return evicted
 
 
 def _drop(dropped: list[Built]) -> None:
     """It empties that list, so that the objects are freed here."""
     size = sum(it.resident_bytes for it in dropped)
-    _objects[:] = [it for it in _objects if it not in dropped]
     for known in _uses.values():
         for name in [name for name, use in known.items() if use.built in dropped]:
             del known[name]
-    dropped.clear()
+    while dropped:
+        del _objects[dropped.pop()]
     if size > _MOST_BYTES // 64:  # A large object may be part of a cycle.
         gc.collect()
 

@@ -20,7 +20,7 @@ Variable = str | type
 class Definitions:
     def __init__(self) -> None:
         self.variables = set[Variable]()
-        self._script = arguments.current and weakref.ref(arguments.current)
+        self._script = None if arguments.current is None else weakref.ref(arguments.current)
         self._globals: dict[str, object] = {}
         self._classes: dict[type, classes.Saved] = {}
 
