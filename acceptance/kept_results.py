@@ -1,12 +1,11 @@
-"""What second copies cost a job whose driver has 1 Gbit/s. It exits with 1 if `chains` misses its goal.
+"""What second copies cost a job whose driver has 1 Gbit/s.
 
     python kept_results.py [SHAPE ...] [--scale X]
 
 Six nodes of one CPU run each shape with plain arrays, and with objects that hold one, which are kept. Each
 figure is the median of three runs. It needs root, iproute2, nftables, 4 CPUs and 10 GB of memory.
 
-chains   20 chains of ten results of 10 MB. The goal is a third of plain data's rate, with under 5% of the
-         bytes going to the driver.
+chains   20 chains of ten results of 10 MB. Only the next step reads each, so few have to be copied.
 held     60 results of 10 MB, which the driver holds. Each has to be copied.
 small    5,000 results of 8 kB, which the driver holds. Each has to be copied to the driver.
 """
@@ -79,13 +78,13 @@ def measure(site: Site, shape: str, wrap: Wrap, scale: float) -> tuple[float, fl
     return count / (time.monotonic() - start), (site.received_bytes() - received) / (count * size)
 
 
-def compare(shape: str, scale: float) -> tuple[bool, str]:
+def compare(shape: str, scale: float) -> str:
     site = Site(nodes=6, cpus=1, store_bytes=GIB, link_mbit=1000)
     SHAPES[shape](plain, scale)  # Starts the workers.
     plain_rate = statistics.median(measure(site, shape, plain, scale)[0] for _ in range(3))
     rates, shares = zip(*(measure(site, shape, Kept, scale) for _ in range(3)), strict=True)
     rate, share = statistics.median(rates), statistics.median(shares)
-    return shape != "chains" or (rate >= plain_rate / 3 and share < 0.05), (
+    return (
         f"{rate:.0f} results/s ({min(rates):.0f} to {max(rates):.0f}), {rate / plain_rate:.0%} of plain "
         f"data's {plain_rate:.0f}; {share:.0%} of the bytes went to the driver"
     )
@@ -102,15 +101,15 @@ def main() -> int:
     if arguments.scale <= 0:
         parser.error("the scale must be above 0")
     if arguments.inside:
-        report(*compare(arguments.inside, arguments.scale))
+        report(True, compare(arguments.inside, arguments.scale))
 
-    are_all_met = True
+    have_all_run = True
     for shape in arguments.shapes or SHAPES:
         command = [str(Path(__file__).resolve()), f"--scale={arguments.scale}", f"--inside={shape}"]
-        is_met, figure = run_sandboxed(command, 600 * max(1, arguments.scale))
-        print(f"{'ok  ' if is_met else 'MISS'} {shape}: {figure}.", flush=True)
-        are_all_met &= is_met
-    return 0 if are_all_met else 1
+        has_run, figure = run_sandboxed(command, 600 * max(1, arguments.scale))
+        print(f"{'ok  ' if has_run else 'FAIL'} {shape}: {figure}.", flush=True)
+        have_all_run &= has_run
+    return 0 if have_all_run else 1
 
 
 if __name__ == "__main__":

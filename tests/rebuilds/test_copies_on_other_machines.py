@@ -1,4 +1,4 @@
-"""Second copies go to other machines while their owner's link is behind, and come back to it later."""
+"""Second copies go to their owner however slow its link is, and the job waits for them with bounded memory."""
 
 import contextlib
 import ctypes
@@ -9,10 +9,9 @@ import time
 import zlib
 
 import psutil
-from cluster import Cluster, wait_until
+from cluster import Cluster
 from network import Network
 
-from support.clusters import members
 from support.marks import REPRODUCTION
 
 pytestmark = REPRODUCTION
@@ -57,50 +56,20 @@ def random_results(count, size):
     return refs, lambda: tenure.get([checksum.remote(ref) for ref in refs], timeout=60)
 
 
-def lose_nodes_in_turn():
-    """The link would need over 2 minutes for the results."""
-    with behind_a_link("4mbit", nodes=3) as (cluster, nodes):
-        _, checksums = random_results(30, 2 * MB)
-        expected = checksums()
-        assert received() < 30 * MB
-
-        def are_replaced():
-            """A download counts as it begins, so the copies must also have stopped coming."""
-            before = [node["store_objects"] for node in members(cluster.address) if node["alive"]]
-            time.sleep(2)
-            after = [node["store_objects"] for node in members(cluster.address) if node["alive"]]
-            return len(before) == 3 and before == after and sum(after) >= 60
-
-        nodes[0].kill()
-        wait_until(are_replaced, 60, "the lost copies to be replaced")
-        nodes[1].kill()
-        assert checksums() == expected
-
-
-def test_results_do_not_wait_for_a_slow_link_and_outlive_nodes_that_die_in_turn(sandboxed):
-    sandboxed(lose_nodes_in_turn)
-
-
-def lose_all_nodes_later():
+def lose_all_nodes_at_once():
+    """The link needs 8 s for the results."""
     import tenure
 
-    with behind_a_link("40mbit", nodes=2) as (cluster, nodes):
+    with behind_a_link("40mbit", nodes=2) as (_, nodes):
         refs, checksums = random_results(20, 2 * MB)
         expected = checksums()
-
-        def are_fetched():
-            (driver,) = [node for node in members(cluster.address) if not node["cpus"]]
-            return received() > 40 * MB and driver["store_objects"] == 20
-
-        wait_until(are_fetched, 90, "the driver to fetch its results")
-        time.sleep(2)  # A copy is counted from when its download begins.
         for node in nodes:
             node.kill()
         assert [zlib.crc32(value) for value in tenure.get(refs, timeout=60)] == expected
 
 
-def test_the_owner_fetches_them_later_and_they_then_outlive_every_node(sandboxed):
-    sandboxed(lose_all_nodes_later)
+def test_results_wait_for_a_slow_link_and_then_outlive_every_node(sandboxed):
+    sandboxed(lose_all_nodes_at_once)
 
 
 def run_chains():

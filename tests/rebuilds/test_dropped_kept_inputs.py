@@ -39,7 +39,7 @@ def test_control_plain_results_outlive_one_node_though_their_held_inputs_exceed_
 
 
 def lose_a_node_after_dropping_kept_inputs(drops: bool, how: str):
-    fleet = Fleet(3, nodes_each=1, driver_mbits=12)
+    fleet = Fleet(3, nodes_each=1, driver_disk_mib=64)  # The inputs take 288 MiB.
     inputs = [draw(8 * MIB) for _ in range(36)]
     results = two_plain_results_of_each(inputs)
     before = checksums(results)
@@ -72,16 +72,3 @@ def test_results_of_dropped_kept_inputs_outlive_two_deaths_that_are_20_s_apart(s
 
 def test_control_results_of_held_kept_inputs_outlive_two_deaths_that_are_20_s_apart(sandboxed):
     sandboxed(lose_a_node_after_dropping_kept_inputs, False, "kill")
-
-
-OPEN_CASES = {
-    "test_plain_results_outlive_one_node_though_their_dropped_inputs_exceed_the_drivers_disk": "scale-3",
-    "test_results_of_dropped_kept_inputs_outlive_one_node_after_a_rolling_restart": "scale-4?",
-    "test_results_of_dropped_kept_inputs_outlive_two_deaths_that_are_20_s_apart": "scale-4?",
-}
-
-EXPECTED_ERRORS = {
-    "test_plain_results_outlive_one_node_though_their_dropped_inputs_exceed_the_drivers_disk": "results are lost",
-    "test_results_of_dropped_kept_inputs_outlive_one_node_after_a_rolling_restart": "results are lost",
-    "test_results_of_dropped_kept_inputs_outlive_two_deaths_that_are_20_s_apart": "results are lost",
-}

@@ -2,7 +2,10 @@
 
 import os
 import subprocess
+import threading
 import time
+
+from cluster import pause_all
 
 from support import MIB
 from support.scenes.small_fleets import Fleet, assert_unchanged, checksums, draw
@@ -98,16 +101,33 @@ def test_control_kept_results_outlive_two_drains(sandboxed):
     sandboxed(drain_two_nodes_20_s_apart, False)
 
 
-OPEN_CASES = {
-    "test_kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow": "scale-1?",
-    "test_kept_results_outlive_one_machine_after_two_others_have_drained_together": "scale-2?",
-    "test_kept_results_outlive_one_of_two_machines_after_the_other_has_drained_and_returned": "scale-2?",
-    "test_kept_results_outlive_two_drains_while_their_driver_is_paused": "scale-5",
-}
+def lose_a_machine_after_a_drain_that_the_driver_missed():
+    fleet = Fleet(3, nodes_each=2, driver_disk_mib=400)
+    refs = [draw(MIB) for _ in range(400)]
+    before = checksums(refs)
+    leaving, dying = (" ".join(str(node.process.pid) for node in fleet.machines[it]) for it in (0, 1))
+    pause_this_driver(0, meanwhile=f"sleep 21; kill {leaving}; sleep 20; kill -KILL {dying}")
+    assert [node.process.wait() for node in fleet.machines[0]] == [0, 0]
+    assert_unchanged(refs, before)
 
-EXPECTED_ERRORS = {
-    "test_kept_results_outlive_a_pause_of_their_driver_for_30_s_though_disks_are_slow": "results are lost",
-    "test_kept_results_outlive_one_machine_after_two_others_have_drained_together": "results are lost",
-    "test_kept_results_outlive_one_of_two_machines_after_the_other_has_drained_and_returned": "results are lost",
-    "test_kept_results_outlive_two_drains_while_their_driver_is_paused": "results are lost",
-}
+
+def test_a_silent_drivers_results_stay_on_two_machines_through_a_drain(sandboxed):
+    sandboxed(lose_a_machine_after_a_drain_that_the_driver_missed)
+
+
+# leads-1, beyond the driver's share of room
+
+
+def pause_both_machines_of_kept_results():
+    fleet = Fleet(3, nodes_each=1, driver_disk_mib=200)
+    refs = [draw(MIB) for _ in range(200)]
+    before = checksums(refs)
+    assert {0, 1} in fleet.places(refs)
+    paused = fleet.machines[0] + fleet.machines[1]
+    pause_all(paused)
+    threading.Timer(12, lambda: [node.resume() for node in paused]).start()
+    assert_unchanged(refs, before)
+
+
+def test_reads_of_kept_results_outlast_a_pause_of_both_their_machines(sandboxed):
+    sandboxed(pause_both_machines_of_kept_results)

@@ -156,14 +156,5 @@ def test_a_chain_behind_a_per_worker_object_is_rebuilt_once(site, tmp_path, mark
 
 OPEN_CASES = {
     "test_a_chain_behind_a_per_worker_object_is_rebuilt_once[built]": "leads-18",
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[cut]": "leads-1",
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[kill]": "leads-1",
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[pause]": "leads-1",
     "test_a_ready_value_is_not_replaced_by_one_that_differs[False]": "leads-5",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[cut]": "results are lost",
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[kill]": "results are lost",
-    "test_a_ready_kept_result_outlives_a_fault_of_two_machines[pause]": "results are lost",
 }

@@ -42,6 +42,9 @@ struct Kind {
     /// Make some of the plan's values doubted.
     #[arg(long)]
     doubts: bool,
+    /// The same, and leave the drivers little room for their copies.
+    #[arg(long)]
+    small_drivers: bool,
     /// Run long tasks that write files, under long silences.
     #[arg(long)]
     writers: bool,
@@ -54,6 +57,7 @@ impl Kind {
     fn planner(&self) -> fn(u64) -> Plan {
         match self {
             Self { doubts: true, .. } => Plan::with_doubts,
+            Self { small_drivers: true, .. } => Plan::with_small_drivers,
             Self { writers: true, .. } => Plan::with_writers,
             Self { accounts: true, .. } => Plan::with_accounts,
             _ => Plan::from_seed,

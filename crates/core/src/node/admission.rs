@@ -69,6 +69,7 @@ impl Node {
             Message::Free(copy)
             | Message::Archive(copy)
             | Message::Spare(copy)
+            | Message::KeepForRecipes(copy)
             | Message::Divert { copy, .. } => is_senders(copy.result.owner),
             Message::TakeCopy(_, location) => is_senders(location.copy.result.owner),
             Message::Denied(_, copies) | Message::Park(copies) | Message::Claim(copies) => {

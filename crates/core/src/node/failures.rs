@@ -330,7 +330,7 @@ impl Node {
         }
 
         let Services { cx, borrows, leases, locator, placement, store, .. } = &mut self.services;
-        store.free_owners(|owner| owner.node != old.node);
+        store.on_own_verdict(cx);
         cx.me = self.membership.next_incarnation(number, cx);
         for node in cx.unsent().collect::<Vec<_>>() {
             cx.drop_unsent(node);

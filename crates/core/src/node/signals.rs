@@ -124,9 +124,11 @@ impl Node {
                 }
                 services.store.unpin_if_acquired(extent);
             }
-            Taker::Asked { purpose, copy, job } => {
+            Taker::Asked { has_refused: true, .. } if extent.is_err() => {}
+            Taker::Asked { purpose, copy, job, .. } => {
                 services.store.on_copy_fetched(purpose, copy, job, extent.ok(), &mut services.cx)
             }
+            Taker::Heir(copy) => services.store.on_inherited(copy, extent.ok(), &mut services.cx),
             Taker::InputSnapshot { task, attempt } => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_input_fetched(task.seq, attempt, extent.is_ok(), services);

@@ -7,6 +7,7 @@ use super::copies::deferring::Deferred;
 use super::copies::fetching::Fetching;
 use super::copies::handing_on::HandingOn;
 use super::copies::mirrors::Mirrors;
+use super::copies::missing::Missing;
 use super::copies::requests::Requests;
 use super::copies::restart_points::RestartPoints;
 use super::copies::seconds::Seconds;
@@ -50,6 +51,7 @@ pub(super) struct OwnerState {
     pub handing_on: HandingOn,
     pub deferred: Deferred,
     pub mirrors: Mirrors,
+    pub missing: Missing,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub runnable: VecDeque<TaskSeq>,
     /// Dead nodes, each with the results that still list a copy there.
@@ -120,6 +122,7 @@ impl OwnerState {
             handing_on: HandingOn::default(),
             deferred: Deferred::default(),
             mirrors: Mirrors::default(),
+            missing: Missing::default(),
             tasks: Tasks::default(),
             actors: Default::default(),
             waiters: Waiters::default(),

@@ -29,6 +29,7 @@ impl Archive {
         // The owner may have come to keep the value since it asked for this.
         if copy.is_some_and(|copy| !copy.is_kept) {
             objects.copies.set_kind(id, Kind::Archived);
+            objects.copies.mark_replaceable(id);
             self.recent.push_back((now + PARK_AFTER, id));
         }
     }

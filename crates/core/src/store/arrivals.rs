@@ -227,7 +227,8 @@ impl Arrivals {
             return self.disappoint(copy);
         }
         let since = arrival.refused.unwrap_or(cx.now);
-        let prefers_disk = arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_)));
+        let prefers_disk =
+            arrival.takers.iter().all(|taker| matches!(taker, Taker::LongWait(_) | Taker::Heir(_)));
         let applicant = Applicant::new(arrival.size, Purpose::Download(copy), since);
         room.apply(Applicant { prefers_disk, ..applicant });
     }
@@ -461,7 +462,12 @@ impl Arrivals {
         cx: &mut Context,
     ) {
         let owner = copy.result.owner.node;
-        if (objects.copies.get(copy).is_none() || (objects.is_stuck(copy) && !into.is_on_disk()))
+        let is_inherited = self.pending[&copy].takers.iter().any(|taker| matches!(taker, Taker::Heir(_)));
+        if is_inherited && objects.copies.get(copy).is_none() {
+            objects.extents.pin(into);
+            objects.insert(copy, into, Kind::Orphan, self.pending[&copy].job);
+            objects.copies.mark_irreplaceable(copy, None);
+        } else if (objects.copies.get(copy).is_none() || (objects.is_stuck(copy) && !into.is_on_disk()))
             && !cx.roster.is_dead(owner)
         {
             // It takes the place of a copy that is stuck.

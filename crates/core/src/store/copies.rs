@@ -16,7 +16,7 @@ use std::ops::Bound;
 use super::extents::Extents;
 use super::health::Health;
 use crate::work::count_visit;
-use crate::{Checksum, CopyId, Extent, JobId, Map, OwnerId, ResultId, Round, Seq, Set};
+use crate::{Checksum, CopyId, Extent, JobId, Map, NodeId, OwnerId, ResultId, Round, Seq, Set};
 
 /// One search for a victim passes over at most this many copies for having been read lately.
 const SECOND_CHANCES: usize = 4096;
@@ -92,10 +92,24 @@ type Line = BTreeMap<NonZeroU64, CopyId>;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Cursor(Option<(Seq, Checksum)>);
 
+impl Cursor {
+    fn advance<'a, T>(
+        &mut self,
+        table: &'a BTreeMap<(Seq, Checksum), T>,
+    ) -> Option<((Seq, Checksum), &'a T)> {
+        let (&key, value) =
+            table.range((self.0.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)).next()?;
+        self.0 = Some(key);
+        Some((key, value))
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 struct Owned {
     copies: BTreeMap<(Seq, Checksum), Copy>,
     bytes: u64,
+    /// Those that are irreplaceable (`irreplaceable.rs`), each with the node that has the other copy.
+    irreplaceable: BTreeMap<(Seq, Checksum), Option<NodeId>>,
 }
 
 /// What one job has in shared memory.
@@ -109,11 +123,6 @@ struct Share {
 }
 
 impl Copy {
-    /// Whether its spill must wait for the device.
-    pub fn must_reach_device(&self) -> bool {
-        self.is_kept || matches!(self.kind, Kind::Spare | Kind::Second)
-    }
-
     pub fn is_orphan(&self) -> bool {
         self.kind == Kind::Orphan
     }
@@ -181,6 +190,7 @@ impl Copies {
         let owned = self.by_owner.get_mut(&id.result.owner)?;
         let mut copy = owned.copies.remove(&(id.result.seq, id.checksum))?;
         owned.bytes -= copy.extent.len;
+        owned.irreplaceable.remove(&(id.result.seq, id.checksum));
         if owned.copies.is_empty() {
             self.by_owner.remove(&id.result.owner);
         }
@@ -191,6 +201,63 @@ impl Copies {
     /// Their copies are gone at once, and [`Self::free_discarded`] gives back their room.
     pub fn discard_owners(&mut self, mut is_gone: impl FnMut(OwnerId) -> bool) {
         self.discarded.extend(self.by_owner.extract_if(|&owner, _| is_gone(owner)));
+    }
+
+    /// The same for one owner, whose irreplaceable copies stay.
+    pub fn discard_replaceable(&mut self, owner: OwnerId) {
+        let Some(mut rest) = self.by_owner.remove(&owner) else { return };
+        let irreplaceable = std::mem::take(&mut rest.irreplaceable);
+        let copies: BTreeMap<_, _> =
+            irreplaceable.keys().filter_map(|key| rest.copies.remove_entry(key)).collect();
+        if !copies.is_empty() {
+            let bytes = copies.values().map(|copy| copy.extent.len).sum();
+            self.by_owner.insert(owner, Owned { copies, bytes, irreplaceable });
+        }
+        if !rest.copies.is_empty() {
+            self.discarded.push_back((owner, rest));
+        }
+    }
+
+    /// Does nothing unless the copy is here.
+    pub fn mark_irreplaceable(&mut self, id: CopyId, partner: Option<NodeId>) {
+        let key = (id.result.seq, id.checksum);
+        if let Some(owned) = self.by_owner.get_mut(&id.result.owner).filter(|it| it.copies.contains_key(&key))
+        {
+            owned.irreplaceable.insert(key, partner);
+        }
+    }
+
+    pub fn mark_replaceable(&mut self, id: CopyId) {
+        if let Some(owned) = self.by_owner.get_mut(&id.result.owner) {
+            owned.irreplaceable.remove(&(id.result.seq, id.checksum));
+        }
+    }
+
+    pub fn is_irreplaceable(&self, id: CopyId) -> bool {
+        let owned = self.by_owner.get(&id.result.owner);
+        owned.is_some_and(|owned| owned.irreplaceable.contains_key(&(id.result.seq, id.checksum)))
+    }
+
+    /// Whether its spill must wait for the device.
+    pub fn must_reach_device(&self, id: CopyId) -> bool {
+        self.get(id).is_some_and(|it| it.is_kept || matches!(it.kind, Kind::Spare | Kind::Second))
+            || self.is_irreplaceable(id)
+    }
+
+    /// Whether it is an orphan that may be dropped for time or room.
+    pub fn is_replaceable_orphan(&self, id: CopyId) -> bool {
+        self.get(id).is_some_and(Copy::is_orphan) && !self.is_irreplaceable(id)
+    }
+
+    /// The node that has the other copy of an irreplaceable one, as far as this one has heard.
+    pub fn partner(&self, id: CopyId) -> Option<NodeId> {
+        *self.by_owner.get(&id.result.owner)?.irreplaceable.get(&(id.result.seq, id.checksum))?
+    }
+
+    /// As [`next_of`](Self::next_of), among the irreplaceable copies.
+    pub fn next_irreplaceable_of(&self, owner: OwnerId, cursor: &mut Cursor) -> Option<CopyId> {
+        let ((seq, checksum), _) = cursor.advance(&self.by_owner.get(&owner)?.irreplaceable)?;
+        Some(CopyId { result: owner.result(seq), checksum })
     }
 
     /// Frees one discarded copy. Returns whether there was any.
@@ -284,9 +351,7 @@ impl Copies {
 
     /// The owner's next copy, which the cursor moves past. `None` at the end of the pass.
     pub fn next_of(&self, owner: OwnerId, cursor: &mut Cursor) -> Option<(CopyId, &Copy)> {
-        let after = (cursor.0.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        let (&(seq, checksum), copy) = self.by_owner.get(&owner)?.copies.range(after).next()?;
-        cursor.0 = Some((seq, checksum));
+        let ((seq, checksum), copy) = cursor.advance(&self.by_owner.get(&owner)?.copies)?;
         Some((CopyId { result: owner.result(seq), checksum }, copy))
     }
 

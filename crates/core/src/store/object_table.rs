@@ -370,12 +370,13 @@ impl ObjectTable {
 
     /// Does nothing if the copy is on the disk, or on its way there.
     pub fn spill(&mut self, id: CopyId, for_room: bool, cx: &mut Context) {
+        let is_kept = self.copies.must_reach_device(id);
         let Some(copy) =
             self.copies.get_mut(id).filter(|copy| !copy.extent.is_on_disk() && !copy.is_spilling)
         else {
             return;
         };
-        let (from, is_kept) = (copy.extent, copy.must_reach_device());
+        let from = copy.extent;
         let Some(to) = self.extents.allocate_disk(from.len) else {
             return self.on_disk_full(Some(id), DiskError::Full, cx);
         };
@@ -415,13 +416,14 @@ impl ObjectTable {
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room, is_kept } => {
                 self.spilling_bytes -= from.len;
+                let must_reach_device = self.copies.must_reach_device(copy);
                 match self.copies.get_mut(copy).filter(|copy| copy.extent == from) {
                     found if !ok => {
                         found.into_iter().for_each(|copy| copy.is_spilling = false);
                         self.extents.unpin_refused(to, cx);
                     }
                     // Its owner has come to keep it meanwhile, and this write did not wait for the device.
-                    Some(found) if found.must_reach_device() && !is_kept => {
+                    Some(found) if must_reach_device && !is_kept => {
                         found.is_spilling = false;
                         self.extents.unpin(to);
                         self.spill(copy, for_room, cx);
@@ -517,7 +519,7 @@ impl ObjectTable {
         self.rest_disk(error != DiskError::Full, cx.now);
         self.has_refused = true;
         match unspilled {
-            Some(id) if self.copies.get(id).is_some_and(Copy::is_orphan) => self.remove(id),
+            Some(id) if self.copies.is_replaceable_orphan(id) => self.remove(id),
             Some(id) if self.copies.get(id).is_some_and(|copy| copy.kind == Kind::Archived) => {
                 self.drop_and_report(id, cx)
             }

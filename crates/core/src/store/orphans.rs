@@ -3,12 +3,15 @@
 //! An orphan is the one kind of copy that its owner need not list, so it costs others nothing: it leaves shared memory
 //! within promise 3's limit, whether or not it has reached the disk, and it is dropped when anything else needs the
 //! disk. A driver that returns claims the copies that it still lists, and is told which of them are gone.
+//!
+//! An [irreplaceable](super::irreplaceable) orphan is only sent to the disk here. Nothing in this file drops it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::copies::{Cursor, Kind};
 use super::object_table::{ObjectTable, SPILL_WINDOW_BYTES};
+use super::to_disk::ToDisk;
 use crate::context::Context;
 use crate::timing::{ORPHANS_KEPT_FOR, ORPHANS_LEAVE_MEMORY_WITHIN};
 use crate::{CopyId, Message, NodeId, OwnerId, ProcessId, Time};
@@ -66,8 +69,8 @@ impl Orphans {
     }
 
     /// Deals with one copy. Returns whether there was anything to do.
-    pub fn step(&mut self, objects: &mut ObjectTable, cx: &mut Context) -> bool {
-        let has_worked = self.0.values_mut().any(|absence| absence.step(objects, cx));
+    pub fn step(&mut self, objects: &mut ObjectTable, to_disk: &mut ToDisk, cx: &mut Context) -> bool {
+        let has_worked = self.0.values_mut().any(|absence| absence.step(objects, to_disk, cx));
         self.0.retain(|_, absence| absence.pass != Pass::Done);
         has_worked
     }
@@ -96,14 +99,14 @@ impl Absence {
         (self.pass, self.cursor) = (pass, Cursor::default());
     }
 
-    fn step(&mut self, objects: &mut ObjectTable, cx: &mut Context) -> bool {
+    fn step(&mut self, objects: &mut ObjectTable, to_disk: &mut ToDisk, cx: &mut Context) -> bool {
         match self.pass {
-            Pass::Marking => self.mark_next(objects),
+            Pass::Marking => self.mark_next(objects, to_disk, cx.now),
             Pass::Spilling | Pass::AwaitingExpiry if self.expiry <= cx.now => self.begin(Pass::Dropping),
             Pass::Spilling => return self.spill_next(objects, cx),
             Pass::AwaitingExpiry | Pass::Done => return false,
             Pass::Dropping => match objects.copies.next_of(self.owner, &mut self.cursor) {
-                Some((id, copy)) if copy.is_orphan() => objects.remove(id),
+                Some((id, _)) if objects.copies.is_replaceable_orphan(id) => objects.remove(id),
                 Some(_) => {}
                 None => self.begin(Pass::Done),
             },
@@ -112,8 +115,12 @@ impl Absence {
     }
 
     /// A cached copy is dropped, since some other node has the primary. So is an archived one, which nothing holds.
-    fn mark_next(&mut self, objects: &mut ObjectTable) {
+    fn mark_next(&mut self, objects: &mut ObjectTable, to_disk: &mut ToDisk, now: Time) {
         match objects.copies.next_of(self.owner, &mut self.cursor) {
+            Some((id, _)) if objects.copies.is_irreplaceable(id) => {
+                objects.copies.set_kind(id, Kind::Orphan);
+                to_disk.add(id, now);
+            }
             Some((id, copy)) if matches!(copy.kind, Kind::Cached | Kind::Archived) => objects.remove(id),
             Some((id, copy)) => {
                 self.unspilled = self.unspilled.saturating_add(u32::from(!copy.extent.is_on_disk()));
@@ -127,7 +134,7 @@ impl Absence {
     fn spill_next(&mut self, objects: &mut ObjectTable, cx: &mut Context) -> bool {
         let mut cursor = self.cursor;
         match objects.copies.next_of(self.owner, &mut cursor) {
-            Some((id, copy)) if copy.is_orphan() && !copy.extent.is_on_disk() => {
+            Some((id, copy)) if objects.copies.is_replaceable_orphan(id) && !copy.extent.is_on_disk() => {
                 let is_late = cx.now + TIME_TO_DROP * self.unspilled >= self.leave_memory_by;
                 if is_late || objects.is_disk_full(cx.now) {
                     objects.remove(id);

@@ -20,7 +20,8 @@ impl Store {
         }
         // An heir still tries, since no other may have room either. But the owner should not wait for that.
         if (has_room || purpose == CopyPurpose::First)
-            && let Some(extent) = self.acquire(location, Taker::Asked { purpose, copy, job }, cx)
+            && let Some(extent) =
+                self.acquire(location, Taker::Asked { purpose, copy, job, has_refused: !has_room }, cx)
         {
             self.on_copy_fetched(purpose, copy, job, Some(extent), cx);
         }
@@ -50,6 +51,10 @@ impl Store {
             // A mirror becomes spare only on its owner's word, since the owner's own copy may have been damaged meanwhile.
             (CopyPurpose::Second | CopyPurpose::Mirror, Some(extent)) => {
                 self.keep_as_second(copy, extent, job);
+                // The owner may fall silent before it has said so.
+                if purpose == CopyPurpose::Second {
+                    self.objects.copies.mark_irreplaceable(copy, None);
+                }
                 true
             }
         };

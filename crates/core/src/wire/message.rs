@@ -181,6 +181,9 @@ pub enum Message {
     },
     /// To an owner: the room of this second copy is needed.
     Crowded(CopyId),
+    /// From an owner: only recipes need this copy of a doubted value. Move it to disk, and treat it as a second copy.
+    KeepForRecipes(CopyId),
+    Irreplaceable(crate::IrreplaceableMessage),
 
     // Anybody
     /// These nodes have outlived a verdict. It goes ahead of any handle that their new workers have made,

@@ -295,6 +295,6 @@ impl Oracle {
             let is_tidy = usage.store_objects <= needed && (needed > 0 || usage.store_bytes == 0);
             ensure!(is_tidy, Reclaimed, None, "{:?} needs {needed} objects, and has {usage:?}", machine.id);
         }
-        Ok(())
+        self.check_copies_at_rest(plan, machines, env)
     }
 }

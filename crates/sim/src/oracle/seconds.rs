@@ -1,14 +1,17 @@
-//! A doubted result is not lost, unless its owner had fallen behind and the two nodes that stood in for it were lost together.
+//! A doubted result is not lost, unless its owner was short of room and the two nodes that stood in for it were lost together.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_core::timing::ORPHANS_KEPT_FOR;
-use tenure_core::{Checksum, CopyId, CopyPurpose, Message, NodeId, ResultId, Time};
+use tenure_core::{
+    Checksum, CopyId, CopyPurpose, HeirAnswer, IrreplaceableMessage, Message, NodeId, ResultId, Time,
+};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
-use crate::plan::Nature;
+use crate::plan::{Nature, Plan};
+use crate::shell::{Machine, Machines};
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -35,12 +38,9 @@ impl Oracle {
                 let Some(entry) = self.results.get_mut(&copy.result) else { return };
                 entry.keepers.nodes.retain(|&node| node != to);
             }
-            // A dropped value's copies are spare, and wait on disk until the owner has fetched one.
-            Message::Park(ref copies) => {
-                for copy in copies {
-                    self.keepers_of(*copy).nodes.push(to);
-                }
-            }
+            Message::Irreplaceable(
+                IrreplaceableMessage::Report(copy) | IrreplaceableMessage::Answer(copy, HeirAnswer::Taken),
+            ) => self.keepers_of(copy).nodes.push(from),
             _ => {}
         }
     }
@@ -50,6 +50,32 @@ impl Oracle {
         entry.stands_for =
             self.values.get(&copy.checksum).map(|it| it.result).filter(|&it| it != copy.result);
         &mut entry.keepers
+    }
+
+    /// At rest, each value that needs it has a lasting copy on its owner's node or on two others, unless no further node has room.
+    pub(super) fn check_copies_at_rest(&self, plan: &Plan, machines: &Machines, env: &mut Env) -> Checked {
+        for owner in machines.running() {
+            for copy in owner.core.doubted_values() {
+                let (keepers, others): (Vec<_>, Vec<_>) =
+                    machines.running().partition(|it| it.core.has_lasting_copy(copy));
+                let keepers: Vec<_> = keepers.iter().map(|it| it.id).collect();
+                let has_room = |it: &&Machine| {
+                    (it.id == owner.id || plan.nodes[it.slot].resources.cpu > 0)
+                        && !self.history.with_full_disks.contains_key(&it.id)
+                };
+                env.coverage.add(
+                    "audit: of a doubted value that its owner lacks",
+                    u64::from(!keepers.contains(&owner.id)),
+                );
+                ensure!(
+                    keepers.contains(&owner.id) || keepers.len() >= 2 || !others.iter().any(has_room),
+                    DoubtedResultsAreKept,
+                    copy.result,
+                    "its only lasting copies are on {keepers:?}, though another node has room"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// `result` cannot be read, because a rebuild of `origin` has been refused. If that task is deterministic, there should

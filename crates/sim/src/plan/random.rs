@@ -29,6 +29,15 @@ impl Plan {
         Self::random(seed, true)
     }
 
+    /// A plan with doubted values, whose drivers have so little room that other nodes often take both copies.
+    pub fn with_small_drivers(seed: u64) -> Self {
+        let mut plan = Self::with_doubts(seed);
+        for node in plan.nodes.iter_mut().filter(|node| node.driver.is_some()) {
+            (node.store_bytes, node.disk_bytes) = (1 << 20, 1 << 19);
+        }
+        plan
+    }
+
     /// The same plan, in which each driver has an account with a random priority, and perhaps a cap that any one task fits.
     pub fn with_accounts(seed: u64) -> Self {
         let (plan, mut rng) = (Self::from_seed(seed), Rng::with_seed(!seed));

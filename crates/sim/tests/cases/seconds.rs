@@ -1,9 +1,9 @@
-//! Second copies go to other machines while their owner falls behind, and the steps of a chain mostly need none.
+//! Second copies go to other machines while their owner is short of room, and the steps of a chain mostly need none.
 
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Manner, Nature, Part, Pick, Step, Task};
+use tenure_sim::plan::{Fault, Manner, Nature, Part, Pick, Place, Step, Task};
 
 use crate::script::*;
 
@@ -17,6 +17,13 @@ fn doubted(task: Task) -> Task {
 fn behind_a_slow_link(nodes: usize, steps: impl IntoIterator<Item = Step>, seconds: u64) -> Script {
     let slow = Fault::Slow { slot: 0, part: Part::Link, factor: 50_000, span: Duration::from_secs(seconds) };
     Script::new(nodes, [sleep(1.0)].into_iter().chain(steps).collect::<Vec<_>>()).at(0.5, slow)
+}
+
+/// The driver's store and disk have room for four large values.
+fn with_a_small_driver(nodes: usize, steps: impl IntoIterator<Item = Step>) -> Script {
+    let mut script = Script::new(nodes, steps.into_iter().collect::<Vec<_>>());
+    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+    script
 }
 
 /// Slot 1 makes so many results, and a task on any node reads each. It does so again after the pause.
@@ -44,11 +51,11 @@ fn an_owner_that_keeps_up_has_every_second_copy() {
 }
 
 #[test]
-fn results_do_not_wait_for_their_owners_slow_link() {
-    behind_a_slow_link(3, read_twice(20, LARGE, 0.0), 400).check(|report| {
+fn results_wait_for_their_owners_slow_link_and_then_outlive_every_other_node() {
+    let script = behind_a_slow_link(3, read_twice(3, LARGE, 200.0), 400);
+    (1..=3).fold(script, |script, slot| script.at(150.0, crash(slot, Manner::Plain))).check(|report| {
         loses_nothing(report);
-        saw(report, ASKED, 20..=20);
-        assert!(report.took < Duration::from_secs(3), "{:?}", report.took);
+        saw(report, ASKED, ..1);
     });
 }
 
@@ -57,45 +64,88 @@ fn a_small_result_waits_for_its_owner_all_the_same() {
     behind_a_slow_link(3, read_twice(5, 10_000, 0.0), 60).check(|report| saw(report, ASKED, ..1));
 }
 
-#[test]
-fn a_lost_copy_is_replaced_before_the_next_node_dies() {
-    let script = behind_a_slow_link(3, read_twice(20, LARGE, 12.0), 400);
+fn with_deaths_in_turn(script: Script) -> Script {
     let deaths = [(3.0, 1), (5.0, 2), (7.0, 3), (9.0, 1)];
-    deaths
-        .into_iter()
-        .fold(script, |script, (at, slot)| script.at(at, crash(slot, Manner::Plain)))
-        .check(loses_nothing);
+    deaths.into_iter().fold(script, |script, (at, slot)| script.at(at, crash(slot, Manner::Plain)))
 }
 
 #[test]
-fn the_owner_fetches_what_it_still_holds_once_its_link_is_free() {
-    let steps = [submit(doubted(leaf(1)), &[], &[]), sleep(1.0), Step::Drop(Pick::At(0))];
-    let made = (1..=10).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
-    let look = (1..=10).map(|place| submit(task_on(1, [], value(SMALL, &[])), &[place], &[]));
-    let steps = steps.into_iter().chain(made).chain(look).chain([sleep(30.0)]).chain((1..=10).map(get));
-    let script = behind_a_slow_link(3, steps, 5);
-    (1..=3).fold(script, |script, slot| script.at(20.0, crash(slot, Manner::Plain))).check(|report| {
+fn a_lost_copy_is_replaced_before_the_next_node_dies() {
+    with_deaths_in_turn(with_a_small_driver(3, read_twice(20, LARGE, 12.0))).check(|report| {
         loses_nothing(report);
-        saw(report, ASKED, 5..);
+        saw(report, ASKED, 30..);
     });
+}
+
+#[test]
+fn the_owner_fetches_what_it_still_holds_once_it_has_room() {
+    let made = (0..5).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let look = [submit(task_on(1, [], value(SMALL, &[])), &[4], &[]), get(5)];
+    let script =
+        with_a_small_driver(3, made.chain(look).chain((0..4).map(release)).chain([sleep(120.0), get(4)]));
+    (1..=3).fold(script, |script, slot| script.at(100.0, crash(slot, Manner::Plain))).check(|report| {
+        loses_nothing(report);
+        saw(report, ASKED, 1..);
+    });
+}
+
+fn drain(slot: usize) -> Fault {
+    Fault::Drain { slot, restart_after: Duration::from_secs(100) }
 }
 
 #[test]
 fn a_drain_leaves_two_copies_on_other_machines() {
     for (leaves, dies) in [(1, 2), (1, 3), (2, 1), (2, 3)] {
-        let drain = Fault::Drain { slot: leaves, restart_after: Duration::from_secs(100) };
-        let script = behind_a_slow_link(3, read_twice(20, LARGE, 45.0), 1000).at(3.0, drain);
+        let script = with_a_small_driver(3, read_twice(20, LARGE, 45.0)).at(3.0, drain(leaves));
         script.at(40.0, crash(dies, Manner::Plain)).check(loses_nothing);
     }
 }
 
-/// The driver's store and disk have room for four large values. It has all four before the other nodes join.
+#[test]
+fn draining_nodes_find_heirs_for_the_copies_of_a_silent_driver() {
+    for later in [0.0, 10.0] {
+        let script = with_a_small_driver(4, read_twice(20, LARGE, 10.0));
+        let script = script.at(5.0, Fault::Pause(Place::Node(0), Duration::from_secs(60)));
+        script.at(30.0, drain(1)).at(30.0 + later, drain(2)).at(30.0 + 2.0 * later, drain(3)).check(
+            |report| {
+                saw(report, "error", ..1);
+            },
+        );
+    }
+}
+
+#[test]
+fn both_copies_outlast_the_verdicts_on_their_nodes() {
+    let script = with_a_small_driver(2, read_twice(20, LARGE, 30.0));
+    let pause = |slot| Fault::Pause(Place::Node(slot), Duration::from_secs(15));
+    script.at(5.0, pause(1)).at(5.0, pause(2)).check(|report| saw(report, "error", ..1));
+}
+
+/// Each of eight inputs has two plain results, which any node can make, and is then dropped.
+fn results_of_dropped_inputs(pause: f32) -> impl Iterator<Item = Step> {
+    let inputs = (0..8).map(|_| submit(doubted(leaf(1)), &[], &[]));
+    let results = (0..16).map(|place| submit(step(0.01), &[place / 2], &[]));
+    let read = |place| {
+        [submit(Task::new([], vec![value(SMALL, &[])]), &[place], &[]), Step::Get(vec![Pick::Recent(0)])]
+    };
+    let made = inputs.chain(results).chain((8..24).flat_map(read)).chain((0..8).map(release));
+    made.chain([sleep(pause)]).chain((8..24).flat_map(read)).chain((8..24).map(release))
+}
+
+#[test]
+fn a_dropped_inputs_lost_copy_is_replaced_before_the_next_node_dies() {
+    with_deaths_in_turn(with_a_small_driver(3, results_of_dropped_inputs(60.0))).check(|report| {
+        saw(report, "error", ..1);
+        saw(report, "audit: of a doubted value that its owner lacks", 1..);
+    });
+}
+
+/// The driver has all four values before the other nodes join.
 #[test]
 fn an_owner_hands_its_copies_on_when_nodes_join() {
     let made = (0..4).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
     let fifth = [submit(doubted(leaf(1)), &[], &[]), finish(4), release(4), sleep(20.0)];
-    let mut script = Script::new(3, made.chain(fifth).chain((0..4).map(release)).collect::<Vec<_>>());
-    (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+    let mut script = with_a_small_driver(3, made.chain(fifth).chain((0..4).map(release)));
     script.0.nodes[2].starts_after = Duration::from_secs(10);
     script.0.nodes[3].starts_after = Duration::from_secs(10);
     script.at(30.0, Fault::Reconnect(1)).check(|report| {

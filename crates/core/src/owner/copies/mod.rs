@@ -6,6 +6,7 @@
 //! | `securing` | values with no recipe, which the owner's node keeps |
 //! | `doubted`, `seconds` | which results need a second copy, and where that goes |
 //! | `fetching`, `handing_on` | moving second copies to the owner's node, and away from it |
+//! | `dropped`, `missing` | doubted values that only recipes need, and those whose copies may yet turn up |
 //! | `deferring` | the steps of a chain, which mostly need none |
 //! | `mirrors`, `replicas` | spare copies against a damaged disk, and against a long rebuild |
 //! | `churn`, `restart_points`, `walk` | more replicas, for a job that is losing nodes and for a coupled job |
@@ -20,10 +21,12 @@ pub(super) mod churn;
 pub(super) mod deferring;
 pub(super) mod doubted;
 pub(super) mod draining;
+mod dropped;
 pub(super) mod fetching;
 pub(super) mod handing_on;
 pub(super) mod hedging;
 pub(super) mod mirrors;
+pub(super) mod missing;
 pub(super) mod parking;
 pub(super) mod replicas;
 pub(super) mod requests;
@@ -66,6 +69,10 @@ pub(super) fn on_copied(state: &mut OwnerState, node: NodeId, copy: CopyId, cx: 
 pub(super) fn add_lasting(state: &mut OwnerState, copy: CopyId, node: NodeId, cx: &mut Context) {
     let (me, was_listed) = (cx.me.node, is_listed(state, copy, node));
     let has_recipe = state.results.task_of(copy.result.seq).is_some();
+    // The newcomer may be on the second copy's machine.
+    if state.results.needs_precaution(copy.result.seq) {
+        state.results.review_soon(copy.result.seq);
+    }
     state.results.add_copy(copy, node, cx);
     let Some(stored) = state.results.stored_as(copy).filter(|stored| stored.copies[0] != node) else {
         return;
@@ -90,14 +97,15 @@ fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
 
 /// A value with no recipe needs this only if its owner's copy was damaged, until that is repaired.
 fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
-    let held = state.results.get(seq).filter(|entry| entry.holds > 0);
-    if let Some(&next) = held.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
+    let needed = state.results.get(seq).filter(|entry| entry.holds > 0 || entry.needs_precaution());
+    if let Some(&next) = needed.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
         requests::ask(state, seq, CopyPurpose::First, next, cx);
     }
 }
 
 pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
     let was_first = is_first(state, copy.result.seq, node);
+    missing::note_if_last(state, copy, node, services.cx.now);
     if state.results.remove_copy(copy, node) {
         if was_first {
             promote_next(state, copy.result.seq, &mut services.cx);
@@ -156,6 +164,7 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     };
     let Some(copy) = state.results.copy_on(seq, node) else { return true };
     let was_first = is_first(state, seq, node);
+    missing::note_if_last(state, copy, node, services.cx.now);
     state.results.remove_copy(copy, node);
     services.cx.note(copy.result, Happening::LostWith(node));
     state.waiters.wake(seq);
@@ -209,10 +218,15 @@ pub(super) fn repair(state: &mut OwnerState, seq: Seq, services: &mut Services) 
 }
 
 /// Nothing holds the result.
-pub(super) fn on_released(state: &mut OwnerState, seq: Seq) {
+pub(super) fn on_released(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     state.mirrors.forget(seq);
-    state.fetching.forget(seq);
-    if !state.results.get(seq).is_some_and(Entry::needs_precaution) {
+    if state.results.get(seq).is_none() {
+        state.missing.forget(seq);
+    }
+    if state.results.get(seq).is_some_and(|it| it.needs_precaution() && !it.is_kept_for_recipes()) {
+        dropped::set_aside(state, seq, services);
+    } else {
+        state.fetching.forget(seq);
         seconds::forget(state, seq);
     }
 }
@@ -222,7 +236,8 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     replicas::presume_losses(state, &services.cx);
     take_steps(STEPS_PER_TICK, || deferring::step(state, services));
     take_steps(STEPS_PER_TICK, || seconds::step(state, services));
-    fetching::advance(state, services);
+    take_steps(STEPS_PER_TICK, || missing::step(state, services));
+    fetching::catch_up(state, services);
     handing_on::tick(state, services);
     mirrors::tick(state, services);
     churn::tick(state, services);

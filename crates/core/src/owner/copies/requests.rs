@@ -11,6 +11,7 @@
 //! The other two need none: a draining node offers its copy again, and no promise depends on a replica.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{STEPS_PER_TICK, draining, mirrors, seconds};
 use crate::context::Context;
@@ -18,10 +19,13 @@ use crate::owner::results::entry::Entry;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::work::take_steps;
-use crate::{CopyId, CopyPurpose, Message, NodeId, Seq};
+use crate::{CopyId, CopyPurpose, Message, NodeId, Seq, Time};
 
 /// So many nodes of each kind are looked at for one on another machine.
 const CANDIDATES: usize = 32;
+
+/// A node that has refused to be an heir is not asked again for this long, or requests and refusals would chase each other.
+const HEIR_REST: Duration = Duration::from_secs(1);
 
 type Open = BTreeSet<(CopyPurpose, CopyId)>;
 
@@ -31,9 +35,19 @@ pub(in crate::owner) struct Requests {
     open: BTreeMap<NodeId, Open>,
     /// Those that will get none, and have yet to be taken for refused.
     lost: Vec<(NodeId, Open)>,
+    /// The nodes that have refused to be heirs, and until when they are not asked.
+    resting: BTreeMap<NodeId, Time>,
 }
 
 impl Requests {
+    pub fn on_heir_refused(&mut self, node: NodeId, now: Time) {
+        self.resting.insert(node, now + HEIR_REST);
+    }
+
+    pub fn has_lately_refused(&self, node: NodeId, now: Time) -> bool {
+        self.resting.get(&node).is_some_and(|&until| now < until)
+    }
+
     /// A copy that the node still takes is then only a spare.
     pub fn close(&mut self, node: NodeId, purpose: CopyPurpose, copy: CopyId) {
         if self.open.get_mut(&node).is_some_and(|open| open.remove(&(purpose, copy)) && open.is_empty()) {
@@ -164,7 +178,7 @@ pub(in crate::owner) fn on_answer(
 }
 
 /// Whether the owner relies on other copies than this node's, and is not about to rely on that.
-fn is_surplus(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
+pub(super) fn is_surplus(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
     let seq = copy.result.seq;
     super::is_listed(state, copy, node)
         && !super::is_first(state, seq, node)
@@ -174,6 +188,7 @@ fn is_surplus(state: &OwnerState, copy: CopyId, node: NodeId) -> bool {
 
 /// A request has no time limit, since a second download would only share a slow link with the first.
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    state.copy_requests.resting.retain(|_, until| services.cx.now < *until);
     for node in state.copy_requests.open.keys().copied().collect::<Vec<_>>() {
         services.cx.expect(node);
         if !is_in_reach(node, &services.cx) {

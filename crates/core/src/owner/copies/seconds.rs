@@ -1,31 +1,34 @@
 //! The second copy of a [doubted](super::doubted) result, which it has before it is ready.
 //!
-//! **While it is held, it has two copies that no store will drop**: the first that is listed, and a second. `review` checks
-//! this whenever a copy comes or goes. A first copy on the owner's node is enough, since the result would be lost with its
-//! owner in any case.
+//! **While it is held or a recipe needs it, it has two copies that no store will drop, on two machines**: the first that is
+//! listed, and a second. [`restore`] sees to this whenever a copy comes, goes or moves, and tries again until it holds.
+//! A copy on the owner's node is enough, since the result would be lost with its owner in any case.
 //!
 //! The second copy belongs on the owner's node, where no other node's death can touch it. It goes to another machine only
-//! while the owner [falls behind](Shortage), and the owner then [fetches it later](super::fetching).
+//! while the owner is [short of room](Shortage), and the owner then [fetches it later](super::fetching).
 //!
 //! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
 //! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
 //! and never for a fault of the disk that may pass. Outputs that no other node will take wait for such a fault too.
 //!
-//! What becomes of it after the last hold is in `results/doubted.rs`.
+//! What becomes of it after the last hold is in `results/doubted.rs` and `dropped.rs`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::requests::{self, Search, share_a_machine};
 use super::securing::{self, Insecure};
-use super::{fetching, mirrors};
+use super::{draining, fetching, mirrors};
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stored};
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Unavailable;
 use crate::timing::WRITE_FAULT_LASTS_AFTER;
-use crate::{AttemptId, CopyId, CopyPurpose, Extent, Message, NodeId, Seq, TaskSeq, Time, Warning};
+use crate::{
+    AttemptId, CopyId, CopyPurpose, Extent, IrreplaceableMessage, Message, NodeId, Seq, TaskSeq, Time,
+    Warning,
+};
 
 /// A value of up to this size is fetched by its owner however busy that is. Its bytes cost the owner little more than the
 /// messages would that sent it elsewhere.
@@ -60,8 +63,6 @@ struct Effort {
     asked: Option<(NodeId, CopyId)>,
     asks_left: u8,
     retries_left: u8,
-    /// The owner's link has not brought the copy in time.
-    is_late: bool,
     /// The owner's store has turned the copy away.
     was_refused: bool,
     /// It has found no node, and begins again when it is due.
@@ -73,7 +74,7 @@ struct Effort {
 pub(in crate::owner) enum Goal {
     /// This attempt's outputs wait for the copy.
     Secure(TaskSeq, AttemptId),
-    /// The result is ready, and lacks its second copy.
+    /// The result is ready, and its second copy is lost or is on the first one's machine.
     Replace,
     /// This node's second copy has to go, even if no other node takes one.
     Vacate(NodeId),
@@ -88,8 +89,6 @@ enum Shortage {
     Room,
     /// It has used its share of its store. The other node must not die with the first copy's, unless the owner would too.
     Share,
-    /// Its link is behind. The other node must be on another machine than the first copy's.
-    Link,
 }
 
 impl Seconds {
@@ -97,9 +96,8 @@ impl Seconds {
         self.efforts.get(&seq).is_some_and(|effort| !effort.is_resting)
     }
 
-    /// Whether the result lacks its second copy, and no other node has been asked for it.
-    pub fn awaits_owner(&self, seq: Seq) -> bool {
-        self.efforts.get(&seq).is_some_and(|effort| !effort.is_resting && effort.asked.is_none())
+    pub fn is_replacing(&self, seq: Seq) -> bool {
+        self.efforts.get(&seq).is_some_and(|effort| !effort.is_resting && effort.goal == Goal::Replace)
     }
 
     pub fn has_asked(&self, node: NodeId, copy: CopyId) -> bool {
@@ -119,9 +117,8 @@ pub(in crate::owner) fn take(state: &mut OwnerState, seq: Seq, goal: Goal, servi
 
 fn begin(state: &mut OwnerState, seq: Seq, goal: Goal, asks_left: u8, services: &mut Services) {
     forget(state, seq);
-    let (asked, is_late, was_refused, is_resting, due) = Default::default();
-    let effort =
-        Effort { goal, asked, asks_left, retries_left: FETCH_RETRIES, is_late, was_refused, is_resting, due };
+    let (asked, was_refused, is_resting, due) = Default::default();
+    let effort = Effort { goal, asked, asks_left, retries_left: FETCH_RETRIES, was_refused, is_resting, due };
     state.seconds.efforts.insert(seq, effort);
     proceed(state, seq, services);
 }
@@ -150,15 +147,14 @@ fn proceed(state: &mut OwnerState, seq: Seq, services: &mut Services) {
         || !(is_here || store.has_room_to_spare(size, cx))
     {
         Some(Shortage::Room)
-    } else if may_leave && !fetching::has_share_for(state, size, services) {
-        Some(Shortage::Share)
     } else {
-        let is_behind = effort.is_late || state.fetching.is_behind(cx.now);
-        (may_leave && !is_here && is_behind).then_some(Shortage::Link)
+        (may_leave && !fetching::has_share_for(state, size, services)).then_some(Shortage::Share)
     };
-    if matches!(shortage, Some(Shortage::Room | Shortage::Share)) && !is_another_nodes_need(effort, services)
-    {
+    if shortage.is_some() && !is_another_nodes_need(effort, services) {
         warn_once(state, seq, services);
+    }
+    if shortage.is_some() && matches!(effort.goal, Goal::Secure(..)) {
+        mark_irreplaceable(state, seq, &mut services.cx);
     }
     if shortage.is_some_and(|shortage| ask_another_node(state, seq, shortage, services)) {
         return;
@@ -166,23 +162,23 @@ fn proceed(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     if shortage == Some(Shortage::Room) || effort.goal == Goal::HandOn {
         return give_up(state, seq, services);
     }
-    // Only a copy that could go elsewhere waits for its turn on the link, since a download that crawls may hold that up.
-    let has_choice = may_leave && !is_here && shortage.is_none() && effort.asks_left > 0;
-    let has_choice = has_choice && fetching::crosses_link(state, seq, &services.cx);
-    set_due(state, seq, has_choice.then(|| services.cx.now + fetching::allowance(size)));
-    if has_choice { fetching::enqueue(state, seq, services) } else { fetching::start(state, seq, services) }
+    set_due(state, seq, None);
+    fetching::start(state, seq, services);
 }
 
 fn is_another_nodes_need(effort: Effort, services: &Services) -> bool {
     matches!(effort.goal, Goal::Vacate(node) if node != services.cx.me.node)
 }
 
-/// Whether two other machines may stand in for an owner that has fallen behind. They may not for a recipe that cannot
-/// run again, as when it needs the state of a pool's worker. Nor may they for a dropped value, which only the owner keeps.
+/// Whether two other machines may stand in for an owner that has used its share. They may not for a recipe that cannot
+/// run again, as when it needs the state of a pool's worker.
 pub(super) fn may_go_elsewhere(state: &OwnerState, seq: Seq) -> bool {
     let is_large = |entry: &Entry| entry.stored().is_some_and(|stored| stored.size > SMALL_BYTES);
     let task = state.results.task_of(seq).and_then(|task| state.tasks.get(task));
-    state.results.get(seq).is_some_and(|entry| entry.holds > 0 && entry.is_doubted && is_large(entry))
+    state
+        .results
+        .get(seq)
+        .is_some_and(|entry| entry.needs_precaution() && !entry.is_kept_for_recipes() && is_large(entry))
         && task.is_some_and(|task| task.template.group.is_none_or(|group| !group.is_stateful))
 }
 
@@ -191,7 +187,7 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
     let (me, Effort { goal, asks_left, .. }) = (services.cx.me.node, state.seconds.efforts[&seq]);
     let stored = state.results.get(seq).and_then(Entry::stored).expect("it is stored");
     let (first, size, copy) = (stored.copies[0], stored.size, state.results.copy(seq, stored.checksum));
-    if asks_left == 0 || !state.results.is_held(seq) || !has_source(stored, &services.cx) {
+    if asks_left == 0 || !state.results.needs_precaution(seq) || !has_source(stored, &services.cx) {
         return false;
     }
     // The neighbour may be the one that has no room.
@@ -199,9 +195,9 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
     let is_excluded = |node| node == me || node == first || goal == Goal::Vacate(node);
     let choice = requests::choose(state, seq, search, Some(first), is_excluded, services);
     let needs_another_machine = match shortage {
-        Shortage::Room => false,
+        // A second copy that is staying gains nothing by moving within its machine.
+        Shortage::Room => goal == Goal::Replace && state.results.second(seq).is_some(),
         Shortage::Share => !is_on_owners_machine(first, &services.cx),
-        Shortage::Link => true,
     };
     let Some(node) = choice.filter(|it| it.is_apart || !needs_another_machine).map(|it| it.node) else {
         return false;
@@ -230,7 +226,7 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     effort.is_resting = true;
     match effort.goal {
         Goal::Secure(..) => stop_waiting(state, seq, services),
-        Goal::Replace => {}
+        Goal::Replace => draining::resume(state, seq, services),
         Goal::Vacate(_) => {
             let first = state.results.get(seq).and_then(Entry::stored).expect("it is stored").copies[0];
             requests::ask(state, seq, CopyPurpose::First, first, &mut services.cx);
@@ -238,7 +234,7 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
         Goal::HandOn => {
             state.handing_on.rest(services.cx.now);
             forget(state, seq);
-            return review(state, seq, NODES_ASKED, services);
+            return restore(state, seq, services);
         }
     }
     set_due(state, seq, Some(services.cx.now + PATIENCE));
@@ -262,6 +258,9 @@ fn stop_waiting(state: &mut OwnerState, seq: Seq, services: &mut Services) {
 fn finish(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     let has_value = state.results.get(seq).is_some_and(|entry| entry.stored().is_some());
     end(state, seq, has_value, services);
+    // The first copy may have moved meanwhile.
+    restore(state, seq, services);
+    draining::resume(state, seq, services);
 }
 
 fn end(state: &mut OwnerState, seq: Seq, has_value: bool, services: &mut Services) {
@@ -334,11 +333,11 @@ pub(super) fn on_answer(
     let (me, seq) = (services.cx.me.node, copy.result.seq);
     let effort = state.seconds.efforts.get_mut(&seq).expect("a request ends with its effort");
     effort.asked = None;
-    let Effort { goal, is_late, .. } = *effort;
+    let goal = effort.goal;
     if !is_taken || !super::is_listed(state, copy, node) || super::is_first(state, seq, node) {
         return proceed(state, seq, services);
     }
-    if goal == Goal::HandOn && super::is_first(state, seq, me) && state.results.is_held(seq) {
+    if goal == Goal::HandOn && super::is_first(state, seq, me) {
         // The two change places, so that the owner's copy is a second one, which can move.
         state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&each| each != node);
         services.store.demote_to_second(copy);
@@ -347,16 +346,10 @@ pub(super) fn on_answer(
         mirrors::renew(state, seq);
         return proceed(state, seq, services);
     }
-    // A value that has been dropped meanwhile may need the owner's copy for a recipe.
-    if state.results.is_held(seq) {
-        replace_second(state, copy, node, &mut services.cx);
-        state.fetching.fetch_later(seq, services.cx.now);
-        // The owner's own download has lost the race, and would only be in the way of the job's.
-        services.store.call_off(copy, &mut services.cx);
-    }
-    if is_late {
-        state.fetching.fall_behind(services.cx.now);
-    }
+    replace_second(state, copy, node, &mut services.cx);
+    state.fetching.fetch_later(seq, services.cx.now);
+    // The owner may have begun to fetch it beyond its share, because this node was slow.
+    services.store.call_off(copy, &mut services.cx);
     finish(state, seq, services);
 }
 
@@ -406,8 +399,29 @@ pub(in crate::owner) fn on_crowded(
         relocate(state, seq, services);
     } else if node == first && state.results.is_held(seq) {
         requests::ask(state, seq, CopyPurpose::First, node, &mut services.cx);
+    } else if node == first && state.results.needs_precaution(seq) {
+        crowd_out_first(state, node, copy, services);
     } else if !state.seconds.has_asked(node, copy) {
         services.cx.send(node, Message::Spare(copy));
+    }
+}
+
+/// A dropped value's first copy changes places with its second, so that it can move. If no node has taken a second, it is given up.
+fn crowd_out_first(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
+    let seq = copy.result.seq;
+    if let Some(second) = state.results.second(seq).filter(|&second| second != node) {
+        // If both nodes need the room, one copy goes at a time.
+        if state.seconds.efforts.get(&seq).is_some_and(|effort| effort.goal == Goal::Vacate(second)) {
+            return;
+        }
+        state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&each| each != second);
+        state.results.set_second(seq, node);
+        relocate(state, seq, services);
+    } else if state.seconds.efforts.get(&seq).is_some_and(|effort| effort.is_resting) {
+        services.cx.send(node, Message::Spare(copy));
+    } else if !state.seconds.is_at_work_on(seq) {
+        let goal = if node == services.cx.me.node { Goal::Vacate(node) } else { Goal::Replace };
+        begin(state, seq, goal, NODES_ASKED, services);
     }
 }
 
@@ -440,42 +454,66 @@ pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, ser
     {
         state.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }
-    review(state, seq, NODES_ASKED, services);
+    restore(state, seq, services);
 }
 
 /// A node has dropped a copy of the result, or has been lost.
 pub(super) fn on_copy_lost(state: &mut OwnerState, seq: Seq, node: NodeId, services: &mut Services) {
+    if state.results.get(seq).and_then(Entry::stored).is_none() {
+        return end(state, seq, false, services);
+    }
     let is_idle = |effort: &Effort| effort.is_resting && !matches!(effort.goal, Goal::Secure(..));
     if services.cx.roster.is_dead(node) && state.seconds.efforts.get(&seq).is_some_and(is_idle) {
         forget(state, seq);
     }
-    review(state, seq, NODES_ASKED, services);
+    restore(state, seq, services);
 }
 
-/// Gets a held result a second copy, and a dropped one a copy here, if it needs one and has none. One that is being seen to is
-/// reviewed again later.
-fn review(state: &mut OwnerState, seq: Seq, asks: u8, services: &mut Services) {
+/// Whether the value would outlive any one machine that its owner outlives.
+pub(super) fn is_protected(state: &OwnerState, seq: Seq, cx: &Context) -> bool {
+    let Some(stored) = state.results.get(seq).and_then(Entry::stored) else { return false };
+    let (me, first) = (cx.me.node, stored.copies[0]);
+    let is_enough =
+        |second| second == me || !share_a_machine(first, second, cx) || is_on_owners_machine(first, cx);
+    first == me || state.results.second(seq).is_some_and(|second| second != first && is_enough(second))
+}
+
+/// Sets about protecting a value that needs it, unless it is protected. One that is being seen to comes here again afterwards.
+pub(super) fn restore(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    restore_asking(state, seq, NODES_ASKED, services);
+}
+
+fn restore_asking(state: &mut OwnerState, seq: Seq, asks: u8, services: &mut Services) {
     let Some(entry) = state.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
     let (me, stored) = (services.cx.me.node, entry.stored().expect("it needs a precaution"));
     let (first, copy) = (stored.copies[0], state.results.copy(seq, stored.checksum));
-    let (is_held, is_here, is_finished) = (entry.holds > 0, stored.copies.contains(&me), entry.is_finished());
-    if is_held && state.results.second(seq) == Some(first) {
+    let (is_held, is_finished) = (entry.holds > 0, entry.is_finished());
+    if state.results.second(seq) == Some(first) {
         state.results.forget_second(seq);
         // Its adoption will check it, and by then a passing error of the disk must be waited out.
-        if first == me && services.store.has(copy) {
+        if is_held && first == me && services.store.has(copy) {
             services.store.keep_in_place(copy);
         }
     }
-    let is_safe = if is_held { first == me || state.results.second(seq).is_some() } else { is_here };
-    if is_safe || state.seconds.efforts.contains_key(&seq) {
-        return;
-    }
-    if !is_held {
-        state.results.remind_holders(seq);
-    }
     // Outputs whose copy has been put off get theirs from `deferring`, if they turn out to need one.
-    if is_finished || !state.deferred.has(seq) {
+    if !is_protected(state, seq, &services.cx)
+        && !state.seconds.efforts.contains_key(&seq)
+        && (is_finished || !state.deferred.has(seq))
+    {
         begin(state, seq, Goal::Replace, asks, services);
+    }
+    mark_irreplaceable(state, seq, &mut services.cx);
+}
+
+/// Tells the nodes that stand in for the owner's that they do, so that their copies outlast a verdict (`store/irreplaceable.rs`).
+fn mark_irreplaceable(state: &OwnerState, seq: Seq, cx: &mut Context) {
+    let Some(stored) = state.results.get(seq).and_then(Entry::stored) else { return };
+    let (first, second, copy) =
+        (stored.copies[0], state.results.second(seq), state.results.copy(seq, stored.checksum));
+    if first != cx.me.node && second != Some(cx.me.node) {
+        for (node, partner) in [(first, second)].into_iter().chain(second.map(|it| (it, Some(first)))) {
+            cx.send(node, Message::Irreplaceable(IrreplaceableMessage::Mark { copy, partner }));
+        }
     }
 }
 
@@ -485,7 +523,7 @@ pub(super) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
         set_due(state, seq, None);
         on_due(state, seq, services);
     } else if let Some(seq) = state.results.next_unreviewed() {
-        review(state, seq, NODES_ASKED, services);
+        restore(state, seq, services);
     } else {
         return false;
     }
@@ -503,19 +541,13 @@ fn on_due(state: &mut OwnerState, seq: Seq, services: &mut Services) {
         }
         Effort { is_resting: true, .. } => {
             forget(state, seq);
-            review(state, seq, 1, services);
-        }
-        Effort { asked: None, .. } => {
-            effort.is_late = true;
-            proceed(state, seq, services);
+            restore_asking(state, seq, 1, services);
         }
         // The other node is slow. Its request stays open, and the first copy to arrive counts.
         Effort { goal: Goal::Secure(..), was_refused, .. } => {
             let size = state.results.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
             if !was_refused && services.store.has_room_to_spare(size, &services.cx) {
                 fetching::start(state, seq, services);
-            } else {
-                stop_waiting(state, seq, services);
             }
             set_due(state, seq, Some(services.cx.now + PATIENCE));
         }

@@ -235,6 +235,11 @@ impl Entry {
             && (self.holds > 0 || self.retains > self.doubted_readers)
     }
 
+    /// Whether it has been dropped, and the copy on its owner's node is the only one that it needs.
+    pub fn is_kept_for_recipes(&self) -> bool {
+        self.holds == 0 && self.stored().is_some_and(|stored| stored.is_kept_for_recipes)
+    }
+
     pub fn is_replicated(&self) -> bool {
         self.stored().is_some_and(|stored| stored.is_replicated)
     }

@@ -82,7 +82,8 @@ impl Results {
     pub fn archive_next(&mut self) -> bool {
         let next = self.archiving_from.take().and_then(|from| self.entries.iter_from(from).next());
         let Some((seq, entry)) = next else { return false };
-        self.loose.extend((entry.holds == 0 && entry.is_replicated()).then_some(seq));
+        self.loose
+            .extend((entry.holds == 0 && (entry.is_replicated() || entry.needs_precaution())).then_some(seq));
         self.archiving_from = Some(seq.nth(1));
         true
     }

@@ -59,7 +59,7 @@ pub(in crate::owner) fn demand_in_turn(state: &mut OwnerState, seq: Seq, service
     if spilled_lineage::is_pack(seq) && entry.stored().is_some() {
         return spilled_lineage::fetch(state, seq, services);
     }
-    if entry.is_available(&services.cx) {
+    if entry.is_available(&services.cx) || state.missing.is_awaited(seq) {
         return;
     }
     // Any copies that it still has are on suspects or hung disks, which may yet come back.

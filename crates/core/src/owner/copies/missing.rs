@@ -1,0 +1,111 @@
+//! Doubted values that have lost their last listed copy, and of which one may yet turn up.
+//!
+//! A node keeps its irreplaceable copies through its own verdict, and hands them to an heir while their owner is silent
+//! (`store/irreplaceable.rs`). The owner hears of either only afterwards. **So it remembers which bytes it has lost, and takes
+//! them back when a node reports them.** A rebuild is tried at once. But if that differs, its readers wait a while for such a report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{promote_next, requests, seconds};
+use crate::owner::results::entry::{Entry, Stage, Stored, Value};
+use crate::owner::retries::failing;
+use crate::owner::state::OwnerState;
+use crate::owner::timers::Timers;
+use crate::services::Services;
+use crate::{Checksum, CopyId, Digest, Failure, Map, Message, NodeId, Seq, Time};
+
+/// That a rebuild has differed is not shown to readers for this long after the loss.
+const AWAITED_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::owner) struct Missing {
+    values: Map<Seq, Loss>,
+    /// When to show each failure that has been withheld.
+    timers: Timers<Seq>,
+}
+
+#[derive(Clone, Debug)]
+struct Loss {
+    checksum: Checksum,
+    digest: Digest,
+    size: u64,
+    awaited_until: Time,
+    withheld: Option<Arc<Failure>>,
+}
+
+impl Missing {
+    /// Whether its rebuild has differed, so that nothing is to be done but to wait.
+    pub fn is_awaited(&self, seq: Seq) -> bool {
+        self.values.get(&seq).is_some_and(|loss| loss.withheld.is_some())
+    }
+
+    /// A rebuild has differed. Returns whether readers are not to be told yet.
+    pub fn withholds(&mut self, seq: Seq, failure: &Arc<Failure>, now: Time) -> bool {
+        let Some(loss) = self.values.get_mut(&seq).filter(|loss| now < loss.awaited_until) else {
+            return false;
+        };
+        loss.withheld = Some(failure.clone());
+        self.timers.push(loss.awaited_until, seq);
+        true
+    }
+
+    pub fn forget(&mut self, seq: Seq) {
+        self.values.remove(&seq);
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+}
+
+/// The node's copy is about to be struck from the list.
+pub(super) fn note_if_last(state: &mut OwnerState, copy: CopyId, node: NodeId, now: Time) {
+    let seq = copy.result.seq;
+    if let Some(entry @ &Entry { stage: Stage::Finished(Some(digest)), .. }) = state.results.get(seq)
+        && let Some(&Stored { checksum, size, ref copies, .. }) = entry.stored()
+        && entry.needs_precaution()
+        && checksum == copy.checksum
+        && copies[..] == [node]
+    {
+        let loss = Loss { checksum, digest, size, awaited_until: now + AWAITED_FOR, withheld: None };
+        state.missing.values.insert(seq, loss);
+    }
+}
+
+/// The node has a copy that it will not drop unasked, and that may not be listed.
+pub(in crate::owner) fn on_reported(
+    state: &mut OwnerState,
+    node: NodeId,
+    copy: CopyId,
+    services: &mut Services,
+) {
+    let (seq, cx) = (copy.result.seq, &mut services.cx);
+    if let Some(&Loss { checksum, digest, size, .. }) = state.missing.values.get(&seq)
+        && let Some(Entry { value: Value::Absent | Value::Failed(_), stage, output: Some(_), .. }) = state.results.get(seq)
+        && checksum == copy.checksum
+        // With `verify=False`, another value may have been handed out since.
+        && *stage == Stage::Finished(Some(digest))
+    {
+        state.missing.forget(seq);
+        state.results.set(seq, Value::Stored(Stored::on(node, checksum, size)), cx);
+    }
+    super::on_copied(state, node, copy, cx);
+    if super::is_listed(state, copy, node) && super::is_first(state, seq, node) {
+        promote_next(state, seq, cx);
+    } else if seconds::is_protected(state, seq, cx) && requests::is_surplus(state, copy, node) {
+        cx.send(node, Message::Spare(copy));
+    }
+    seconds::restore(state, seq, services);
+}
+
+/// Shows one failure that is due. Returns whether there was any.
+pub(super) fn step(state: &mut OwnerState, services: &mut Services) -> bool {
+    let Some(seq) = state.missing.timers.pop_due(services.cx.now) else { return false };
+    if let Some(failure) = state.missing.values.get_mut(&seq).and_then(|loss| loss.withheld.take())
+        && state.results.get(seq).is_some_and(|it| it.is_finished() && matches!(it.value, Value::Absent))
+    {
+        failing::fail_rebuild(state, seq, &failure, services);
+    }
+    true
+}
