@@ -119,6 +119,9 @@ pub(crate) enum Look {
         /// Instead, show all that this submitted job and its tasks print, until it ends
         #[arg(long, short, value_name = "JOB", conflicts_with_all = ["job", "task", "lines", "json"])]
         follow: Option<String>,
+        /// The --run that it was submitted with, in case no node remembers the job
+        #[arg(long, value_name = "ADDRESS", requires = "follow")]
+        run: Option<String>,
         #[command(flatten)]
         asking: Asking,
     },

@@ -39,10 +39,10 @@ pub(crate) fn run(look: Look, credentials: Credentials, interpreter: &Path) -> R
             &target.cluster(credentials)?.survey()?.explain(handle).with_arguments(previewer_in(interpreter)),
             json,
         ),
-        Look::Logs { asking: Asking { target, .. }, follow: Some(job), .. } => {
-            overnight::follow(&target.cluster(credentials)?, interpreter, &job)
+        Look::Logs { asking: Asking { target, .. }, follow: Some(job), run, .. } => {
+            overnight::follow(&target.cluster(credentials)?, interpreter, &job, run.as_deref())
         }
-        Look::Logs { asking: Asking { target, json }, job, task, lines, follow: None } => {
+        Look::Logs { asking: Asking { target, json }, job, task, lines, follow: None, .. } => {
             show(&target.cluster(credentials)?.survey()?.logs(job.job.as_deref(), task, lines)?, json)
         }
         Look::Timeline { asking: Asking { target, .. }, job } => {

@@ -101,8 +101,8 @@ pub(crate) fn run(
 }
 
 /// `tenure logs -f`.
-pub(crate) fn follow(cluster: &Cluster, interpreter: &Path, job: &str) -> Result<()> {
-    of_submissions(cluster, interpreter, "follow", json!({"job": job}))
+pub(crate) fn follow(cluster: &Cluster, interpreter: &Path, job: &str, run: Option<&str>) -> Result<()> {
+    of_submissions(cluster, interpreter, "follow", json!({"job": job, "run": run}))
 }
 
 fn of_submissions(

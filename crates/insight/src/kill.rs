@@ -1,7 +1,8 @@
 //! `tenure kill`: finds the one running job that is meant, records its end, and then stops its drivers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -13,6 +14,8 @@ use crate::{Error, Survey};
 const FEWEST_DIGITS: usize = 4;
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
+const SILENCE_PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// A job of `tenure submit` that has no outcome yet. The id of each of its drivers starts with its own.
 struct Submission {
@@ -34,10 +37,28 @@ impl Submission {
     }
 }
 
+impl Target<'_> {
+    fn has_id(&self, text: &str) -> bool {
+        let mut ids = self.drivers.iter().map(JobId::to_string).chain([self.id.clone()]);
+        text.len() >= FEWEST_DIGITS && ids.any(|id| id.starts_with(text))
+    }
+}
+
 impl Survey {
     /// Kills the one running job that has this name, or an id that starts so, and returns its id.
     pub fn kill(&mut self, text: &str, by: &str) -> Result<String, Error> {
-        let submissions = self.running_submissions();
+        let (mut submissions, deadline) = (self.running_submissions(), Instant::now() + SILENCE_PATIENCE);
+        // A node that does not answer may have another job of this name. Soon it answers, or is declared dead.
+        while !self.targets(text, &submissions).iter().any(|it| it.has_id(text))
+            && let Some(node) = self.silent_node()
+        {
+            if Instant::now() >= deadline {
+                return Err(Error::UncertainName(text.into(), self.place(node)));
+            }
+            thread::sleep(RETRY_AFTER);
+            *self = self.again()?;
+            submissions = self.running_submissions();
+        }
         let mut targets = self.targets(text, &submissions);
         if targets.len() > 1 {
             return Err(Error::SeveralRunningJobs(
@@ -83,6 +104,10 @@ impl Survey {
             }
         }
         targets
+    }
+
+    fn silent_node(&self) -> Option<NodeId> {
+        self.living().find(|&node| self.was_silent(node) && self.profile(node).is_some_and(|it| !it.has_driver))
     }
 
     fn running_submissions(&mut self) -> Vec<Submission> {

@@ -54,6 +54,8 @@ pub enum Error {
         "job {0} has been told to stop, but that is not on record, so it may start again: {1}; repeat this command"
     )]
     KillNotRecorded(String, String),
+    #[error("{1} does not answer, and may have another job that is called {0:?}; give the job's id")]
+    UncertainName(String, String),
     #[error("no running task has the name or handle {0:?}; `tenure tasks` lists them{1}")]
     NoRunningTask(String, String),
     #[error("cannot get the stack from {0}: {1}")]
@@ -158,6 +160,10 @@ impl Survey {
         let json = self.runtime.block_on(tenure_link::ask_ledger(question, heads, credentials))?;
         serde_json::from_str(&json)
             .map_err(|error| Error::History(format!("cannot read the head's answer: {error}")))
+    }
+
+    pub(crate) fn again(&self) -> Result<Self, Error> {
+        self.cluster.survey()
     }
 
     /// Whether the node was asked something, and did not answer.

@@ -8,12 +8,23 @@ import json
 import os
 
 VARIABLE = "TENURE_RUN_NOTES"
+INNER_RUNS = "runs-of-the-script"
+"""The folder of a job's run that has the runs whose addresses were in its script's folder."""
 
 was_killed = False
 """Whether `tenure kill` has ended a session of this process."""
 
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
+
+
+def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
+    """A submitted script's folder goes with its launch, so a run in it is moved to the job's own."""
+    if _path and (run := os.environ.get("TENURE_RUN")) and "://" not in (text := os.fspath(address)):
+        name = os.path.relpath(os.path.realpath(os.path.expanduser(text)), os.path.dirname(_path))
+        if text and name.partition("/")[0] != "..":
+            return f"{run}/{INNER_RUNS}/{name.replace('%', '%25').replace('/', '%2F')}"
+    return address
 
 
 def note_launch(address: str, folder: str) -> None:

@@ -1,6 +1,7 @@
 """Works out how a job has ended, for `tenure jobs` and the history."""
 
 import sys
+import threading
 import traceback
 
 from tenure._api import job_notes
@@ -10,6 +11,8 @@ from tenure._values.task_errors import without_arguments
 
 def note_shutdown(client: Client) -> None:
     """The job has failed if `shutdown` is called during an exception, as from a `finally` block."""
+    if (main := threading.main_thread()).ident == threading.get_ident() and not main.is_alive():
+        note_exit(client)  # An exit handler has called it.
     error = sys.exception()
     is_harmless = isinstance(error, GeneratorExit) or (isinstance(error, SystemExit) and not error.code)
     client.note_outcome(None if is_harmless else _describe(error), is_exiting=False)

@@ -24,7 +24,7 @@ import os
 from collections.abc import Callable, Sequence
 from typing import ParamSpec, TypeVar
 
-from tenure._api import runs
+from tenure._api import job_notes, runs
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._native import Client
 from tenure._resume.notices import warn
@@ -74,7 +74,7 @@ def _begin(
         return None
     from tenure._resume.launch import Launch  # Most programs never need it.
 
-    return Launch(client, env, resume, despite)
+    return Launch(client, env, job_notes.lasting_address(resume), despite)
 
 
 runs.begin = _begin

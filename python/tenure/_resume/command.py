@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+from tenure._api.job_notes import INNER_RUNS
 from tenure._resume import pruning
 from tenure._resume.contents import Contents, submissions_of, submitted_at
 from tenure._resume.notices import warn
@@ -29,6 +30,7 @@ class Summary(NamedTuple):
 def runs_in(storage: Storage, troubles: list[str], depth: int = _DEPTH) -> Iterator[Run]:
     if Contents.of(run := Run(storage)).claims or submissions_of(run):
         yield run
+        yield from runs_in(storage.under(INNER_RUNS), troubles, depth=1)
         return
     for name in storage.names() if depth else ():
         try:

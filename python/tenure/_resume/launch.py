@@ -21,7 +21,7 @@ from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
 from tenure._resume.saver import Saver
 from tenure._storage import open_address
-from tenure.exceptions import ResumeError
+from tenure.exceptions import JobKilledError, ResumeError
 
 _LEAVING_S = 15.0
 """For how long a driver that is leaving waits for its last saves, and then for its last writes."""
@@ -118,6 +118,8 @@ class Launch:
 
     def finish(self) -> None:
         self._check_not_stopped()
+        if self._client.was_killed:
+            raise JobKilledError("The job has been killed, so its run stays open.")
         self._manifest.note_sent_modules()
         with self._run.explaining_errors("close"):
             if self._run.is_superseded(self._claim) or not self._run.close(self._claim):

@@ -38,7 +38,7 @@ def _read_text(storage: Storage, path: str) -> str | None:
     except FileNotFoundError:
         return None
     except OSError as error:
-        if error.errno not in (errno.EIO, errno.EISDIR):
+        if error.errno not in (errno.EIO, errno.EISDIR, errno.EACCES):
             raise
         return str(error)  # The head finds it damaged, and reads the other files.
 

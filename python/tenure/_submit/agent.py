@@ -37,11 +37,12 @@ class Agent:
     def upload(self, id: str, piece: str) -> None:
         self._uploads.setdefault(id, bytearray()).extend(base64.b64decode(piece))
 
-    def store(self, address: str | None, fields: list[object], folder_checksum: str) -> str:
+    def store(self, address: str | None, id: str, data_checksum: str) -> str:
         """Saves the submission, and returns its address. Nothing runs yet, so another node may be tried."""
-        job = Job._make(fields)
-        if checksum(folder := bytes(self._uploads.pop(job.id, b""))) != folder_checksum:
+        if checksum(data := bytes(self._uploads.pop(id, b""))) != data_checksum:
             raise ValueError("the script's folder did not arrive whole")
+        fields, _, folder = data.partition(b"\n")
+        job = Job._make(json.loads(fields))
         if not address:
             os.close(make_private_folder(address := str(self._scratch)))
         submission = Submission(address, job.id)
@@ -53,14 +54,13 @@ class Agent:
         Submission(address, id).job()
 
     def stand_by(self, address: str, id: str) -> None:
-        if id not in self._supervisors:
-            job = (submission := Submission(address, id)).job()
+        submission, known = Submission(address, id), self._supervisors.get(id)
+        if known is None or (known.is_done and known.is_outdated_by(submission)):
+            supervisor = Supervisor(self._cluster, self._node, submission, submission.job(), self._scratch)
             with self._lock:
-                if id not in self._supervisors:
-                    self._supervisors[id] = Supervisor(
-                        self._cluster, self._node, submission, job, self._scratch
-                    )
-                    self._supervisors[id].start()
+                if self._supervisors.get(id) is known:
+                    self._supervisors[id] = supervisor
+                    supervisor.start()
 
     def start(self, address: str, id: str) -> int:
         """Returns how many other nodes stand by."""

@@ -6,6 +6,7 @@ import getpass
 import json
 import os
 import re
+import shlex
 import signal
 import sys
 import time
@@ -22,6 +23,7 @@ _PIECE_BYTES = 45_000
 """In Base64 it fits the largest inquiry that a node accepts."""
 _NODES_TRIED = 3
 _OUTAGE_S = 300.0
+_REJOIN_S = 15.0
 _CONTROLS = re.compile(rb"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f]|\xc2[\x80-\x9f]")
 
 
@@ -65,16 +67,16 @@ class Commands(NamedTuple):
 
     def wait(self, job: str, run: str | None) -> int:
         outcome = self._await_outcome(found := self._find(job, run), position=None)
-        _tell(
-            f"Job {found.id} {outcome.reason}." + f" See `tenure logs -f {found.id}`." * bool(outcome.status)
-        )
+        has_own_run = found.is_shared and found.address != f"{self.runs}/{found.id}"
+        logs = shlex.join(["tenure", "logs", "-f", found.id, *["--run", found.address] * has_own_run])
+        _tell(f"Job {found.id} {outcome.reason}." + f" See `{logs}`." * bool(outcome.status))
         return outcome.status
 
-    def follow(self, job: str) -> int:
+    def follow(self, job: str, run: str | None) -> int:
         with contextlib.suppress(
             BrokenPipeError
         ):  # Whoever reads the output, such as `head`, has had enough.
-            self._await_outcome(self._find(job, None), position=(1, 0))
+            self._await_outcome(self._find(job, run), position=(1, 0))
         return 0
 
     def _hosts(self) -> list[int]:
@@ -83,11 +85,12 @@ class Commands(NamedTuple):
         return [it.node for it in hosts[:_NODES_TRIED]]
 
     def _store(self, job: Job, address: str | None, folder: bytes) -> tuple[int, str]:
-        pieces = (folder[at : at + _PIECE_BYTES] for at in range(0, len(folder), _PIECE_BYTES))
+        data = json.dumps(job).encode() + b"\n" + folder
+        pieces = (data[at : at + _PIECE_BYTES] for at in range(0, len(data), _PIECE_BYTES))
         requests: list[Request] = [
             ("upload", {"id": job.id, "piece": base64.b64encode(it).decode()}) for it in pieces
         ]
-        requests.append(("store", {"address": address, "fields": job, "folder_checksum": checksum(folder)}))
+        requests.append(("store", {"address": address, "id": job.id, "data_checksum": checksum(data)}))
         *others, last = self._hosts()
         for node in others:
             with contextlib.suppress(AgentError):
@@ -95,8 +98,20 @@ class Commands(NamedTuple):
         return last, self.cluster.ask(last, *requests)
 
     def _find(self, job: str, run: str | None) -> Found:
+        """The head may be restarting, and then its nodes take a moment to come back."""
+        deadline = time.monotonic() + _REJOIN_S
+        while True:
+            try:
+                return self._find_now(job, run)
+            except (SilenceError, ClusterConnectionError):
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(1)
+
+    def _find_now(self, job: str, run: str | None) -> Found:
         known = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
         found = [Found._make(it) for each in known.values() for it in each]
+        found = [it for it in found if run is None or it.address == absolute(run)]
         if named := [it for it in found if it.name == job]:
             return max(named, key=lambda it: (it.time, it.node in known))
         if len(ids := sorted({it.id for it in found})) > 1:

@@ -11,7 +11,7 @@ from pathlib import Path
 from tenure._code import cache, local, parcels
 from tenure._code.secret import Secrets
 from tenure._resume.contents import Contents, submissions_of
-from tenure._resume.run import Run, claim_path
+from tenure._resume.run import CLAIM_NAME, SUBMISSION_NAME, Run, claim_path
 from tenure._storage import open_address
 
 _LIMIT_BYTES = 100 << 20
@@ -24,8 +24,10 @@ def pack(script: str, run: str | None) -> bytes:
     folder, name = os.path.split(os.path.realpath(script))
     if not os.path.isfile(script):
         raise ValueError(f"there is no script {script}")
-    secrets, of_run = Secrets(), _names_of_run(run, folder)
-    found = secrets.leave_out(local.files_of("", [folder]))
+    found = (secrets := Secrets()).leave_out(local.files_of("", [folder]))
+    of_run = _names_of_runs(folder, found)
+    if run is not None and run.startswith("/"):
+        of_run.add(os.path.relpath(os.path.realpath(run), folder))
     files = {it: path for it, path in found.items() if of_run.isdisjoint(parcels.with_folders(it))}
     if parcels.exceeds(files := files | {name: script}, _LIMIT_BYTES):
         raise ValueError(
@@ -43,14 +45,15 @@ def pack(script: str, run: str | None) -> bytes:
     return data.getvalue()
 
 
-def _names_of_run(run: str | None, folder: str) -> set[str]:
-    if run is None or not run.startswith("/"):
-        return set()
-    if (name := os.path.relpath(os.path.realpath(run), folder)) != ".":
-        return {name}
-    own = Contents.of(Run(open_address(run)))
-    submissions = (os.path.basename(it.run.storage.address) for it in submissions_of(own.run))
-    return {*map(claim_path, own.claims), *own.folders, *submissions}
+def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
+    """What earlier jobs have stored in the folder. Each job would otherwise carry all those before it."""
+    paths = {os.path.split(it) for name in files for it in parcels.with_folders(name)}
+    names = set[str]()
+    for place in {place for place, it in paths if CLAIM_NAME.fullmatch(it) or SUBMISSION_NAME.fullmatch(it)}:
+        own = Contents.of(Run(open_address(os.path.join(folder, place))))
+        submissions = (os.path.basename(it.run.storage.address) for it in submissions_of(own.run))
+        names.update(os.path.join(place, it) for it in (*map(claim_path, own.claims), *own.folders, *submissions))
+    return names
 
 
 def _links_to_data(folder: str, files: dict[str, str]) -> dict[str, tuple[str, int]]:

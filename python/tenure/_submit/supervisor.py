@@ -47,6 +47,11 @@ class Supervisor:
             launch.kill(killed)
         return self.submission.end_now(killed).reason.startswith(KILLED.reason)
 
+    def is_outdated_by(self, submission: Submission) -> bool:
+        """Whether the job has no outcome there, as when its run has been restored from a backup."""
+        last = submission.launches.last_claim()
+        return last is not None and not last.is_end
+
     def abandon(self) -> None:
         if (launch := self.launch) is not None:
             launch.abandon()

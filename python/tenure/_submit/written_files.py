@@ -13,6 +13,7 @@ class _Stamp(NamedTuple):
     size: int
     inode: int
     modified_ns: int
+    changed_ns: int
 
 
 class WrittenFiles:
@@ -49,6 +50,6 @@ class WrittenFiles:
             for path in (Path(parent, it) for it in names if os.path.basename(parent) != "__pycache__"):
                 with contextlib.suppress(OSError):
                     if stat.S_ISREG((status := path.lstat()).st_mode):
-                        stamp = _Stamp(status.st_size, status.st_ino, status.st_mtime_ns)
+                        stamp = _Stamp(status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
                         found[str(path.relative_to(self.folder))] = stamp
         return found

@@ -14,7 +14,7 @@ const OUTCOME_PATIENCE: Duration = Duration::from_secs(2);
 /// How long Python may take to finalise, between leaving the cluster and exiting.
 const EXIT_PATIENCE: Duration = Duration::from_secs(30);
 /// A driver that stays silent for this long is called lost. If it comes back even so, it is running again.
-const SILENCE_PATIENCE: Duration = Duration::from_secs(600);
+pub(super) const SILENCE_PATIENCE: Duration = Duration::from_secs(600);
 /// A job is saved often while it is young or has just ended, and otherwise at the longer of these intervals.
 const SAVE_INTERVALS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 

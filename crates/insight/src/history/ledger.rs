@@ -187,7 +187,8 @@ impl Ledger {
         };
         let history = self.archivist.as_ref().map(|it| it.address.clone());
         let recent = self.entries.records().into_iter().map(|(_, record)| record).collect();
-        Past::new(history, recent, stored, job.as_deref(), count)
+        let gone = self.entries.lock().iter().filter(|it| it.1.has_surely_ended()).map(|it| it.0.to_string()).collect();
+        Past::new(history, recent, stored, &gone, job.as_deref(), count)
     }
 
     async fn saved_log(&self, job: JobId, task: Option<String>, lines: usize) -> Result<Option<Log>, String> {

@@ -1,11 +1,12 @@
 //! `tenure jobs --past`: the jobs that have ended, and the runs of one name side by side.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 
 use super::archive::Found;
+use super::entry::SILENCE_PATIENCE;
 use super::record::{Record, State};
 use crate::words::{self, table};
 
@@ -27,10 +28,17 @@ impl Past {
         history: Option<String>,
         recent: Vec<Record>,
         saved: Found,
+        gone: &BTreeSet<String>,
         job: Option<&str>,
         count: usize,
     ) -> Self {
-        let all = saved.records.into_iter().map(lost_unless_ended).chain(recent);
+        let Found { records, mut troubles } = saved;
+        let records: Vec<_> = records.into_iter().map(|it| lost_if_abandoned(it, gone)).collect();
+        let is_unknown = |it: &&Record| !it.state.has_ended() && recent.iter().all(|own| own.id != it.id);
+        troubles.extend(records.iter().filter(is_unknown).map(|Record { id, name, until, .. }| {
+            format!("Job {id} ({name}) was running {} ago, and has not reported to this head.", words::since(*until))
+        }));
+        let all = records.into_iter().chain(recent);
         let latest: BTreeMap<_, _> = all.map(|record| (record.id.clone(), record)).collect();
         let is_wanted =
             |record: &Record| record.state.has_ended() && job.is_none_or(|job| record.is_called(job));
@@ -40,7 +48,7 @@ impl Past {
         }
         jobs.sort_by(|a, b| b.started.total_cmp(&a.started));
         jobs.truncate(count);
-        Self { history, jobs, troubles: saved.troubles }
+        Self { history, jobs, troubles }
     }
 
     /// A column for each run, and a row for each function.
@@ -64,9 +72,15 @@ impl Past {
     }
 }
 
-/// The head's memory has every job that is running, and replaces this record if it is one of them.
-fn lost_unless_ended(record: Record) -> Record {
-    if record.state.has_ended() {
+/// A job that was saved as running may be paused, or belong to another cluster that has the same history.
+/// `gone` has the ids of those whose drivers are known to have ended.
+fn lost_if_abandoned(record: Record, gone: &BTreeSet<String>) -> Record {
+    let is_overdue = || words::now() - record.until >= SILENCE_PATIENCE.as_secs_f64();
+    let has_ended_here = || {
+        fs::read_to_string("/proc/sys/kernel/hostname").is_ok_and(|it| it.trim() == record.hostname)
+            && fs::read(format!("/proc/{}/cmdline", record.pid)).unwrap_or_default().is_empty()
+    };
+    if record.state.has_ended() || !(gone.contains(&record.id) || is_overdue() || has_ended_here()) {
         return record;
     }
     Record {
