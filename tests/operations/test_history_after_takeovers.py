@@ -81,3 +81,16 @@ def test_heads_do_not_write_to_etcd_while_nobody_joins_or_dies(office, how):
     before = int(office.ask_etcd()["header"]["revision"])
     time.sleep(10)
     assert int(office.ask_etcd()["header"]["revision"]) - before <= 2
+
+
+@pytest.mark.parametrize(("ending", "state"), [("tenure.shutdown()", "succeeded"), ("1 / 0", "failed")])
+def test_a_job_that_ends_while_there_is_no_head_leaves_its_outcome(office, ending, state):
+    head = office.head(history := f"--history={office.root}/history")
+    office.node()
+    driver = office.run(f"print(tenure.get(tenure.remote(str).remote('priced')))\npause()\n{ending}")
+    driver.wait_for_output("priced")
+    head.kill()
+    office.go_on()
+    driver.exit_code()
+    office.head(history)
+    assert comes_true(lambda: [it["state"] for it in ask("jobs", "--past")["jobs"]] == [state], 30)

@@ -111,3 +111,18 @@ def test_the_logs_of_a_name_are_those_of_its_latest_run(office, folder):
     head.process.wait(30)
     office.head(flags[0], f"--dir={office.root}/{'monday' if folder == 'old' else 'tuesday'}")
     assert [it["text"] for it in ask("logs", "--job=job.py")["lines"]] == ["tuesday"]
+
+
+def test_a_name_kills_no_job_while_a_node_that_has_another_of_that_name_is_paused(office):
+    office.head()
+    node = office.node()
+    office.run("tenure.init()\nprint('joined')\npause()").wait_for_output("joined")
+    office.submit("ann/job.py", "import time\ntime.sleep(100)")
+    (agent,) = (
+        it
+        for it in node.processes()
+        if "tenure._submit.agent" in it.cmdline() and it.ppid() == node.process.pid
+    )
+    agent.suspend()
+    killing = command("kill", "job.py")
+    assert (killing.returncode, states()) == (1, ["running"]), killing.stderr

@@ -3,15 +3,20 @@
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Once;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::json;
-use tenure_insight::Cluster;
-use tenure_link::Credentials;
+use tenure_insight::{Cluster, Error};
+use tenure_link::{Credentials, DialError};
 
 use crate::arguments::Target;
+
+const HEAD_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Overnight {
@@ -111,8 +116,26 @@ fn of_submissions(
     command: &str,
     options: serde_json::Value,
 ) -> Result<()> {
+    if command != "submit" {
+        await_head(cluster);
+    }
     let (heads, runs) = (cluster.heads.to_string(), runs_of_history(cluster)?);
     hand_over(interpreter, "tenure._submit.command", &json!([command, heads, runs, options]))
+}
+
+/// A head that is restarting must not pass for a job that has failed.
+fn await_head(cluster: &Cluster) {
+    let (deadline, told) = (Instant::now() + HEAD_PATIENCE, Once::new());
+    while let Err(Error::Head(error)) = cluster.status()
+        && !matches!(
+            error.cause,
+            DialError::WrongSecret | DialError::OtherVersions { .. } | DialError::Foreign
+        )
+        && Instant::now() < deadline
+    {
+        told.call_once(|| eprintln!("Waiting up to {} s, since it {error}.", HEAD_PATIENCE.as_secs()));
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 fn runs_of_history(cluster: &Cluster) -> Result<Option<String>> {

@@ -107,7 +107,8 @@ impl Survey {
     }
 
     fn silent_node(&self) -> Option<NodeId> {
-        self.living().find(|&node| self.was_silent(node) && self.profile(node).is_some_and(|it| !it.has_driver))
+        self.living()
+            .find(|&node| self.was_silent(node) && self.profile(node).is_some_and(|it| !it.has_driver))
     }
 
     fn running_submissions(&mut self) -> Vec<Submission> {

@@ -9,11 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{fmt, io};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_core::{
-    Cursor, Inquiry, JobId, JobOutcome, JobStanding, Member, NodeId, Page, Peer, Profile, Question, Report,
+    Cursor, Inquiry, JobId, JobReport, JobStanding, Member, NodeId, Page, Peer, Profile, Question, Report,
     ToLedger, Usage,
 };
 use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
@@ -23,6 +23,8 @@ use tokio::time::timeout;
 use crate::{Past, Status, words};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A driver that is cut off waits this long for the head as it ends, and as long for the nodes.
+const END_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) const AT_ONCE: usize = 128;
 /// How many rows an answer keeps of all that the nodes report.
 pub(crate) const ROWS: usize = 1 << 15;
@@ -98,10 +100,20 @@ impl Cluster {
         Ok(runtime()?.block_on(tenure_link::drain(nodes, &self.heads, &self.credentials))?.into())
     }
 
-    /// Tells the head how a driver's process is exiting. If the head cannot be told in time, the job is recorded as lost.
-    pub fn report_exit(&self, job: JobId, outcome: JobOutcome, patience: Duration) {
-        let report = tenure_link::ask_ledger(ToLedger::Exited(job, outcome), &self.heads, &self.credentials);
-        let _ = runtime().map(|runtime| runtime.block_on(async { timeout(patience, report).await }));
+    /// Gives the head a driver's last report. If none confirms it in time, these nodes keep it for the next.
+    pub fn report_end(&self, report: &JobReport, witnesses: &[Peer]) {
+        let (Self { heads, credentials }, report) = (self, || Box::new(report.clone()));
+        let leave_with = async |&peer| {
+            Interview::open(peer, heads, credentials).await.ok()?.ask(&Inquiry::PassOn(report())).await.ok()
+        };
+        let tell = async {
+            let told =
+                timeout(END_PATIENCE, tenure_link::ask_ledger(ToLedger::Ended(report()), heads, credentials));
+            if !matches!(told.await, Ok(Ok(_))) {
+                let _ = timeout(END_PATIENCE, future::join_all(witnesses.iter().map(leave_with))).await;
+            }
+        };
+        let _ = runtime().map(|runtime| runtime.block_on(tell));
     }
 
     pub fn survey(&self) -> Result<Survey, Error> {

@@ -9,6 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tenure_core::{AgentAnswer, NodeId, Report};
@@ -19,16 +20,20 @@ use crate::folder::Folder;
 
 /// More are refused, so that a stopped agent cannot fill the node's memory.
 const MOST_UNANSWERED: usize = 1024;
+/// The agent gives up on its storage sooner than this.
+const FINISH_PATIENCE: Duration = Duration::from_secs(65);
 
 pub struct Agent {
     /// A driver's node has none.
     command: Option<Command>,
     running: Option<Running>,
     next_number: u64,
+    finishing_since: Option<Instant>,
 }
 
 struct Running {
-    lines: mpsc::Sender<String>,
+    /// `None` once it has been told to end.
+    lines: Option<mpsc::Sender<String>>,
     unanswered: Arc<Mutex<BTreeMap<u64, Inquirer>>>,
     reader: JoinHandle<()>,
 }
@@ -44,7 +49,21 @@ impl Agent {
             .stdout(Stdio::piped())
             // Out of the terminal's foreground group, so Ctrl-C reaches the node alone.
             .process_group(0);
-        Self { command: options.driver.is_none().then_some(command), running: None, next_number: 0 }
+        Self {
+            command: options.driver.is_none().then_some(command),
+            running: None,
+            next_number: 0,
+            finishing_since: None,
+        }
+    }
+
+    /// Tells it to stop its scripts, save what they have written, and hand its jobs on. Returns whether it has.
+    pub fn finish(&mut self) -> bool {
+        self.command = None;
+        let began = *self.finishing_since.get_or_insert_with(Instant::now);
+        let Some(running) = &mut self.running else { return true };
+        running.lines = None;
+        running.reader.is_finished() || began.elapsed() >= FINISH_PATIENCE
     }
 
     /// An inquirer that is dropped is hung up on.
@@ -55,10 +74,12 @@ impl Agent {
             self.running = started.inspect_err(|error| tracing::warn!(%error, "cannot start the agent")).ok();
         }
         match &self.running {
-            Some(it) if !request.contains('\n') && it.unanswered.lock().len() < MOST_UNANSWERED => {
+            Some(Running { lines: Some(lines), unanswered, .. })
+                if !request.contains('\n') && unanswered.lock().len() < MOST_UNANSWERED =>
+            {
                 self.next_number += 1;
-                it.unanswered.lock().insert(self.next_number, inquirer);
-                let _ = it.lines.send(format!("{} {request}\n", self.next_number));
+                unanswered.lock().insert(self.next_number, inquirer);
+                let _ = lines.send(format!("{} {request}\n", self.next_number));
             }
             _ => inquirer.tell(Report::Agent(AgentAnswer(None))),
         }
@@ -85,6 +106,6 @@ impl Running {
             let _ = process.wait();
             inquirers.lock().clear();
         })?;
-        Ok(Self { lines, unanswered, reader })
+        Ok(Self { lines: Some(lines), unanswered, reader })
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
     FromLedger, FunctionCounts, Job, JobDescription, JobId, JobOutcome, JobReport, Logged, Moment, Node,
-    NodeId, OTHER_TASKS, Profile, Time, ToHead, ToLedger,
+    NodeId, OTHER_TASKS, Peer, Profile, Time, ToHead, ToLedger,
 };
 
 use crate::Stopped;
@@ -23,6 +23,9 @@ const URGENT_BYTES: usize = 1 << 20;
 /// For so long a node that has drained waits for the head to save its lines.
 const SAVE_PATIENCE: Duration = Duration::from_secs(60);
 const KILLS_REMEMBERED: usize = 64;
+const PASSED_ON_AT_ONCE: usize = 16;
+const WITNESSES: usize = 3;
+const REPORTS_PASSED_ON: usize = 256;
 
 type Functions = BTreeMap<String, FunctionCounts>;
 
@@ -32,6 +35,8 @@ pub struct OwnJob {
     pub job: OnceLock<Arc<Job>>,
     /// Set it before the node is stopped. The node sets it itself if it stops for any other reason.
     pub outcome: OnceLock<JobOutcome>,
+    /// The node sets it as it stops: its last report, and some nodes that could pass that on to a head.
+    pub ending: OnceLock<(JobReport, Vec<Peer>)>,
 }
 
 pub struct JobReporter {
@@ -52,6 +57,10 @@ pub struct JobReporter {
     drained_at: Option<Instant>,
     /// The latest jobs that were killed, and by whom. A new head is told, since their drivers may not have heard.
     kills: VecDeque<(JobId, String)>,
+    /// The last reports of drivers that could reach no head.
+    of_others: VecDeque<JobReport>,
+    /// It is set once the node is stopping.
+    witnesses: Option<Vec<Peer>>,
     due: Instant,
     /// Whether the head may have missed the earlier reports.
     is_head_new: bool,
@@ -73,6 +82,8 @@ impl JobReporter {
             last_print: Moment(0),
             printed_bytes: 0,
             drained_at: None,
+            of_others: VecDeque::new(),
+            witnesses: None,
             due: Instant::now() + REPORT_EVERY,
             is_head_new: false,
         }
@@ -109,8 +120,15 @@ impl JobReporter {
                 self.kills.truncate(KILLS_REMEMBERED - 1);
                 self.kills.push_front((*job, by.clone()));
             }
+            FromLedger::Noted(job) => self.of_others.retain(|report| report.job != *job),
             _ => {}
         }
+    }
+
+    pub fn pass_on(&mut self, report: JobReport) {
+        self.of_others.truncate(REPORTS_PASSED_ON - 1);
+        self.of_others.push_front(report);
+        self.due = Instant::now();
     }
 
     /// Call it once the core has drained. The node's lines go with it, so it stays until the head has saved them.
@@ -129,7 +147,11 @@ impl JobReporter {
         self.served.insert(job);
     }
 
-    pub fn on_stopping(&mut self, why: &Stopped) {
+    pub fn on_stopping(&mut self, why: &Stopped, core: &Node) {
+        let mut nodes: Vec<_> = core.runners().filter(|it| it.incarnation.node != self.node).collect();
+        nodes.sort_by_key(|it| it.incarnation.node.0 ^ self.node.0);
+        nodes.truncate(WITNESSES);
+        self.witnesses = Some(nodes);
         self.due = Instant::now();
         self.own.outcome.get_or_init(|| match why {
             Stopped::Killed { by } => JobOutcome::Killed(by.clone()),
@@ -179,6 +201,12 @@ impl JobReporter {
             }
         }
         self.reported = counted;
+        if let Some((witnesses, own)) =
+            self.witnesses.take().zip(reports.iter().find(|it| Some(it.job) == own_job))
+        {
+            self.own.ending.get_or_init(|| (own.clone(), witnesses));
+        }
+        reports.extend(self.of_others.iter().take(PASSED_ON_AT_ONCE).cloned());
         for (job, by) in self.kills.iter().filter(|_| is_head_new).cloned() {
             reports.push(JobReport { job, outcome: Some(JobOutcome::Killed(by)), ..JobReport::default() });
         }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, Once};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tenure_core::{Job, JobId, JobOutcome, OwnerId, Platform, Priority, ProcessId, Reply, Request, to_units};
@@ -53,6 +53,9 @@ pub struct Embedded {
     head: Mutex<Option<HeadServer>>,
     mailbox: Arc<Mailbox>,
     generation: Generation,
+    /// The error with which the process is exiting.
+    uncaught: Mutex<Option<String>>,
+    end_reported: Once,
 }
 
 pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedded)> {
@@ -101,8 +104,16 @@ pub fn start(py: Python<'_>, options: Options<'_>) -> PyResult<(Session, Embedde
     })?;
 
     let (head, generation) = (Mutex::new(head), Generation::current());
-    let embedded =
-        Embedded { cluster: Cluster { heads, credentials }, offers, node, head, mailbox, generation };
+    let embedded = Embedded {
+        cluster: Cluster { heads, credentials },
+        offers,
+        node,
+        head,
+        mailbox,
+        generation,
+        uncaught: Mutex::default(),
+        end_reported: Once::new(),
+    };
     while !py.detach(|| embedded.node.wait_until_joined(SIGNAL_CHECK)).map_err(could_not_connect)? {
         py.check_signals()?;
     }
@@ -137,14 +148,10 @@ impl Embedded {
         self.generation.is_current() && self.node.own_job().outcome.set(outcome).is_ok()
     }
 
-    /// Leaves the job's outcome to this process's exit status. An embedded head will be gone by then.
+    /// Leaves the job's outcome to this process's exit status.
     pub fn end_with_process(&self, uncaught: Option<String>) {
-        if self.set_outcome(JobOutcome::Exiting) && self.head.lock().is_none() {
-            crate::exit_status::report_at_exit(
-                self.cluster.clone(),
-                JobId::of_driver(self.node.id()),
-                uncaught,
-            );
+        if self.set_outcome(JobOutcome::Exiting) {
+            *self.uncaught.lock() = uncaught;
         }
     }
 
@@ -157,7 +164,27 @@ impl Embedded {
         if self.generation.is_current() {
             self.node.stop();
             self.mailbox.close(AFTER_SHUTDOWN.to_owned());
-            self.head.lock().take();
+            let had_own_head = self.head.lock().take().is_some();
+            self.end_reported.call_once(|| {
+                if !had_own_head {
+                    self.report_end();
+                }
+            });
+        }
+    }
+
+    /// The node has sent its last report too, but does not know whether a head got it.
+    fn report_end(&self) {
+        match self.node.own_job().ending.get() {
+            Some(ending) if ending.0.outcome == Some(JobOutcome::Exiting) => {
+                crate::exit_status::report_at_exit(
+                    self.cluster.clone(),
+                    ending.clone(),
+                    self.uncaught.lock().take(),
+                );
+            }
+            Some((report, witnesses)) => self.cluster.report_end(report, witnesses),
+            None => {}
         }
     }
 }

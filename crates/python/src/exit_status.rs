@@ -6,15 +6,11 @@
 
 use std::ffi::{c_int, c_void};
 use std::thread;
-use std::time::Duration;
 
-use tenure_core::{JobId, JobOutcome};
+use tenure_core::{JobOutcome, JobReport, Peer};
 use tenure_insight::Cluster;
 
 use crate::fork::Generation;
-
-/// A head that is paused or cut off delays the exit by no more than this.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
@@ -22,21 +18,22 @@ unsafe extern "C" {
 
 struct Pending {
     cluster: Cluster,
-    job: JobId,
+    ending: (JobReport, Vec<Peer>),
     /// The last exception that nothing caught. In an interactive session it need not have ended the process.
     uncaught: Option<String>,
     generation: Generation,
 }
 
-pub fn report_at_exit(cluster: Cluster, job: JobId, uncaught: Option<String>) {
-    let pending = Box::new(Pending { cluster, job, uncaught, generation: Generation::current() });
+pub fn report_at_exit(cluster: Cluster, ending: (JobReport, Vec<Peer>), uncaught: Option<String>) {
+    let pending = Box::new(Pending { cluster, ending, uncaught, generation: Generation::current() });
     // SAFETY: `report` takes this box back, and Python never unloads an extension module.
     unsafe { on_exit(report, Box::into_raw(pending).cast()) };
 }
 
 extern "C" fn report(status: c_int, pending: *mut c_void) {
     // SAFETY: the C library calls this once, with the pointer that `report_at_exit` made.
-    let Pending { cluster, job, uncaught, generation } = *unsafe { Box::from_raw(pending.cast::<Pending>()) };
+    let Pending { cluster, ending: (last, witnesses), uncaught, generation } =
+        *unsafe { Box::from_raw(pending.cast::<Pending>()) };
     if !generation.is_current() {
         return;
     }
@@ -48,6 +45,6 @@ extern "C" fn report(status: c_int, pending: *mut c_void) {
     };
     // This thread's thread-local variables have been destroyed by now, and Tokio needs its own.
     let _ = thread::Builder::new()
-        .spawn(move || cluster.report_exit(job, outcome, PATIENCE))
+        .spawn(move || cluster.report_end(&JobReport { outcome: Some(outcome), ..last }, &witnesses))
         .map(thread::JoinHandle::join);
 }

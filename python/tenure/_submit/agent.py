@@ -21,7 +21,7 @@ from tenure._submit.submission import Job, Position, Submission
 from tenure._submit.supervisor import Supervisor
 
 _LONGEST_READ_S, _POLL_S = 10.0, 0.25
-_LAST_WRITES_S = 3.0
+_LAST_WRITES_S = 60.0
 _START_OF_AN_ID = re.compile("[0-9a-f]{4,16}")
 
 
@@ -117,9 +117,9 @@ class Agent:
             time.sleep(_POLL_S)
 
     def abandon(self) -> None:
-        launching = [it for it in list(self._supervisors.values()) if it.launch]
-        threads = ThreadPoolExecutor(len(launching) + 1)
-        wait([threads.submit(it.abandon) for it in launching], _LAST_WRITES_S)
+        busy = [it for it in list(self._supervisors.values()) if not it.is_done]
+        threads = ThreadPoolExecutor(len(busy) + 1)
+        wait([threads.submit(it.abandon) for it in busy], _LAST_WRITES_S)
 
 
 def _is_called(text: str, id: str, name: str | None) -> bool:

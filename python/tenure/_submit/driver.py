@@ -53,8 +53,10 @@ class Output:
 class Driver:
     """The kernel kills it if the thread that made it ends."""
 
-    def __init__(self, argv: list[str], folder: Path, environment: dict[str, str], output: Output) -> None:
-        self._note_file, self._runs_file = folder.with_name("exit-note"), folder.with_name("runs")
+    def __init__(
+        self, argv: list[str], folder: Path, scratch: Path, environment: dict[str, str], output: Output
+    ) -> None:
+        self._note_file, self._runs_file = scratch / "exit-note", scratch / "runs"
         notes = {exit_note.VARIABLE: str(self._note_file), job_notes.VARIABLE: str(self._runs_file)}
         self._process = subprocess.Popen(
             [sys.executable, "-u", folder / argv[0], *argv[1:]],

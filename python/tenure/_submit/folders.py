@@ -52,7 +52,9 @@ def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
     for place in {place for place, it in paths if CLAIM_NAME.fullmatch(it) or SUBMISSION_NAME.fullmatch(it)}:
         own = Contents.of(Run(open_address(os.path.join(folder, place))))
         submissions = (os.path.basename(it.run.storage.address) for it in submissions_of(own.run))
-        names.update(os.path.join(place, it) for it in (*map(claim_path, own.claims), *own.folders, *submissions))
+        names.update(
+            os.path.join(place, it) for it in (*map(claim_path, own.claims), *own.folders, *submissions)
+        )
     return names
 
 

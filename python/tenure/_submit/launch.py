@@ -51,8 +51,6 @@ class Launch:
         try:
             _repeat(self._keep_lease, until=self._is_over)
             outcome, may_pass = self._run_script()
-            if self._is_abandoned:
-                threading.Event().wait()  # The process is ending, and a standby decides what follows.
             if may_pass and self.claim.number > self._job.restarts:
                 outcome = outcome._replace(reason=f"{outcome.reason}, and has no restarts left")
                 may_pass = False
@@ -67,13 +65,11 @@ class Launch:
         self._stop_within(_KILL_GRACE_S)
 
     def abandon(self) -> None:
-        """The node has stopped. What the script has printed since the last save is not to go with it."""
+        """The node is stopping. The launch ends as usual, so that its files and output are saved."""
         self._is_abandoned = True
-        self._clear()
-        with contextlib.suppress(Exception):
-            if self._driver is not None:
-                self._driver.status(within_s=TICK_S)
-            self._keep_lease()
+        self._stop_within(0)
+        if self._driver is not None:
+            self._driver.kill()
 
     def _clear(self) -> None:
         self._has_script_ended.set()
@@ -100,13 +96,14 @@ class Launch:
         """Also returns whether another launch might fare better."""
         try:
             os.close(make_private_folder(str(self._scratch)))
-            folder = (self._scratch / "folder").resolve()
+            top = (scratch := self._scratch.resolve()) / "files"
+            folder = top / "parent" / "folder"
             copied_links = folders.unpack(self._submission.folder(), folder)
-            files = WrittenFiles(folder, self._submission.storage.under(f"files/{self.claim.number}"))
+            files = WrittenFiles(top, folder, self._submission.storage.under(f"files/{self.claim.number}"))
             despite_outages(self._job.id, self._heed_later_claim)
             if self._stop_at < math.inf:
                 return Outcome(1, "was stopped before its script had started"), True
-            self._driver = driver = Driver(self._job.argv, folder, self._environment(), self._output)
+            self._driver = driver = Driver(self._job.argv, folder, scratch, self._environment(), self._output)
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
         saver = _repeat(lambda: self._save(files, _EARLY_FILES_BYTES), self._has_script_ended, rest_factor=10)
@@ -118,13 +115,15 @@ class Launch:
         note, unsaved = driver.note(), self._save_for_good(files, is_whole=status == 0)
         if note.was_killed:
             return KILLED, False
+        if self._is_abandoned and status < 0:
+            return Outcome(1, "was stopped with its node"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
         outcome = _failure(status) or _misplaced(files, copied_links) or self._success(driver.runs_to_close())
         return outcome._replace(reason=outcome.reason + unsaved), status < 0 or note.may_pass
 
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
-        if self._is_abandoned or files.names().items() <= files.saved.items():
+        if files.names().items() <= files.saved.items():
             return {}
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
         return files.save(limit_bytes)

@@ -6,6 +6,7 @@ import threading
 import time
 from pathlib import Path
 
+from tenure._native import checksum
 from tenure._resume.documents import DamagedError
 from tenure._resume.notices import warn
 from tenure._resume.run import LEASE_S, Claim
@@ -18,6 +19,7 @@ from tenure.exceptions import ClusterConnectionError
 
 _STANDBYS = 4
 """If 30% of a fleet goes at once, one job in 400 loses all of these together with its driver's machine."""
+_POLL_S = 0.05
 _RECRUIT_EVERY_S = 5.0
 _OTHERS_FIRST_S = 3.0
 """After a launch has died here, the standbys have this long to take the next."""
@@ -34,6 +36,7 @@ class Supervisor:
         """The job has an outcome, its last launch is over, and the runs of a success are closed."""
         self._cluster, self._node, self._launches, self._scratch = cluster, node, submission.launches, scratch
         self._standbys: list[int] = []
+        self._is_abandoned = False
         self._killed: Outcome | None = None
 
     def start(self) -> None:
@@ -53,14 +56,30 @@ class Supervisor:
         return last is not None and not last.is_end
 
     def abandon(self) -> None:
+        """The node is stopping. Another takes its place, and its launch saves what it can."""
+        self._is_abandoned = True
         if (launch := self.launch) is not None:
             launch.abandon()
+        if self.job.is_shared:
+            with contextlib.suppress(ClusterConnectionError):
+                self.recruit()
+        while self.launch is not None and self.job.is_shared:
+            time.sleep(_POLL_S)
 
     def recruit(self) -> int:
         """Has enough other nodes stand by, and returns how many do."""
         others = [it for it in self._cluster.hosts() if it.node != self._node and self.job.is_shared]
+        # Nodes that leave all choose alike, or each restart of a fleet would multiply the standbys.
+        others.sort(key=lambda it: checksum(f"{self.job.id} {it.node}".encode()))
+        first_of_each = {it.machine: it for it in reversed(others)}
         others.sort(
-            key=lambda it: (it.is_draining, it.machine == os.uname().nodename, it.node not in self._standbys)
+            key=lambda it: (
+                it.is_draining,
+                it.machine == os.uname().nodename,
+                it.node not in self._standbys,
+                it.runs_tasks,
+                first_of_each[it.machine] != it,
+            )
         )
         request: agents.Request = (
             "stand_by",
@@ -96,7 +115,7 @@ class Supervisor:
         self.has_seen_it_run = True
         if self._killed is not None:
             self.submission.end_now(self._killed)
-        elif not (last and self._is_live(last)):
+        elif not (last and self._is_live(last)) and not self._is_abandoned:
             self.submission.job()  # It raises if the folder is not mounted, or has been pruned.
             if last and last.number > self.job.restarts:
                 self.submission.end(last, Outcome(1, "was lost with its machine, and has no restarts left"))

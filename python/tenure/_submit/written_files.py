@@ -1,4 +1,4 @@
-"""Saves the files that a script writes in its folder. A link is never followed."""
+"""Saves the files that a script writes in its folder, or just above it. A link is never followed."""
 
 import contextlib
 import os
@@ -17,8 +17,8 @@ class _Stamp(NamedTuple):
 
 
 class WrittenFiles:
-    def __init__(self, folder: Path, storage: Storage) -> None:
-        self.folder, self.storage = folder, storage
+    def __init__(self, top: Path, folder: Path, storage: Storage) -> None:
+        self._top, self.folder, self.storage = top, folder, storage
         self._as_sent = self._stamps()
         self.saved: dict[str, _Stamp] = {}
 
@@ -32,7 +32,7 @@ class WrittenFiles:
             if (limit_bytes := limit_bytes - stamp.size) >= 0 and stamp != self.saved.get(name):
                 try:
                     with open(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
-                        self.storage.upload(name, file)
+                        self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
                 except Exception as error:
                     failures[name] = error
@@ -42,14 +42,18 @@ class WrittenFiles:
         """Removes what was saved of a file while the script ran."""
         if self.saved.pop(name, None):
             with contextlib.suppress(OSError):
-                self.storage.remove(name)
+                self.storage.remove(_stored(name))
 
     def _stamps(self) -> dict[str, _Stamp]:
         found = {}
-        for parent, _, names in os.walk(self.folder):
+        for parent, _, names in os.walk(self._top):
             for path in (Path(parent, it) for it in names if os.path.basename(parent) != "__pycache__"):
                 with contextlib.suppress(OSError):
                     if stat.S_ISREG((status := path.lstat()).st_mode):
                         stamp = _Stamp(status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
-                        found[str(path.relative_to(self.folder))] = stamp
+                        found[os.path.relpath(path, self.folder)] = stamp
         return found
+
+
+def _stored(name: str) -> str:
+    return "/".join("_parent" if it == ".." else it for it in name.split("/"))

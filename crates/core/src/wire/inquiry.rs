@@ -27,6 +27,8 @@ pub enum Inquiry {
         request: String,
         may_start: bool,
     },
+    /// The last report of a driver that cannot reach a head. The node keeps it until one has it.
+    PassOn(Box<crate::JobReport>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ reports! {
     Agent(AgentAnswer),
     Tasks(Page<TaskRow>),
     Stack(Result<String, String>),
+    Taken(()),
 }
 
 /// `None` if the node has no agent.

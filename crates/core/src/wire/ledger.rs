@@ -14,8 +14,8 @@ pub const OTHER_TASKS: &str = "(other tasks)";
 pub enum ToLedger {
     /// The jobs whose counts on this node have changed. On a new connection, all those that are running.
     Reports(NodeId, Vec<JobReport>),
-    /// From a driver that has left the cluster as [`JobOutcome::Exiting`], and now knows its exit status.
-    Exited(JobId, JobOutcome),
+    /// The last report of a driver that has left the cluster, from that process.
+    Ended(Box<JobReport>),
     /// `by` names the person, for the driver's error and the record.
     Kill { driver: Incarnation, by: String },
     /// The jobs that the head has in memory. The answer never waits for storage.
@@ -36,13 +36,15 @@ pub enum FromLedger {
     SavesLogs(bool),
     /// The history has all that the job had printed on this node by that date.
     LogSaved { job: JobId, until: Moment },
+    /// The head has the last report of this job, which the node had passed on.
+    Noted(JobId),
 }
 
 /// All that one node has counted for a job so far. A report replaces the last one, so it is safe to repeat or lose one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobReport {
     pub job: JobId,
-    /// Only the driver's node gives this.
+    /// Only the driver's own report has this. Another node may pass that on.
     pub description: Option<JobDescription>,
     /// Other nodes give it only to tell a new head of a kill.
     pub outcome: Option<JobOutcome>,

@@ -110,8 +110,8 @@ impl Ledger {
         let (ledger, later) = (self.clone(), caller.clone());
         match message {
             ToLedger::Reports(node, reports) => self.on_reports(node, reports, caller),
-            ToLedger::Exited(job, outcome) => {
-                self.entries.update(job, |entry| entry.end(outcome));
+            ToLedger::Ended(report) => {
+                self.entries.update(report.job, |entry| entry.on_report(report.job.driver(), *report));
                 answer(caller, &());
             }
             ToLedger::Kill { driver, by } => answer(caller, &self.kill(JobId::of_driver(driver.node), by)),
@@ -149,6 +149,11 @@ impl Ledger {
             send(caller, FromLedger::SavesLogs(self.archivist.is_some()));
         }
         for report in reports {
+            if report.description.is_some() && report.job.driver() != node {
+                send(caller, FromLedger::Noted(report.job));
+                self.entries.update(report.job, |entry| entry.on_report(report.job.driver(), report));
+                continue;
+            }
             let (job, knows_of_kill) = (report.job, matches!(report.outcome, Some(JobOutcome::Killed(_))));
             let (was_killed, killer) = self.entries.update(job, |entry| {
                 let was_killed = entry.killer().is_some();
@@ -187,7 +192,13 @@ impl Ledger {
         };
         let history = self.archivist.as_ref().map(|it| it.address.clone());
         let recent = self.entries.records().into_iter().map(|(_, record)| record).collect();
-        let gone = self.entries.lock().iter().filter(|it| it.1.has_surely_ended()).map(|it| it.0.to_string()).collect();
+        let gone = self
+            .entries
+            .lock()
+            .iter()
+            .filter(|it| it.1.has_surely_ended())
+            .map(|it| it.0.to_string())
+            .collect();
         Past::new(history, recent, stored, &gone, job.as_deref(), count)
     }
 

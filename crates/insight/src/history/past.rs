@@ -36,7 +36,10 @@ impl Past {
         let records: Vec<_> = records.into_iter().map(|it| lost_if_abandoned(it, gone)).collect();
         let is_unknown = |it: &&Record| !it.state.has_ended() && recent.iter().all(|own| own.id != it.id);
         troubles.extend(records.iter().filter(is_unknown).map(|Record { id, name, until, .. }| {
-            format!("Job {id} ({name}) was running {} ago, and has not reported to this head.", words::since(*until))
+            format!(
+                "Job {id} ({name}) was running {} ago, and has not reported to this head.",
+                words::since(*until)
+            )
         }));
         let all = records.into_iter().chain(recent);
         let latest: BTreeMap<_, _> = all.map(|record| (record.id.clone(), record)).collect();
