@@ -51,7 +51,6 @@ def test_control_a_futures_callback_runs_with_no_max_calls(local, trace):
 
 OPEN_CASES = {
     "test_a_futures_callback_runs_though_max_calls_retires_its_worker": "attempts-20",
-    "test_max_calls_retires_a_worker_though_a_variable_of_the_function_changes": "attempts-19",
 }
 
 EXPECTED_ERRORS = {

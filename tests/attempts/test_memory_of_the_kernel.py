@@ -46,12 +46,3 @@ def test_tasks_that_only_look_for_files_are_not_killed_for_memory(container, clu
 
 def test_control_tasks_that_look_for_the_same_files_are_not_killed(container, cluster, tmp_path):
     look_for_cached_files(container, cluster, tmp_path, [0] * 150)
-
-
-OPEN_CASES = {
-    "test_tasks_that_only_look_for_files_are_not_killed_for_memory": "attempts-15?",
-}
-
-EXPECTED_ERRORS = {
-    "test_tasks_that_only_look_for_files_are_not_killed_for_memory": "OutOfMemoryError",
-}

@@ -222,8 +222,3 @@ def test_a_task_that_runs_an_interactive_shell_ends_when_its_driver_has_a_termin
 
 def test_control_a_task_that_runs_a_plain_shell_ends_when_its_driver_has_a_terminal(tmp_path):
     assert "gave done" in run_in_a_terminal(tmp_path, "-c")
-
-
-OPEN_CASES = {
-    "test_a_task_that_redirects_descriptor_1_has_its_prints_in_the_file": "attempts-23",
-}

@@ -60,10 +60,8 @@ def test_control_a_last_try_ends_if_the_other_node_has_room(cluster, trace):
 
 OPEN_CASES = {
     "test_a_last_try_ends_though_an_actor_fills_the_other_node": "attempts-9",
-    "test_a_task_that_waits_for_28_s_finishes_though_an_actor_fills_the_other_node": "attempts-8",
 }
 
 EXPECTED_ERRORS = {
     "test_a_last_try_ends_though_an_actor_fills_the_other_node": "GetTimeoutError",
-    "test_a_task_that_waits_for_28_s_finishes_though_an_actor_fills_the_other_node": "GetTimeoutError",
 }

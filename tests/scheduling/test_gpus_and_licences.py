@@ -146,7 +146,6 @@ OPEN_CASES = {
     "test_a_higher_priority_gets_half_a_gpu_from_tasks_that_hold_fractions": "attempts-17",
     "test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licence": "attempts-21",
     "test_a_task_for_four_gpus_is_not_starved_by_later_tasks_for_one": "attempts-18",
-    "test_a_task_that_has_waited_has_its_gpu_to_itself_again": "attempts-14",
 }
 
 EXPECTED_ERRORS = {

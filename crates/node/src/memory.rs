@@ -29,7 +29,7 @@ struct Layout {
     /// The lowest of these counts.
     limits: &'static [&'static str],
     usage: &'static str,
-    caches: [&'static str; 2],
+    caches: &'static [&'static str],
     kills: &'static str,
 }
 
@@ -39,14 +39,14 @@ const LAYOUTS: [Layout; 2] = [
         // Above `memory.high` the kernel kills nothing, but slows the whole group, the node too, almost to a stop.
         limits: &["memory.max", "memory.high"],
         usage: "memory.current",
-        caches: ["inactive_file", "active_file"],
+        caches: &["inactive_file", "active_file", "slab_reclaimable"],
         kills: "memory.events",
     },
     Layout {
         controller: "memory",
         limits: &["memory.limit_in_bytes"],
         usage: "memory.usage_in_bytes",
-        caches: ["total_inactive_file", "total_active_file"],
+        caches: &["total_inactive_file", "total_active_file"],
         kills: "memory.oom_control",
     },
 ];
@@ -87,7 +87,9 @@ impl Group {
         let total_bytes = self.layout.limits.iter().copied().filter_map(number).min()?;
         let stat = fs::read_to_string(self.path.join("memory.stat")).ok()?;
         let cached: u64 = self.layout.caches.iter().filter_map(|name| field(&stat, name)).sum();
-        let used = number(self.layout.usage)?.saturating_sub(cached);
+        // Version 1 has one figure for the kernel's memory. Where that is large, it is nearly all the cache of names.
+        let of_kernel = number("memory.kmem.usage_in_bytes").unwrap_or(0);
+        let used = number(self.layout.usage)?.saturating_sub(cached + of_kernel);
         Some(MemoryReading { total_bytes, available_bytes: total_bytes.saturating_sub(used) })
     }
 }

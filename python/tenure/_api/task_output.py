@@ -27,6 +27,7 @@ class _ToNode(io.RawIOBase):
     def __init__(self, client: Client, descriptor: int) -> None:
         self._client = client
         self._descriptor = descriptor
+        self._pipe = os.fstat(descriptor)
         self.name = "<stderr>" if descriptor == 2 else "<stdout>"
 
     def writable(self) -> bool:
@@ -39,11 +40,18 @@ class _ToNode(io.RawIOBase):
         """Stays open for the next task. A wrapper that a task puts round it closes it as it is dropped."""
 
     def write(self, data: "ReadableBuffer", /) -> int:
-        if not self._client.is_open:  # A forked child's output goes by way of its parent.
+        # A forked child's output goes by way of its parent.
+        if not self._client.is_open or self._is_redirected():
             return os.write(self._descriptor, data)
         data = bytes(data)
         self._client.print(data, self._descriptor == 2)
         return len(data)
+
+    def _is_redirected(self) -> bool:
+        try:
+            return not os.path.samestat(os.fstat(self._descriptor), self._pipe)
+        except OSError:
+            return False
 
 
 def forward_streams(client: Client) -> None:

@@ -20,7 +20,7 @@ pub(crate) struct Constraints {
     pub avoid: BTreeSet<NodeId>,
     /// Its last try is kept for some other node, so it waits rather than go to one of these.
     pub barred: BTreeSet<NodeId>,
-    /// The nodes on which it has hung. Unlike a failure, a hang is not risked again because other nodes are busy.
+    /// The nodes on which it has hung. It avoids them for longer than those on which it has failed.
     pub stalled_on: BTreeSet<NodeId>,
     /// The kind of platform that made the value which it is to rebuild.
     pub platform: Option<PlatformId>,

@@ -46,6 +46,16 @@ impl Pool {
         needs.amount(GPU) == 0 || self.gpu_loads(needs, is_counted).choose().is_some()
     }
 
+    /// The same, for a task whose worker has been given its GPUs already.
+    pub fn has_these_gpus(
+        &self,
+        gpus: &[u32],
+        needs: &Resources,
+        is_counted: impl Fn(&Worker) -> bool,
+    ) -> bool {
+        gpus.is_empty() || self.gpu_loads(needs, is_counted).allow(gpus)
+    }
+
     /// The loads that count for a task that fits. It borrows from blocked tasks only if it must.
     pub fn gpu_loads_for(&self, needs: &Resources) -> GpuLoads {
         let is_free = self.has_gpus(needs, |_| true);

@@ -216,11 +216,11 @@ impl Runner {
                 return false;
             }
             if !needs.named.is_empty()
-                && !self.pool.is_lent(needs)
+                && !self.pool.is_lent(needs, &worker.environment.gpus)
                 && !self.must_share(answer, worker, needs, cx.now)
             {
                 // Tasks that poll would take turns for ever. But a claim must not keep others waiting for a long task.
-                if self.pool.will_be_lent(needs) {
+                if self.pool.will_be_lent(needs, &worker.environment.gpus) {
                     self.pool.claimed.add_named(needs);
                 }
                 return false;
@@ -250,7 +250,7 @@ impl Runner {
         let has_waited = worker.has_given_up && now - answer.since >= LONGEST_LOAN;
         answer.is_owner_lost
             || (has_waited
-                && !self.pool.will_be_lent(needs)
+                && !self.pool.will_be_lent(needs, &worker.environment.gpus)
                 && self.pool.offer.has_named(needs, &self.pool.held_by(is_recent)))
     }
 

@@ -112,7 +112,7 @@ impl Pool {
     pub fn has_named(&self, needs: &Resources, rank: Rank) -> bool {
         self.is_free(needs)
             || (self.may_borrow(needs, rank)
-                && self.is_lent(needs)
+                && self.is_lent(needs, &[])
                 && self.has_gpus(needs, |it| it.reads.is_empty()))
     }
 
@@ -122,22 +122,23 @@ impl Pool {
     }
 
     /// Whether the named resources are free of all but blocked tasks, and of older claims.
-    pub fn is_lent(&self, needs: &Resources) -> bool {
+    pub fn is_lent(&self, needs: &Resources, gpus: &[u32]) -> bool {
         let mut taken = self.held_by(|worker| worker.reads.is_empty());
         taken.add_named(&self.claimed);
-        self.offer.has_named(needs, &taken)
+        self.offer.has_named(needs, &taken) && self.has_these_gpus(gpus, needs, |it| it.reads.is_empty())
     }
 
     /// Whether the named resources will be free of all but blocked tasks, once those that poll are blocked again.
-    pub fn will_be_lent(&self, needs: &Resources) -> bool {
+    pub fn will_be_lent(&self, needs: &Resources, gpus: &[u32]) -> bool {
         self.offer.has_named(needs, &self.held_by(Worker::is_computing))
+            && self.has_these_gpus(gpus, needs, Worker::is_computing)
     }
 
     /// Whether an attempt is an heir that lacks only what tasks that poll hold. Their answers wait while it is queued.
     pub fn awaits_polls(&self, needs: &Resources, rank: Rank) -> bool {
         self.may_borrow(needs, rank)
             && !self.has_named(needs, rank)
-            && self.will_be_lent(needs)
+            && self.will_be_lent(needs, &[])
             && self.has_gpus(needs, Worker::is_computing)
     }
 

@@ -79,7 +79,8 @@ impl Runner {
         let Some(worker) = self.pool.get(process).filter(|it| it.running().is_some()) else { return };
         // While a borrower has the task's named resources, its other threads' answers must still be held.
         let needs = worker.grant.as_ref().map(|it| &it.needs);
-        let can_take_back = needs.is_none_or(|it| it.named.is_empty() || self.pool.is_lent(it));
+        let can_take_back =
+            needs.is_none_or(|it| it.named.is_empty() || self.pool.is_lent(it, &worker.environment.gpus));
         let Worker { side_reads: side, reads, resumed, .. } = self.pool.worker(process);
         side.meanwhile = doing;
         side.note_if_overdue(cx.now);

@@ -293,6 +293,11 @@ pub(in crate::owner) fn cancel(
         }
         _ => state.results.task_of(result).unwrap_or(TaskSeq::of_first_output(result)),
     };
+    // The task may have been cancelled already, and a descendant have taken no notice.
+    let is_cancelled = |entry: &Entry| matches!(&entry.value, Value::Failed(it) if it.cause == Cause::Cancelled && it.result == state.results.owner.result(result));
+    if cancellation.force && cancellation.recursive && state.results.get(result).is_some_and(is_cancelled) {
+        services.cx.signal(Signal::CancelBranches(state.results.owner.task(seq), cancellation));
+    }
     let Some(task) = state
         .tasks
         .get(seq)

@@ -15,7 +15,7 @@ use crate::services::Services;
 use crate::timing::STALL_PATIENCE;
 use crate::{AttemptId, IdleWait, Message, NodeId, Stop, TaskSeq};
 
-/// A task's limit grows by this factor with each node on which it has stalled: 20 s, 10 minutes, 5 hours.
+/// A task's limit grows by this factor each time that it has stalled: 20 s, 10 minutes, 5 hours.
 const LIMIT_GROWTH: u32 = 30;
 
 pub(in crate::owner) fn on_stalled(
@@ -33,10 +33,10 @@ pub(in crate::owner) fn on_stalled(
         return;
     }
     let (template, run) = (state.tasks.task(seq).template.clone(), state.tasks.run(seq));
-    let mut stalled_on = run.constraints.as_ref().map(|it| it.stalled_on.clone()).unwrap_or_default();
-    let growth = LIMIT_GROWTH.saturating_pow(stalled_on.len() as u32);
+    let stalls = run.setbacks.as_ref().map_or(&[][..], |it| &it.stalls);
+    let growth = LIMIT_GROWTH.saturating_pow(stalls.len() as u32);
     let limit = STALL_PATIENCE.saturating_mul(growth).max(placement.policy.far_too_long(&template));
-    stalled_on.insert(runner);
+    let stalled_on = stalls.iter().copied().chain([runner]).collect();
     let may_await_lost_answer = run.is_unconfinable && overlaps::has_overlapped(run, attempt);
     let is_unusual = placement.policy.can_replace(&template, &stalled_on);
     let can_replace = match wait {
@@ -46,7 +46,7 @@ pub(in crate::owner) fn on_stalled(
         IdleWait::Polling => may_await_lost_answer && run.has_failed_confined,
     };
     if Duration::from_millis(for_ms.into()) >= limit && can_replace {
-        run.constrain().stalled_on = stalled_on;
+        super::avoid_stalls(state, seq, runner, cx.now);
         placement.policy.on_stalled(runner, cx.now);
         cx.send(runner, Message::Stop { attempt, how: Stop::IfStalled { for_ms, wait } });
     }

@@ -34,6 +34,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(2);
 const LAST_TRY_FACTOR: u32 = 3;
 
+/// A task that has hung waits this long for room on another node, which actors may fill for ever.
+const PATIENCE_AFTER_STALL: Duration = Duration::from_secs(60);
+
 /// A task's error is delayed by no more than this.
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
@@ -46,6 +49,8 @@ const RESTARTED_AWAITED_FOR: Duration = Duration::from_secs(60);
 pub(super) struct Setbacks {
     /// Each node on which it has failed, with how many retries that has used.
     by_node: BTreeMap<NodeId, u32>,
+    /// The node of each attempt that has hung.
+    stalls: Vec<NodeId>,
     latest: Time,
     is_last_try: bool,
     /// Since when every node that is left to try has been silent or away.
@@ -68,6 +73,18 @@ pub(super) fn avoid(state: &mut OwnerState, seq: TaskSeq, runner: NodeId, now: T
     }
     run.constrain().avoid = setbacks.by_node.keys().copied().collect();
     is_repeat
+}
+
+/// Has the task avoid, for a while, every node on which it has hung.
+fn avoid_stalls(state: &mut OwnerState, seq: TaskSeq, runner: NodeId, now: Time) {
+    let run = state.tasks.run(seq);
+    let setbacks = run.setbacks.get_or_insert_default();
+    setbacks.stalls.push(runner);
+    setbacks.latest = now;
+    if !std::mem::replace(&mut setbacks.is_under_review, true) {
+        state.retries.push(now + REVIEW_EVERY, seq);
+    }
+    run.constrain().stalled_on = setbacks.stalls.iter().copied().collect();
 }
 
 impl Setbacks {
@@ -228,7 +245,9 @@ fn review(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) -> bool
     let setbacks = task.run.as_ref().and_then(|run| run.setbacks.as_ref()).expect("it has failed");
     let streak = services.placement.policy.longest_streak(task.template.job.id, setbacks.by_node.keys());
     let factor = if setbacks.is_last_try { LAST_TRY_FACTOR } else { 1 };
-    let is_patient = services.cx.now - setbacks.latest < patience(streak).saturating_mul(factor);
+    let has_stalled = task.constraints().is_some_and(|it| !it.stalled_on.is_empty());
+    let least = if has_stalled { PATIENCE_AFTER_STALL } else { Duration::ZERO };
+    let is_patient = services.cx.now - setbacks.latest < patience(streak).saturating_mul(factor).max(least);
     if !is_patient {
         stop_avoiding(state, seq, services);
     }
@@ -244,6 +263,7 @@ fn stop_avoiding(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) 
     let run = state.tasks.run(seq);
     run.setbacks.as_mut().expect("it has failed").is_under_review = false;
     run.constrain().avoid.clear();
+    run.constrain().stalled_on.clear();
     run.constraints.take_if(|left| **left == *Constraints::NONE);
     starting::on_constraints_eased(state, seq, services);
 }
