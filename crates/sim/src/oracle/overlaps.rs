@@ -5,13 +5,12 @@
 
 use std::time::Duration;
 
-use tenure_core::timing::{HICCUP, LEASE, SUSPECT_AFTER};
+use tenure_core::timing::{LEASE, SUSPECT_AFTER};
 use tenure_core::{NodeId, OwnerId};
 
 use super::attempts::Run;
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
-use crate::shell::Machines;
 use crate::troubles::Site;
 use crate::violation::{Checked, ensure};
 
@@ -112,48 +111,8 @@ impl Oracle {
     }
 
     /// Whether an attempt of the task on this worker may have been given up, so that the task or an ancestor can run again.
-    pub(super) fn may_be_given_up(
-        &self,
-        call: &Call,
-        worker: OwnerId,
-        machines: &Machines,
-        env: &Env,
-    ) -> bool {
-        self.is_loser_awaited(call, machines)
-            || self.may_be_void(call, worker)
-            || self.may_have_lost_ancestor(call, env)
-    }
-
-    /// Whether a confined run has won, and its descendants or a rebuild wait for the others. Those may otherwise finish.
-    fn is_loser_awaited(&self, call: &Call, machines: &Machines) -> bool {
-        let attempts = call.attempts.borrow();
-        let mut winners = attempts.runs.iter().enumerate().filter(|(_, it)| it.is_confined && it.was_heard);
-        winners.any(|(number, winner)| {
-            let is_run_again = machines.is_pending(call.id)
-                || attempts.sent.iter().any(|sent| sent.at >= winner.heard_at)
-                || attempts.runs.iter().any(|run| run.began >= winner.heard_at);
-            is_run_again || self.has_left_descendants((call, number))
-        })
-    }
-
-    /// Whether the run ended before all of its descendants were known to have.
-    fn has_left_descendants(&self, link @ (call, number): Link) -> bool {
-        let ended = run_of(link).ended.expect("it has finished");
-        let descends = |it: &Call| self.ancestor_runs(it).any(|(it, run)| (it.id, run) == (call.id, number));
-        let was_over = |it: &Call| {
-            it.first_read.get().is_some_and(|at| at <= ended)
-                || it
-                    .attempts
-                    .borrow()
-                    .runs
-                    .last()
-                    .is_some_and(|it| it.was_heard && it.heard_at + HICCUP <= ended)
-        };
-        let had_attempt_out = |it: &Call| {
-            let attempts = it.attempts.borrow();
-            attempts.ends_heard < attempts.sent.len() || attempts.end_heard > ended
-        };
-        self.calls.iter().any(|it| descends(it) && (!was_over(it) || had_attempt_out(it)))
+    pub(super) fn may_be_given_up(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
+        self.may_be_void(call, worker) || self.may_have_lost_ancestor(call, env)
     }
 
     /// A follower's attempt does not count if its leader's does not.
