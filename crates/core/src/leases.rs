@@ -321,7 +321,9 @@ impl Leases {
     pub fn may_children_lag(&self, now: Time) -> bool {
         let is_whole =
             |it: &Lease| it.covers_children && it.lagging.is_empty() && now + LEASE <= it.end + FRESH_FOR;
+        // An orphan's submitter may have rejoined, and its new leases do not count for that orphan.
         !self.revoked.is_empty()
+            || !self.orphans.is_empty()
             || !self.submitters_of_parents().all(|node| self.by_submitter.get(&node).is_some_and(is_whole))
     }
 

@@ -65,6 +65,8 @@ struct Rival {
     has_lost: bool,
     /// It is ordinary, and a confined attempt has won. It may be writing a file that the winner has skipped, as a rebuild would.
     is_beaten: bool,
+    /// Its descendants have been cancelled. They are not forgotten, since a forced cancel may follow.
+    is_cancelled: bool,
     /// Its runner has nothing left of it, so no lease from this node matters, even if that runner is this node.
     has_only_orphans: bool,
     state: State,
@@ -142,6 +144,7 @@ impl Placement {
                 is_repeated: false,
                 has_lost: false,
                 is_beaten: false,
+                is_cancelled: false,
                 has_only_orphans: false,
                 state: State::Outstanding,
                 loss: None,
@@ -270,8 +273,9 @@ impl Placement {
     }
 
     /// Passes an order to the children of the task's attempts that have ended.
-    pub fn order_children(&self, task: TaskId, order: ChildOrder, cx: &mut Context) {
-        for (&(_, attempt), rival) in self.rivals.all.range(of_task(task)) {
+    pub fn order_children(&mut self, task: TaskId, order: ChildOrder, cx: &mut Context) {
+        for (&(_, attempt), rival) in self.rivals.all.range_mut(of_task(task)) {
+            rival.is_cancelled |= matches!(order, ChildOrder::Cancel(_));
             if rival.has_children && rival.loss.is_none() {
                 cx.send(rival.runner, Message::ToChildren { attempt, order });
             }
@@ -286,7 +290,7 @@ impl Placement {
         }
         for (key, rival) in self.rivals.of(task).into_iter().filter(|(_, it)| it.state == State::Counted) {
             if rival.loss.is_none() {
-                if rival.is_repeated {
+                if rival.is_repeated || rival.is_cancelled {
                     continue;
                 }
                 cx.send(rival.runner, Message::ToChildren { attempt: key.1, order: ChildOrder::Forget });

@@ -122,3 +122,8 @@ fn a_local_attempt_that_has_left_only_orphans_is_not_awaited_for_ever() {
 fn a_node_that_has_passed_its_trial_is_lent_to_the_jobs_other_submitters() {
     passes(&Plan::from_seed(2332));
 }
+
+#[test]
+fn an_orphans_child_gets_no_lease_from_a_submitter_that_has_rejoined() {
+    passes(&Plan::with_writers(3402));
+}
