@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -49,11 +50,45 @@ def test_control_a_queue_loses_no_item_to_a_read_that_timed_out(local):
     put_after_a_reader(is_cancelled=False)
 
 
-OPEN_CASES = {
-    "test_a_pool_takes_calls_with_several_results": "actors-24",
-    "test_a_queue_loses_no_item_to_a_read_that_was_cancelled": "actors-25",
-}
+@pytest.mark.parametrize("method", ["map", "map_unordered"])
+def test_threads_that_share_a_pool_each_get_their_own_results(local, method):
+    def submit(actor, value):
+        return actor.call.remote(lambda: time.sleep(0.02) or value)
 
-EXPECTED_ERRORS = {
-    "test_a_pool_takes_calls_with_several_results": "unhashable type: 'list'",
-}
+    def results_of(values):
+        return sorted(getattr(pool, method)(submit, values))
+
+    pool, parts = ActorPool([start(Log), start(Log)]), [[*range(10)], [*range(100, 110)]]
+    with ThreadPoolExecutor(2) as threads:
+        assert list(threads.map(results_of, parts)) == parts
+
+
+def test_two_maps_of_one_pool_can_be_read_in_step(local):
+    def submit(actor, value):
+        return actor.call.remote(abs, value)
+
+    pool = ActorPool([start(Log)])
+    pairs = zip(pool.map(submit, [1, 2]), pool.map(submit, [10, 20]), strict=True)
+    assert list(pairs) == [(1, 10), (2, 20)]
+
+
+def test_a_queue_gets_back_an_item_that_a_cancelled_read_has_taken(local):
+    async def cancel_at_once():
+        read = asyncio.create_task(queue.get_async())
+        await asyncio.sleep(0)
+        assert read.cancel()
+        await asyncio.wait([read])
+        return [] if read.cancelled() else [read.result()]
+
+    queue = Queue()
+    for _ in range(20):
+        queue.put_nowait_batch([1, 2])
+        assert asyncio.run(cancel_at_once()) + queue.get_nowait_batch(len(queue)) == [1, 2]
+
+
+def test_threads_that_share_a_queue_or_a_stream_get_each_item_once(local):
+    queue, stream = Queue(), tenure.remote(lambda: (yield from range(400))).remote()
+    queue.put_nowait_batch(range(400))
+    with ThreadPoolExecutor(4) as threads:
+        assert sorted(threads.map(lambda _: queue.get(), range(400))) == [*range(400)]
+        assert sorted(threads.map(lambda _: tenure.get(next(stream)), range(400))) == [*range(400)]

@@ -51,14 +51,3 @@ def test_an_actors_answer_waits_for_room(cluster, tmp_path, way, full_of):
         time.sleep(40)
         os.remove(other)
     assert len(get(ref)) == 20 * MIB
-
-
-OPEN_CASES = {
-    "test_an_actors_answer_waits_for_room[call-other_files]": "leads-12",
-    "test_an_actors_answer_waits_for_room[call-results]": "leads-12",
-}
-
-EXPECTED_ERRORS = {
-    "test_an_actors_answer_waits_for_room[call-other_files]": "ObjectStoreFullError",
-    "test_an_actors_answer_waits_for_room[call-results]": "ObjectStoreFullError",
-}

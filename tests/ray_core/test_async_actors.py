@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import time
 
 import numpy as np
@@ -138,6 +139,18 @@ def test_del_runs_in_an_async_actor_that_has_a_background_task(local, tmp_path):
     write_and_drop(tmp_path / "rows", has_task=True)
 
 
+def test_del_runs_in_an_actor_that_a_thread_refers_to(local, tmp_path):
+    def tick_on_a_thread(self):
+        threading.Thread(target=asyncio.run, args=[self.tick()], daemon=True).start()
+
+    writer = start(Writer, tmp_path / "rows", False)
+    get(writer.__ray_call__.remote(tick_on_a_thread))
+    pid = get(writer.write.remote())
+    del writer
+    until(lambda: not is_running(pid), "the actor to end")
+    assert (tmp_path / "rows").read_text() == "row"
+
+
 def test_control_del_runs_in_an_async_actor(local, tmp_path):
     write_and_drop(tmp_path / "rows", has_task=False)
 
@@ -166,17 +179,3 @@ def test_cancel_stops_an_async_actors_call_that_has_not_started(local, gate):
 
 def test_control_cancel_stops_a_plain_actors_call_that_has_not_started(local, gate):
     cancel_behind_a_call(Log, gate)
-
-
-OPEN_CASES = {
-    "test_an_async_actor_serves_other_calls_between_a_calls_tries": "actors-18",
-    "test_an_async_generator_delivers_all_that_it_yielded_before_it_ended[cancelled_child]": "actors-16?",
-    "test_an_async_generator_delivers_all_that_it_yielded_before_it_ended[exit_actor]": "actors-16?",
-    "test_an_async_generator_method_starts_before_its_callers_next_call": "actors-6",
-    "test_cancel_stops_an_async_actors_call_that_has_not_started": "actors-23",
-    "test_del_runs_in_an_async_actor_that_has_a_background_task": "actors-20",
-}
-
-EXPECTED_ERRORS = {
-    "test_an_async_actor_serves_other_calls_between_a_calls_tries": "GetTimeoutError",
-}

@@ -167,15 +167,9 @@ def test_control_a_task_that_is_given_a_value_waits_6_minutes_for_its_driver(clu
 
 
 OPEN_CASES = {
-    "test_a_call_whose_arguments_owner_was_paused_for_10_s_runs": "record-5",
     "test_a_task_that_reads_a_handle_waits_6_minutes_for_its_driver": "record-10",
-    "test_an_actors_read_of_its_drivers_handle_outlasts_a_pause_of_12_s[actor with a fallback]": "record-4",
-    "test_an_actors_read_of_its_drivers_handle_outlasts_a_pause_of_12_s[actor]": "record-4",
-    "test_an_actors_read_with_no_retries_outlasts_a_pause_of_12_s[actor with no retries and a fallback]": "record-4",
-    "test_an_actors_read_with_no_retries_outlasts_a_pause_of_12_s[actor with no retries]": "record-4",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_call_whose_arguments_owner_was_paused_for_10_s_runs": "OwnerLostError",
     "test_a_task_that_reads_a_handle_waits_6_minutes_for_its_driver": "OwnerLostError",
 }

@@ -166,23 +166,3 @@ def test_calls_behind_an_unfinished_argument_fail_soon_after_the_actors_death(lo
 
 def test_control_calls_behind_an_unfinished_call_fail_soon_after_the_actors_death(local, gate):
     kill_under_a_call(gate, has_argument=False)
-
-
-OPEN_CASES = {
-    "test_a_call_fails_when_an_exception_ends_its_actor": "actors-8",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[async]": "actors-7",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[plain]": "actors-7",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[threaded]": "actors-7",
-    "test_a_methods_error_leaves_the_actors_background_task_running": "actors-5",
-    "test_a_methods_error_leaves_the_actors_generator_open": "actors-5",
-    "test_calls_behind_an_unfinished_argument_fail_soon_after_the_actors_death": "actors-17",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_call_fails_when_an_exception_ends_its_actor": "GetTimeoutError",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[async]": "GetTimeoutError",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[plain]": "GetTimeoutError",
-    "test_a_frozen_exception_reaches_the_caller_and_the_actor_lives[threaded]": "GetTimeoutError",
-    "test_a_methods_error_leaves_the_actors_background_task_running": "GetTimeoutError",
-    "test_calls_behind_an_unfinished_argument_fail_soon_after_the_actors_death": "GetTimeoutError",
-}

@@ -175,14 +175,3 @@ def test_a_tasks_error_leaves_a_per_worker_generator_open():
 
 def test_control_an_error_with_no_frame_of_its_leaves_a_per_worker_generator_open():
     parse_after_a_bad_line(has_traceback=False)
-
-
-OPEN_CASES = {
-    "test_a_calls_answer_that_a_shutdown_has_cut_short_does_not_count": "design-1",
-    "test_a_generator_methods_fallback_for_its_paused_driver_does_not_count": "design-2",
-    "test_a_tasks_error_leaves_a_per_worker_generator_open": "design-4",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_tasks_error_leaves_a_per_worker_generator_open": "StopIteration",
-}

@@ -126,12 +126,3 @@ def test_results_of_items_that_are_read_one_by_one_share_their_generators_rebuil
 
 def test_control_results_of_items_that_are_read_at_once_share_their_generators_rebuild(cluster, tally):
     count_rebuilds(cluster, tally, is_one_by_one=False)
-
-
-OPEN_CASES = {
-    "test_preemption_fails_no_generator": "actors-15",
-}
-
-EXPECTED_ERRORS = {
-    "test_preemption_fails_no_generator": "NondeterministicTaskError",
-}

@@ -292,7 +292,6 @@ def test_control_a_method_reads_a_class_attribute_by_self(script):
 
 
 OPEN_CASES = {
-    "test_a_method_reads_a_class_attribute_by_its_classs_name": "actors-26",
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[class]": "actors-19",
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[per_worker]": "actors-19",
     "test_an_actors_read_leaves_the_class_of_its_own_call_unchanged": "actors-4",
@@ -302,8 +301,4 @@ OPEN_CASES = {
     "test_an_assigned_value_stays_while_another_thread_imports_a_module[in_a_task]": "actors-3",
     "test_an_assigned_value_stays_while_another_thread_imports_a_module[in_an_actor]": "actors-3",
     "test_calls_that_import_a_module_at_once_all_see_its_assigned_value": "actors-3",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_method_reads_a_class_attribute_by_its_classs_name": "AttributeError",
 }

@@ -133,14 +133,3 @@ def test_a_long_sleep_does_not_fail_a_generator_whose_items_are_kept(cluster):
 
 def test_control_a_long_sleep_does_not_fail_a_task_whose_result_is_kept(cluster):
     call_with_a_long_gap(cluster, lambda gap_s: list(feed(gap_s)), lambda it: tenure.get(it, timeout=90))
-
-
-OPEN_CASES = {
-    "test_a_long_sleep_does_not_fail_a_generator_whose_items_are_kept": "record-9",
-    "test_preemption_does_not_fail_a_generator_whose_items_are_kept": "record-9",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_long_sleep_does_not_fail_a_generator_whose_items_are_kept": "NondeterministicTaskError",
-    "test_preemption_does_not_fail_a_generator_whose_items_are_kept": "NondeterministicTaskError",
-}

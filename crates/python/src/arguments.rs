@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
-use tenure_core::{Blob, Cover, INPUTS_LIMIT, ResultId};
+use tenure_core::{Blob, INPUTS_LIMIT, ResultId};
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
@@ -113,7 +113,7 @@ pub fn decode<'py>(
         Rest::LastInput => inputs.pop(),
     };
     let load = |source, mentions: &[Mention]| {
-        value::decode(py, source, holds::take(py, &session.channel, mentions, Cover::Attempt)?)
+        value::decode(py, source, holds::take_arguments(py, &session.channel, mentions)?)
     };
     let mut rest = rest.map(|rest| load(rest, &mentions)?.try_iter()).transpose()?.into_iter().flatten();
     before_inputs()?;
@@ -126,7 +126,7 @@ pub fn decode<'py>(
                 let input = inputs.next().expect("there is an input for each such slot");
                 let mentions = value::mentions_in(&input)?;
                 if deferred_from.is_some_and(|first| values.len() >= first as usize) {
-                    loader(py, input, holds::take(py, &session.channel, &mentions, Cover::Attempt)?)?
+                    loader(py, input, holds::take_arguments(py, &session.channel, &mentions)?)?
                 } else {
                     load(input, &mentions)?
                 }

@@ -10,7 +10,9 @@ use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
+use crate::actors::disturbances;
 use crate::channel::{Channel, LONGEST_LIST, Topic};
+use crate::errors::ObjectLostError;
 use crate::handle::{self, Mention, ObjectRef};
 
 /// Holds that need no answer, since a worker is killed rather than refused.
@@ -25,6 +27,24 @@ pub fn take(
         channel.post(Request::Hold { request: None, results: part.to_vec(), cover });
     }
     into_python(py, adopt(channel, mentions, &[]))
+}
+
+/// Holds on the handles in a task's or a call's arguments. An actor is not killed for one that has been freed since its
+/// caller's death, so it asks first, and that call does not start.
+pub fn take_arguments(
+    py: Python<'_>,
+    channel: &Arc<Channel>,
+    mentions: &[Mention],
+) -> PyResult<Vec<Py<ObjectRef>>> {
+    if mentions.is_empty() || mentions.len() > LONGEST_LIST || !disturbances::is_serving() {
+        return take(py, channel, mentions, Cover::Attempt);
+    }
+    match Claim::new(channel, mentions.to_vec(), Cover::Attempt).wait(py)? {
+        Granted { handles, any_refused: false } => Ok(handles),
+        _ => Err(ObjectLostError::new_err(
+            "The call has not run, because a handle in its arguments has been freed.",
+        )),
+    }
 }
 
 /// Holds that the node has been asked for, and may refuse.

@@ -135,6 +135,12 @@ class ActorClass(Generic[T]):
         def bind(self, /, *args, **kwargs):
             raise NotImplementedError(unsupported.GRAPHS)
 
+        def __getattr__(self, name):
+            """The class's own attributes, which its methods may read by its name."""
+            if name.startswith(("__", "_tenure")) or "_function" not in vars(self):
+                raise AttributeError(f"An actor's class has no attribute {name!r}.")
+            return getattr(self._function.function, name)
+
     def __repr__(self) -> str:
         return f"<actor class {self._function.name}>"
 

@@ -2,27 +2,38 @@
 
 import asyncio
 import collections
+import contextlib
 import contextvars
-import functools
-import inspect
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
-from tenure._actors import checks
 from tenure._native import ActorServer, IncomingCall
-from tenure._streams.methods import send_items_async
 
 if TYPE_CHECKING:
     from tenure._actors.serving import Actor
+
+_TASKS_END_WITHIN_S = 2
+"""The other exit handlers need the rest of the time that an actor is given."""
 
 
 def serve(actor: "Actor", build: Callable[[], ActorServer], concurrency: int) -> None:
     """Returns when the actor is to end."""
     loop = asyncio.new_event_loop()
     asyncio.set_event_loop(loop)
+    actor.end_tasks = lambda: loop.run_until_complete(_end_tasks(loop))
     loop.run_until_complete(_Calls(actor, loop, concurrency).serve(build))
+
+
+async def _end_tasks(loop: asyncio.AbstractEventLoop) -> None:
+    """As at the end of `asyncio.run`, tasks and generators run their `finally` blocks."""
+    deadline = loop.time() + _TASKS_END_WITHIN_S
+    if tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks, timeout=_TASKS_END_WITHIN_S)
+    await asyncio.wait([loop.create_task(loop.shutdown_asyncgens())], timeout=deadline - loop.time())
 
 
 class _Calls:
@@ -33,11 +44,9 @@ class _Calls:
         """Whether the loop is going to look at what has arrived. Waking it costs a system call."""
         self._waiting: collections.OrderedDict[int, IncomingCall] = collections.OrderedDict()
         self._running: dict[int, asyncio.Task[None]] = {}
-        self._cancelled: set[int] = set()
         self._ended = asyncio.Event()
         # Each generator may be waiting for its reader at once. The threads start only as they are needed.
-        threads = ThreadPoolExecutor(concurrency, "tenure-credit")
-        self._on_a_thread = functools.partial(loop.run_in_executor, threads)
+        self._threads = ThreadPoolExecutor(concurrency, "tenure-credit")
 
     async def serve(self, build: Callable[[], ActorServer]) -> None:
         server = build()
@@ -63,37 +72,35 @@ class _Calls:
             elif call in self._waiting:
                 self._waiting.pop(call).abandon()
             elif call in self._running:
-                self._cancelled.add(call)
+                self._actor.cancelled.add(call)
                 self._loop.call_soon(self._running[call].cancel)  # By then it has taken its first step.
         self._start_waiting()
 
     def _start_waiting(self) -> None:
-        while self._waiting and len(self._running) < self._concurrency:
+        while self._waiting and not self._actor.is_ending and len(self._running) < self._concurrency:
             turn, call = self._waiting.popitem(last=False)
             self._running[turn] = self._loop.create_task(self._run(turn, call), context=self._context.copy())
 
     async def _run(self, turn: int, call: IncomingCall) -> None:
-        while not self._actor.is_ending and await self._try(turn, call):
-            pass
+        if self._arrived:  # It may have been cancelled while another call kept the loop busy.
+            self._take_arrivals()
+        try:
+            await self._actor.serve(call, self._on_a_thread)
+        except asyncio.CancelledError as error:  # It was between two tries.
+            if not self._actor.is_ending:
+                call.fail(error)
         del self._running[turn]
-        self._cancelled.discard(turn)
+        self._actor.cancelled.discard(turn)
         if self._actor.is_ending:
             self._ended.set()
         self._start_waiting()
 
-    async def _try(self, turn: int, call: IncomingCall) -> bool:
-        """Returns whether the method is to be called again."""
+    async def _on_a_thread(self, function: Callable[[], Any]) -> Any:
+        """A cancellation waits for the function, whose object only one thread may use at a time."""
+        outcome = self._loop.run_in_executor(self._threads, function)
         try:
-            value = self._actor.start(call)
-            if inspect.iscoroutine(value):
-                value = await value
-            if call.is_generator:
-                await send_items_async(value, call.item_sender(), checks.confirm, self._on_a_thread)
-                value = None
-            checks.confirm()
-            call.succeed(value)
-        except BaseException as error:
-            if turn not in self._cancelled or isinstance(error, SystemExit):
-                return self._actor.on_error(call, error)
-            call.abandon()
-        return False
+            return await asyncio.shield(outcome)
+        finally:
+            while not outcome.done():
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.wait([outcome])

@@ -47,9 +47,12 @@ def settle(name: str, namespace: str | None, new: ActorHandle[Any] | None) -> Ac
         holder = _native.holder_of_name(client, namespace, name, claim)
         if not isinstance(holder, str):
             life, description = holder
-            is_new = new is not None and life == new._tenure_life.binary()
-            return new if is_new else ActorHandle(client.load_name(life), description)
-        if new is None and holder != "unknown":
+            if new is not None and life == new._tenure_life.binary():
+                return new
+            # Its last handle may have been dropped since the answer. The name is then about to be free.
+            if not _native.is_dead_handle(found := client.load_name(life)):
+                return ActorHandle(found, description)
+        elif new is None and holder != "unknown":
             return None
         if is_last_try:
             raise ActorUnavailableError(

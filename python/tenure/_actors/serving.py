@@ -11,8 +11,10 @@ import os
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable
 from queue import SimpleQueue
+from types import CoroutineType
 from typing import Any, NoReturn
 
 from tenure._actors import checks
@@ -21,7 +23,7 @@ from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
 from tenure._state.surroundings import options
-from tenure._streams.methods import send_items
+from tenure._streams.methods import Wait, send_items, wait_here
 
 
 class ActorExit(SystemExit):
@@ -51,6 +53,10 @@ class Actor:
         assert task is not None
         self.id, self.name, self._description = task[0], name, description
         self.instance: Any = None
+        self.cancelled: set[int] = set()
+        """The turns of an async actor's running calls that nobody waits for any more."""
+        self.end_tasks: Callable[[], None] = lambda: None
+        """Ends the tasks of its event loop, if it has one."""
         self.is_ending = False
         self._ending = threading.Lock()
 
@@ -65,49 +71,84 @@ class Actor:
             return call.start(functools.partial(_BUILT_IN[name], self.instance))
         return call.start(getattr(self.instance, name))
 
-    def run(self, call: IncomingCall) -> None:
-        """Runs a call on this thread, as often as it is to be retried."""
-        while not self.is_ending:
-            try:
-                value = self.start(call)
-                if call.is_generator:
-                    send_items(value, call.item_sender(), checks.confirm)
-                    value = None
-                checks.confirm()
-                return call.succeed(value)
-            except BaseException as error:
-                if not self.on_error(call, error):
-                    return
+    async def serve(self, call: IncomingCall, wait: Wait) -> None:
+        """Runs a call as often as it is to be tried, and ends it. Every kind of actor does so here."""
+        while not self.is_ending and await self._try(call, wait):
+            pass
 
-    def on_error(self, call: IncomingCall, error: BaseException) -> bool:
+    def run(self, call: IncomingCall) -> None:
+        """Serves a call on this thread."""
+        for _ in self.serve(call, wait_here).__await__():
+            raise AssertionError("Nothing suspends a call that has no event loop.")
+
+    async def _try(self, call: IncomingCall, wait: Wait) -> bool:
         """Returns whether the method is to be called again."""
-        if isinstance(error, ActorExit):
+        turn = call.turn
+        try:
+            if turn in self.cancelled:
+                call.abandon()
+                return False
+            value = self.start(call)
+            if wait is not wait_here and isinstance(value, CoroutineType):
+                value = await value
+            if call.is_generator:
+                await send_items(value, call.item_sender(), self._confirm, wait)
+                value = None
+            self._confirm()
+            call.succeed(value)
+        except ActorExit:
             self.is_ending = True
-            return False
-        if isinstance(error, SystemExit):  # On any thread, that ends the process, and counts as a crash.
+        except SystemExit as error:  # On any thread, that ends the process, and counts as a crash.
             _flush_output()
             os._exit(error.code & 0xFF if isinstance(error.code, int) else int(error.code is not None))
-        if (frames := error.__traceback__) is not None:
-            while frames.tb_next is not None and frames.tb_frame.f_globals.get("__package__") == __package__:
-                frames = frames.tb_next
-            error.__traceback__ = frames
-        return call.fail(error)
+        except BaseException as error:
+            if turn in self.cancelled:
+                call.abandon()
+            elif not self._ending.locked():
+                if call.wants_retry(error) and await wait(call.await_retry):
+                    return True
+                call.fail(_without_own_frames(error))
+        return False
+
+    def _confirm(self) -> None:
+        # The exit handlers may have cut the call short. It fails with the actor.
+        if self._ending.locked():
+            raise ActorExit
+        checks.confirm()
 
     def end(self) -> NoReturn:
         """Runs the exit handlers, and waits to be killed."""
         self.is_ending = True
         self._ending.acquire()
-        try:
-            getattr(self.instance, "__ray_shutdown__", int)()
-        except BaseException:
-            traceback.print_exc()
-        self.instance = None
-        gc.collect()
+        for step in self._shut_down, self.end_tasks, self._finalize:
+            try:
+                step()
+            except BaseException:
+                traceback.print_exc()
         atexit._run_exitfuncs()
         _flush_output()
         ActorServer.exit(self.client)
         while True:
             self._ending.acquire()
+
+    def _shut_down(self) -> None:
+        getattr(self.instance, "__ray_shutdown__", int)()
+
+    def _finalize(self) -> None:
+        """Runs `__del__`, even if a thread or a global still refers to the object."""
+        survivor = weakref.ref(self.instance) if type(self.instance).__weakrefoffset__ else lambda: None
+        self.instance = None
+        gc.collect()
+        self.instance = survivor()  # It is kept from now on, so that it is not finalized twice.
+        if hasattr(type(self.instance), "__del__"):
+            type(self.instance).__del__(self.instance)
+
+
+def _without_own_frames(error: BaseException) -> BaseException:
+    frames = error.__traceback__
+    while frames and frames.tb_next and frames.tb_frame.f_globals.get("__package__") == __package__:
+        frames = frames.tb_next
+    return BaseException.with_traceback(error, frames)  # Its class may refuse assignments.
 
 
 def _flush_output() -> None:

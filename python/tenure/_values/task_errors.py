@@ -9,6 +9,7 @@ and the failure has an abridged one, for readers that cannot get that value.
 import abc
 import contextlib
 import errno
+import gc
 import io
 import os
 import pickle
@@ -81,7 +82,7 @@ def pack(error: BaseException) -> tuple[bytes, _Report | None]:
         text += f"\n{_FILE_NOT_SENT}"
     frames = _innermost_frames(trace)
     # Its frames may be in a cycle with it, which would keep the task's arguments held.
-    traceback.clear_frames(trace)
+    _clear_finished_frames(trace)
     # An error that passes down through nested tasks keeps the class that it began with.
     if isinstance(error, TaskError) and (cause := vars(error).get("cause")) is not None:
         with contextlib.suppress(Exception):  # This task may have added to it.
@@ -181,6 +182,13 @@ def node_of(error: BaseException) -> int | None:
     """Where a task has raised it."""
     origin = vars(error).get("_tenure_origin")
     return None if origin is None else int(origin[3].split()[0], 16)
+
+
+def _clear_finished_frames(trace: types.TracebackType | None) -> None:
+    """Clearing the frame of a suspended generator or coroutine would close it."""
+    for frame, _ in traceback.walk_tb(trace):
+        if gc.is_tracked(frame):  # A frame owns its variables, and is tracked, only once it has finished.
+            frame.clear()
 
 
 def _innermost_frames(trace: types.TracebackType | None) -> dict[str, Any] | None:
@@ -336,7 +344,7 @@ def _load_cause(report: _Report) -> BaseException | None:
             if not isinstance(cause, BaseException):  # Its `__reduce__` made something else.
                 continue
             with contextlib.suppress(Exception):
-                cause.__traceback__ = _detached_traceback(report.frames)
+                _TRACEBACK.__set__(cause, _detached_traceback(report.frames))
             return cause
     return None
 

@@ -1,7 +1,11 @@
 """`ActorPool`, which shares calls among a fixed set of actors."""
 
+import itertools
+import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from tenure._api.results import get, wait
@@ -9,33 +13,69 @@ from tenure._native import ObjectRef
 
 V = TypeVar("V")
 
-Submit = Callable[[Any, V], ObjectRef[Any]]
-"""Given an actor and a value, it makes one call and returns the handle."""
+Submit = Callable[[Any, V], ObjectRef[Any] | list[ObjectRef[Any]]]
+"""Given an actor and a value, it makes one call and returns its handle or handles."""
+
+
+@dataclass(eq=False)
+class _Batch:
+    """The calls of one `map`, or those submitted outside any, whose results have yet to be taken."""
+
+    unstarted: int = 0
+    started: dict[ObjectRef[Any], Any] = field(default_factory=dict)
+    """The handle or handles of each call, by the first of them, in the order of submission."""
+    errors: deque[Exception] = field(default_factory=deque)
+    """Of the calls that could not be made. Another batch's thread may have tried to make them."""
+
+    def __len__(self) -> int:
+        return self.unstarted + len(self.started) + len(self.errors)
+
+    def raise_if_failed(self) -> None:
+        if self.errors:
+            raise self.errors.popleft()
 
 
 class ActorPool:
-    """Each actor has one call at a time, and gets its next when that call's result is taken."""
+    """Each actor has one call at a time, and gets its next when that call's result is taken.
+
+    Threads may share a pool. Each `map` gets its own results, and those that its thread submits meanwhile.
+    """
 
     def __init__(self, actors: Iterable[Any]) -> None:
         self._idle = list(actors)
-        self._waiting = deque[tuple[Submit[Any], object]]()
+        self._waiting = deque[tuple[_Batch, Submit[Any], object]]()
         self._running: dict[ObjectRef[Any], Any] = {}
-        """The actor of each call, in the order of submission."""
+        """The actor of each call."""
+        self._submitted = _Batch()
+        self._submitters: set[int] = set()
+        """The threads that have added to that batch since it was empty."""
+        self._maps: dict[int, _Batch] = {}
+        """The latest `map` of each thread, until that has been read to its end."""
+        self._lock = threading.RLock()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_lock": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _lock=threading.RLock())
 
     def map(self, fn: Submit[V], values: Iterable[V]) -> Iterator[Any]:
-        """Yields the results in the order of the values. Those of earlier submissions are dropped."""
-        return self._map(fn, values, self.get_next)
+        """Yields the results in the order of the values. This thread's earlier submissions are dropped."""
+        return self._map(fn, values, is_ordered=True)
 
     def map_unordered(self, fn: Submit[V], values: Iterable[V]) -> Iterator[Any]:
         """Like `map`, but yields each result as it becomes ready."""
-        return self._map(fn, values, self.get_next_unordered)
+        return self._map(fn, values, is_ordered=False)
 
     def submit(self, fn: Submit[V], value: V) -> None:
-        self._waiting.append((fn, value))
-        self._dispatch()
+        with self._lock:
+            if (batch := self._current()) is self._submitted:
+                self._submitters = {threading.get_native_id(), *(self._submitters if batch else ())}
+            self._add(batch, fn, value)
 
     def has_next(self) -> bool:
-        return bool(self._running or self._waiting)
+        with self._lock:
+            return bool(self._current())
 
     def get_next(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """The result of the oldest submission. With `ignore_if_timedout`, one that is late is given up.
@@ -44,54 +84,92 @@ class ActorPool:
             StopIteration: Nothing has been submitted.
             TimeoutError: It was not ready in time.
         """
-        return self._take(self._calls()[:1], timeout, ignore_if_timedout)
+        return self._take(self._current(), True, timeout, ignore_if_timedout)
 
     def get_next_unordered(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """Like `get_next`, for whichever result is ready first."""
-        return self._take(self._calls(), timeout, ignore_if_timedout)
+        return self._take(self._current(), False, timeout, ignore_if_timedout)
 
     def has_free(self) -> bool:
         return bool(self._idle) and not self._waiting
 
     def pop_idle(self) -> Any:
         """Takes an idle actor out of the pool. It returns `None` if there is none."""
-        return self._idle.pop() if self.has_free() else None
+        with self._lock:
+            return self._idle.pop() if self.has_free() else None
 
     def push(self, actor: Any) -> None:
-        if actor in self._idle or actor in self._running.values():
-            raise ValueError(f"{actor!r} is in this pool already.")
-        self._idle.append(actor)
-        self._dispatch()
+        with self._lock:
+            if actor in self._idle or actor in self._running.values():
+                raise ValueError(f"{actor!r} is in this pool already.")
+            self._idle.append(actor)
+            self._dispatch()
 
-    def _map(self, fn: Submit[V], values: Iterable[V], take: Callable[[], Any]) -> Iterator[Any]:
-        while self.has_next():
-            self._release(wait(self._calls(), fetch_local=False)[0][0])
+    def _current(self) -> _Batch:
+        return self._maps.get(threading.get_native_id(), self._submitted)
+
+    def _map(self, fn: Submit[V], values: Iterable[V], is_ordered: bool) -> Iterator[Any]:
+        thread = threading.get_native_id()
+        while self._submitted and self._submitters == {thread}:
+            self._remove_next(self._submitted, False, None, False)
+        self._maps[thread] = batch = _Batch()
         for value in values:
-            self.submit(fn, value)
-        return (take() for _ in iter(self.has_next, False))
+            with self._lock:
+                self._add(batch, fn, value)
 
-    def _calls(self) -> list[ObjectRef[Any]]:
+        def has_next() -> bool:
+            with self._lock:
+                if not batch and self._maps.get(thread) is batch:
+                    del self._maps[thread]
+                return bool(batch)
+
+        return (self._take(batch, is_ordered, None, False) for _ in iter(has_next, False))
+
+    def _add(self, batch: _Batch, fn: Submit[V], value: V) -> None:
+        batch.unstarted += 1
+        self._waiting.append((batch, fn, value))
         self._dispatch()
-        if not self._running:
-            raise (
-                ValueError("This pool has no actors.") if self._waiting else StopIteration("No call is left.")
-            )
-        return list(self._running)
+        batch.raise_if_failed()
 
-    def _take(self, calls: list[ObjectRef[Any]], timeout: float | None, gives_up: bool) -> Any:
-        ready, late = wait(calls, timeout=timeout)
-        if ready or gives_up:
-            self._release((ready or late)[0])
-        if not ready:
-            raise TimeoutError(f"No result was ready within {timeout} s.")
-        return get(ready[0])
+    def _take(self, batch: _Batch, is_ordered: bool, timeout: float | None, gives_up: bool) -> Any:
+        return get(self._remove_next(batch, is_ordered, timeout, gives_up))
+
+    def _remove_next(self, batch: _Batch, is_ordered: bool, timeout: float | None, gives_up: bool) -> Any:
+        """Meanwhile it frees the actors that have finished other batches' calls, if this one needs them."""
+        deadline = None if timeout is None else time.monotonic() + timeout
+        while True:
+            with self._lock:
+                batch.raise_if_failed()
+                own = list(itertools.islice(batch.started, 1 if is_ordered else None))
+                others = [it for it in self._running if it not in batch.started] if batch.unstarted else []
+                if not batch:
+                    raise StopIteration("No call is left.")
+                if not own and not others:
+                    raise ValueError("This pool has no actors.")
+            left = None if deadline is None else max(0, deadline - time.monotonic())
+            ready, _ = wait(own + others, timeout=left)
+            with self._lock:
+                for call in ready or (own[:1] if gives_up else ()):
+                    self._release(call)
+                    if call in own and (handles := batch.started.pop(call, None)) is not None and ready:
+                        return handles
+            if not ready:
+                raise TimeoutError(f"No result was ready within {timeout} s.")
 
     def _release(self, call: ObjectRef[Any]) -> None:
-        self._idle.append(self._running.pop(call))
-        self._dispatch()
+        if call in self._running:
+            self._idle.append(self._running.pop(call))
+            self._dispatch()
 
     def _dispatch(self) -> None:
         while self._idle and self._waiting:
-            fn, value = self._waiting.popleft()
-            call = fn(self._idle[-1], value)
-            self._running[call] = self._idle.pop()
+            batch, fn, value = self._waiting.popleft()
+            batch.unstarted -= 1
+            try:
+                handles = fn(self._idle[-1], value)
+                call = handles[0] if isinstance(handles, list) else handles
+                batch.started[call] = handles
+            except Exception as error:
+                batch.errors.append(error)
+            else:
+                self._running[call] = self._idle.pop()

@@ -4,14 +4,18 @@ Its items are an actor's state. They go with that actor, and calls then raise `A
 """
 
 import asyncio
+import contextlib
+import os
 import queue
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 from tenure._actors import kill
 from tenure._api import results
 from tenure._decorator import remote
+from tenure._native import ObjectRef
+from tenure.exceptions import ActorDiedError, TenureError
 
 T = TypeVar("T")
 
@@ -45,23 +49,28 @@ class Queue(Generic[T]):
         return 0 < self.maxsize <= len(self)
 
     def put(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        _check_added(results.get(self.actor.add.remote([item], _patience(block, timeout))))
+        with self._call(self.actor.add, [item], _patience(block, timeout)) as call:
+            _check_added(results.get(call))
 
     async def put_async(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        _check_added(await self.actor.add.remote([item], _patience(block, timeout)))
+        with self._call(self.actor.add, [item], _patience(block, timeout)) as call:
+            _check_added(await call)
 
     def put_nowait(self, item: T) -> None:
         self.put(item, block=False)
 
     def put_nowait_batch(self, items: Iterable[T]) -> None:
         """Adds all of them or none."""
-        _check_added(results.get(self.actor.add.remote(list(items), 0)))
+        with self._call(self.actor.add, list(items), 0) as call:
+            _check_added(results.get(call))
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
-        return self._taken(results.get(self.actor.take.remote(1, _patience(block, timeout))))[0]
+        with self._call(self.actor.take, 1, _patience(block, timeout)) as call:
+            return self._taken(results.get(call))[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> T:
-        return self._taken(await self.actor.take.remote(1, _patience(block, timeout)))[0]
+        with self._call(self.actor.take, 1, _patience(block, timeout)) as call:
+            return self._taken(await call)[0]
 
     def get_nowait(self) -> T:
         return self.get(block=False)
@@ -70,13 +79,29 @@ class Queue(Generic[T]):
         """Takes that many or none."""
         if num_items < 0:
             raise ValueError(f"num_items must not be negative, and is {num_items}.")
-        return self._taken(results.get(self.actor.take.remote(num_items, 0)))
+        with self._call(self.actor.take, num_items, 0) as call:
+            return self._taken(results.get(call))
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor. Without `force`, this process's earlier calls first have that long to reach it."""
         if not force:
             results.wait([self.actor.size.remote()], timeout=grace_period_s)
         kill(self.actor)
+
+    @contextlib.contextmanager
+    def _call(self, method: Any, argument: object, patience: float | None) -> Iterator[ObjectRef[Any]]:
+        """If the wait for this call is interrupted, it stops waiting, and gives back what it has taken."""
+        ticket = os.urandom(16)
+        call = method.remote(argument, patience, ticket)
+        try:
+            yield call
+        except (Empty, Full, ActorDiedError, GeneratorExit):
+            raise
+        except BaseException:
+            with contextlib.suppress(TenureError):  # The session may have ended.
+                self.actor.withdraw.remote(ticket)
+                self.actor.give_back.remote(call)
+            raise
 
     @staticmethod
     def _taken(items: list[T] | None) -> list[T]:
@@ -101,28 +126,49 @@ class _Items:
 
     def __init__(self, maxsize: int) -> None:
         self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()
+        self._wanted: set[bytes] = set()
+        """The tickets of the calls that are waiting, and have not been withdrawn."""
 
     async def size(self) -> int:
         return len(self._items)
 
-    async def add(self, items: list[object], patience: float | None) -> bool:
-        async with self._changed:
-            if not await self._until(lambda: not 0 < self._maxsize < len(self._items) + len(items), patience):
-                return False
-            self._items += items
-            self._changed.notify_all()
-            return True
+    async def add(self, items: list[object], patience: float | None, ticket: bytes) -> bool:
+        def fits() -> bool:
+            return not 0 < self._maxsize < len(self._items) + len(items)
 
-    async def take(self, count: int, patience: float | None) -> list[object] | None:
-        async with self._changed:
-            if not await self._until(lambda: len(self._items) >= count, patience):
-                return None
-            self._changed.notify_all()
-            return [self._items.popleft() for _ in range(count)]
+        async with self._once(fits, patience, ticket) as has_room:
+            if has_room:
+                self._items += items
+            return has_room
 
-    async def _until(self, is_met: Callable[[], bool], patience: float | None) -> bool:
+    async def take(self, count: int, patience: float | None, ticket: bytes) -> list[object] | None:
+        async with self._once(lambda: len(self._items) >= count, patience, ticket) as has_enough:
+            return [self._items.popleft() for _ in range(count)] if has_enough else None
+
+    async def withdraw(self, ticket: bytes) -> None:
+        self._wanted.discard(ticket)
+        async with self._changed:
+            self._changed.notify_all()
+
+    async def give_back(self, answer: list[object] | bool | None) -> None:
+        if isinstance(answer, list):
+            async with self._changed:
+                self._items.extendleft(reversed(answer))
+                self._changed.notify_all()
+
+    @contextlib.asynccontextmanager
+    async def _once(
+        self, is_met: Callable[[], bool], patience: float | None, ticket: bytes
+    ) -> AsyncIterator[bool]:
+        """Gives whether the condition was met in time, for a call that is still wanted."""
+        self._wanted.add(ticket)
         try:
-            async with asyncio.timeout(patience):
-                return await self._changed.wait_for(is_met)
-        except TimeoutError:
-            return False
+            async with self._changed:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(patience):
+                        await self._changed.wait_for(lambda: ticket not in self._wanted or is_met())
+                if may_go_on := ticket in self._wanted and is_met():
+                    self._changed.notify_all()
+                yield may_go_on
+        finally:
+            self._wanted.discard(ticket)

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, RequestId, TaskId, View};
+use crate::{
+    ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, OwnerId, Reply, RequestId, TaskId,
+    View,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ActorRequest {
@@ -17,8 +20,10 @@ pub enum ActorRequest {
     Serve {
         concurrency: u32,
     },
-    /// This turn's method has raised, and is about to be called again.
-    Retrying(u64),
+    /// Asks for leave to call this turn's method again. Answered as `WasRestarted` is.
+    Retry(RequestId, u64),
+    /// Asks whether an owner that has been declared lost may yet come back. Answered as `WasRestarted` is.
+    MayReturn(RequestId, OwnerId),
     /// As [`Request::Done`](crate::Request::Done), for the call of this turn. It has returned, raised or had no room.
     Done(u64, Ending),
 }
@@ -43,4 +48,11 @@ pub struct Invocation {
     pub retries: u32,
     pub args: Blob,
     pub inputs: Vec<View>,
+}
+
+impl Reply {
+    /// The answer to an actor's question that takes a yes or a no.
+    pub(crate) fn whether(request: RequestId, is_so: bool) -> Self {
+        Self::Waited { request, ready: Vec::from_iter(is_so.then_some(0)) }
+    }
 }

@@ -1,6 +1,7 @@
 //! Routes what processes and nodes say about actors.
 
 use super::Node;
+use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorMessage, ActorRequest, CallEnd, Caller, Message, NameMessage, NodeId, Outcome,
@@ -32,12 +33,17 @@ impl Node {
                     let question = ActorMessage::AskIfRestarted(Wanter { worker, request }, actor);
                     services.cx.send(life.submitter, Message::Actor(question));
                 }
-                None => services.cx.reply(process, Reply::Waited { request, ready: Vec::new() }),
+                None => services.cx.reply(process, Reply::whether(request, false)),
             },
+            ActorRequest::MayReturn(request, owner) => {
+                services.cx.reply(process, Reply::whether(request, may_return(owner, &services.cx)))
+            }
             ActorRequest::Serve { concurrency } => {
                 self.runner.on_serving(process, concurrency, &mut services.cx)
             }
-            ActorRequest::Retrying(turn) => self.runner.on_call_retrying(process, turn, &mut services.cx),
+            ActorRequest::Retry(request, turn) => {
+                self.runner.ask_to_retry(process, request, turn, &mut services.cx)
+            }
             ActorRequest::Done(turn, ending) => self.runner.on_call_done(process, turn, ending, services),
         }
     }
@@ -60,8 +66,7 @@ impl Node {
             }
             ActorMessage::WasRestarted(Wanter { worker, request }, was) => {
                 if self.runner.actor_of(worker.process).is_some_and(|(life, _)| life.submitter == from) {
-                    let ready = if was { vec![0] } else { Vec::new() };
-                    services.cx.reply(worker.process, Reply::Waited { request, ready });
+                    services.cx.reply(worker.process, Reply::whether(request, was));
                 }
             }
             ActorMessage::Kill(actor, how) => {
@@ -81,12 +86,16 @@ impl Node {
             ActorMessage::Cancel { life, caller, attempt } => {
                 self.runner.cancel_call(life, sender(caller), attempt, services)
             }
-            ActorMessage::Retrying(attempt) => {
-                if let Some(call) = services.placement.calls.task_of(from, attempt)
-                    && let Some(owner) = self.owners.get_mut(call.owner)
-                {
-                    owner.on_call_retrying(call.seq, attempt, services);
-                }
+            ActorMessage::AskToRetry(attempt) => {
+                let may = services.placement.calls.task_of(from, attempt).is_some_and(|call| {
+                    self.owners
+                        .get_mut(call.owner)
+                        .is_some_and(|it| it.retry_call(call.seq, attempt, services))
+                });
+                services.cx.send(from, Message::Actor(ActorMessage::MayRetry(attempt, may)));
+            }
+            ActorMessage::MayRetry(attempt, may) => {
+                self.runner.on_leave_to_retry(SlotId { submitter: from, attempt }, may, &mut services.cx)
             }
             ActorMessage::Ended(attempt, end) => {
                 let call = services.placement.calls.remove(from, attempt).expect("a call ends once");

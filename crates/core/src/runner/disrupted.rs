@@ -8,6 +8,7 @@ use super::Runner;
 use super::slot::Slot;
 use super::worker::{Declined, State, Worker};
 use crate::context::Context;
+use crate::signal::{KillReason, Signal};
 use crate::{Blob, Ending, ProcessId, UNIT};
 
 /// Besides one for each CPU, this many stay for their results. A job whose every task is disrupted would otherwise keep
@@ -21,8 +22,12 @@ impl Runner {
     }
 
     /// In a shutdown, that subprocess may have been ended half-way, and neither its output nor its status need show it.
-    pub fn on_had_subprocess(&mut self, process: ProcessId) {
+    /// An actor may have kept that output in its state, so it ends.
+    pub fn on_had_subprocess(&mut self, process: ProcessId, cx: &mut Context) {
         self.pool.worker(process).has_met_shutdown |= self.is_shutting_down;
+        if self.is_shutting_down && self.is_actor(process) {
+            cx.signal(Signal::Kill(process, KillReason::Stopped));
+        }
     }
 
     pub fn on_caught(&mut self, process: ProcessId, summary: Blob) {

@@ -93,7 +93,8 @@ impl Runner {
             let id = worker.running().filter(|&id| !worker.parents.is_spared(id))?;
             let slot = self.slots.get(id).filter(|it| it.class.precedence < above)?;
             // It may have gone on to the next in its line by the time that the signal comes.
-            let allows = |id| self.slots.get(id).is_some_and(|it| it.attempt.may_be_evicted);
+            let allows =
+                |id| self.slots.get(id).is_some_and(|it| it.attempt.may_be_evicted && !it.has_yielded());
             (worker.line.iter().all(|turn| allows(turn.slot)) && owns_nothing(worker.id))
                 .then_some((worker, slot))
         });

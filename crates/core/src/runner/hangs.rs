@@ -113,7 +113,8 @@ impl Runner {
             .running()
             .filter(|_| is_long && worker.reads.is_empty() && !worker.starvation.is_starved())?;
         let slot = self.slots.get(id)?;
-        let may_restart = slot.template.backup != BackupRule::Never && !worker.parents.is_spared(id);
+        let may_restart =
+            slot.template.backup != BackupRule::Never && !worker.parents.is_spared(id) && !slot.has_yielded();
         (may_restart && !time_limits::is_timed(worker, &self.slots, now)).then_some(id)
     }
 }

@@ -32,6 +32,10 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
+    pub(super) fn for_call() -> Self {
+        Self { credit: Credit::OF_NEW_CALL, ..Self::default() }
+    }
+
     pub fn on_credit(&mut self, credit: Credit, cx: &mut Context) {
         // After `start_again` the owner's window is further back, but the worker may have been given the earlier one.
         self.credit = Credit { limit: credit.limit.max(self.credit.limit), ..credit };
@@ -102,6 +106,10 @@ impl Producer {
         let item = StreamItem { attempt: id.attempt, task, index: self.sent, output, reach };
         services.cx.send(id.submitter, Message::Stream(StreamMessage::Item(item)));
         self.sent += 1;
+    }
+
+    pub(super) fn has_sent(&self) -> bool {
+        self.sent > 0
     }
 
     pub fn has_credit(&self) -> bool {

@@ -29,6 +29,11 @@ pub struct Credit {
     pub is_final: bool,
 }
 
+impl Credit {
+    /// An actor's generator may make its first item unasked, or its caller's next call could overtake it.
+    pub const OF_NEW_CALL: Self = Self { accepted: 0, limit: 1, is_final: false };
+}
+
 impl Template {
     /// How many result numbers one call takes.
     pub fn numbers(&self) -> u32 {

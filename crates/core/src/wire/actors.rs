@@ -44,8 +44,9 @@ pub enum ActorMessage {
         caller: ProcessId,
         attempt: AttemptId,
     },
-    /// The method has raised, and is being called again, which uses one of the call's retries.
-    Retrying(AttemptId),
+    /// The actor would call the method again, which uses one of the call's retries. Answered by `MayRetry`.
+    AskToRetry(AttemptId),
+    MayRetry(AttemptId, bool),
     Ended(AttemptId, CallEnd),
 
     Name(Box<NameMessage>),

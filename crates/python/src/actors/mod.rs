@@ -1,24 +1,38 @@
 //! Actors: calling their methods, finding and killing them, and serving their calls in a worker.
 
+pub mod answers;
 mod calling;
+pub mod disturbances;
 mod serving;
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tenure_core::{
-    ActorId, ActorName, ActorReply, ActorRequest, Killing, NameHolder, NamedActor, Reply, Request,
+    ActorId, ActorName, ActorReply, ActorRequest, Killing, NameHolder, NamedActor, Reply, Request, RequestId,
 };
 
 use crate::client::Client;
 use crate::doubt;
 use crate::handle::{self, Mention, ObjectRef};
+use crate::session::Session;
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<calling::MethodTemplate>()?;
     module.add_class::<serving::ActorServer>()?;
     module.add_class::<serving::IncomingCall>()?;
     module.add_function(wrap_pyfunction!(kill_actor, module)?)?;
+    module.add_function(wrap_pyfunction!(is_dead_handle, module)?)?;
     module.add_function(wrap_pyfunction!(holder_of_name, module)?)
+}
+
+/// Puts a question to the node that takes a yes or a no.
+fn ask(
+    py: Python<'_>,
+    session: &Session,
+    question: impl FnOnce(RequestId) -> ActorRequest,
+) -> PyResult<bool> {
+    let reply = session.channel.ask(py, None, |request| Request::Actor(question(request)))?;
+    Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
 }
 
 /// The node keeps such a task's own outputs. This also gets its parent's a second copy.
@@ -35,6 +49,12 @@ fn kill_actor(py: Python<'_>, client: &Client, life: &ObjectRef, may_restart: bo
         py.detach(|| client.session.channel.send(Request::Actor(kill)));
     }
     Ok(())
+}
+
+/// Whether it was made from a name whose result had been freed.
+#[pyfunction]
+fn is_dead_handle(life: &ObjectRef) -> PyResult<bool> {
+    Ok(matches!(life.mention()?, Mention::Dead(..)))
 }
 
 /// The name of the holder's life and its description, or else a word for why there is none. A free name goes to `claim`.

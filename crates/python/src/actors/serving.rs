@@ -10,15 +10,18 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 use smallvec::SmallVec;
 use tenure_codec::Method;
+use tenure_core::timing::CALL_AWAITS_FAULT_FOR;
 use tenure_core::{
     ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
 };
 
+use super::{answers, disturbances};
 use crate::arguments::{self, Decoded};
 use crate::channel::Topic;
 use crate::client::Client;
 use crate::errors::{self, ObjectLostError};
 use crate::handle::ObjectRef;
+use crate::misses::Missed;
 use crate::session::Unsent;
 use crate::streams::ItemSender;
 use crate::value::{self, Encoded, Source};
@@ -39,13 +42,26 @@ pub struct ActorServer {
 
 #[pymethods]
 impl ActorServer {
-    /// Tells the node that the actor takes calls from now on.
+    /// Tells the node that the actor takes calls from now on. It raises if the constructor may have kept a fallback.
     #[new]
-    fn new(client: Py<Client>, concurrency: u32) -> Self {
-        let channel = &client.get().session.channel;
+    fn new(py: Python<'_>, client: Py<Client>, concurrency: u32) -> PyResult<Self> {
+        let session = &client.get().session;
+        if let Missed::ToTheEnd(failure) = session.misses.end_task()
+            && disturbances::may_pass(py, session, &failure)?
+        {
+            return Err(errors::failed(py, &failure));
+        }
+        let channel = &session.channel;
         channel.cork();
+        answers::report_subprocesses(session);
         channel.post(Request::Actor(ActorRequest::Serve { concurrency }));
-        Self { client, last_turn: 0, cancelled: BTreeSet::new(), last_read: Instant::now(), collect_at: None }
+        Ok(Self {
+            client,
+            last_turn: 0,
+            cancelled: BTreeSet::new(),
+            last_read: Instant::now(),
+            collect_at: None,
+        })
     }
 
     /// Waits for the next call, or for the turn of an earlier one that has been cancelled. `None` once no handle is left.
@@ -96,13 +112,11 @@ impl ActorServer {
 
     #[staticmethod]
     fn was_restarted(py: Python<'_>, client: &Client) -> PyResult<bool> {
-        let reply =
-            client.session.channel.ask(py, None, |it| Request::Actor(ActorRequest::WasRestarted(it)))?;
-        Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
+        super::ask(py, &client.session, ActorRequest::WasRestarted)
     }
 }
 
-/// One call. It is ended by `succeed`, by `abandon`, or by a `fail` that asks for no retry.
+/// One call. It is ended by `succeed`, `fail` or `abandon`.
 #[pyclass(module = "tenure._native")]
 pub struct IncomingCall {
     client: Py<Client>,
@@ -116,6 +130,8 @@ pub struct IncomingCall {
     args: Blob,
     /// `None` if one was unreadable.
     inputs: Option<Vec<Source>>,
+    /// When it stops waiting for faults to pass, once it has met one.
+    gives_up_at: Option<Instant>,
     has_ended: bool,
 }
 
@@ -128,7 +144,7 @@ impl IncomingCall {
 
     /// Loads the arguments, afresh for each try, and calls the function with them.
     fn start<'py>(&mut self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        let may_retry = self.retries > 0 && !self.method()?.retry_on.is_empty();
+        disturbances::begin(function.py(), self.turn)?;
         let Some(inputs) = &mut self.inputs else {
             return Err(ObjectLostError::new_err(format!(
                 "Call {} has not run, because its actor's node could not read an input from its disk. Check that \
@@ -136,7 +152,7 @@ impl IncomingCall {
                 self.task
             )));
         };
-        let inputs = if may_retry {
+        let inputs = if self.retries > 0 {
             inputs.iter_mut().map(Source::duplicate).collect()
         } else {
             std::mem::take(inputs)
@@ -153,15 +169,21 @@ impl IncomingCall {
         Ok(ItemSender::new(self.client.clone_ref(py), name, has_retries, self.turn))
     }
 
-    /// If the value cannot be pickled, this raises and the call has not ended.
+    /// If the value cannot be pickled or must not count, this raises and the call has not ended.
     fn succeed(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
         let (py, session, method) = (value.py(), &self.client.get().session, self.method()?);
         session.channel.check_open()?;
         worker::flush_open_files(py)?;
         let values = worker::split_outputs(method.name, method.num_returns as usize, value);
+        let unpicklable = |error| errors::unpicklable(py, &format!("what {} returned", method.name), error);
+        let seal = |value: PyResult<Bound<'_, PyAny>>| {
+            let value = value?;
+            answers::seal(py, session, || Encoded::new(&value).map_err(unpicklable))
+        };
         let mut inner = SmallVec::new();
-        let ending = match worker::seal_outputs(session, method.name, values, Encoded::new)? {
+        let ending = match values.map(seal).collect::<PyResult<Result<SmallVec<[_; 1]>, _>>>()? {
             Ok(unsent) => {
+                answers::confirm(py, self.turn)?;
                 let outputs = unsent.into_iter().map(|it| send(it, &mut inner)).collect();
                 Ending::Returned { outputs, loaded_names: false, ran_us: 0 }
             }
@@ -171,20 +193,31 @@ impl IncomingCall {
         Ok(())
     }
 
-    /// Returns whether the method is to be called again instead.
-    fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<bool> {
+    /// Whether a try that has ended with this error is one to repeat.
+    fn wants_retry(&self, error: &Bound<'_, PyAny>) -> bool {
+        let report = |it: &PyErr| it.clone_ref(error.py()).write_unraisable(error.py(), None);
+        self.retries > 0
+            && (disturbances::failure_of(self.turn).is_some()
+                || self.is_retried(error).inspect_err(report).unwrap_or(false))
+    }
+
+    /// Waits for the end of any fault that has disturbed the last try, and for the caller's leave. Returns whether it has both.
+    fn await_retry(&mut self, py: Python<'_>) -> PyResult<bool> {
+        let session = &self.client.get().session;
+        session.channel.check_open()?;
+        for miss in disturbances::end(self.turn) {
+            let deadline = *self.gives_up_at.get_or_insert(Instant::now() + CALL_AWAITS_FAULT_FOR);
+            if !miss.await_end(py, session, deadline)? {
+                return Ok(false);
+            }
+        }
+        self.retries -= u32::from(self.retries < u32::MAX);
+        super::ask(py, session, |request| ActorRequest::Retry(request, self.turn))
+    }
+
+    fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
         let (py, session) = (error.py(), &self.client.get().session);
         session.channel.check_open()?;
-        if self.retries > 0
-            && self
-                .is_retried(&error)
-                .inspect_err(|it| it.clone_ref(py).write_unraisable(py, None))
-                .unwrap_or(false)
-        {
-            self.retries -= u32::from(self.retries < u32::MAX);
-            py.detach(|| session.channel.send(Request::Actor(ActorRequest::Retrying(self.turn))));
-            return Ok(true);
-        }
         // The call's own error matters more.
         let _ = worker::flush_open_files(py);
         let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
@@ -193,7 +226,7 @@ impl IncomingCall {
             py,
             Ending::Raised { summary, exception: exception.map(|it| send(it, &mut inner)), retry: false },
         );
-        Ok(false)
+        Ok(())
     }
 
     /// Ends a call whose caller no longer waits for it.
@@ -210,7 +243,18 @@ impl IncomingCall {
         } else {
             client.get().session.sources(py, inputs).ok().flatten()
         };
-        Self { client, turn, is_generator, task, method, retries, args, inputs, has_ended: false }
+        Self {
+            client,
+            turn,
+            is_generator,
+            task,
+            method,
+            retries,
+            args,
+            inputs,
+            gives_up_at: None,
+            has_ended: false,
+        }
     }
 
     fn method(&self) -> PyResult<Method<'_>> {
@@ -227,9 +271,11 @@ impl IncomingCall {
 
     fn end(&mut self, py: Python<'_>, ending: Ending) {
         if !std::mem::replace(&mut self.has_ended, true) {
-            let channel = &self.client.get().session.channel;
+            let session = &self.client.get().session;
+            let channel = &session.channel;
             channel.cork();
-            self.inputs = None;
+            drop((self.inputs.take(), disturbances::end(self.turn)));
+            answers::report_subprocesses(session);
             channel.post(Request::Actor(ActorRequest::Done(self.turn, ending)));
             py.detach(|| channel.flush_outcome());
         }

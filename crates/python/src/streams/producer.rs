@@ -32,7 +32,8 @@ pub struct Producer {
 
 impl Producer {
     pub fn new(generator: Generator) -> Self {
-        let ((sent, must_be_accepted, inner, credit), now) = (Default::default(), Instant::now());
+        let ((sent, must_be_accepted, inner), now) = (Default::default(), Instant::now());
+        let credit = if let Generator::Call(_) = generator { Credit::OF_NEW_CALL } else { Credit::default() };
         Self { generator, sent, must_be_accepted, inner, credit, last_sent: now, last_asked: now }
     }
 

@@ -1,9 +1,10 @@
 //! The items of one try of an actor's generator method. `tenure._streams.methods` runs the generator.
 
 use pyo3::prelude::*;
-use tenure_core::{CARRIED_BYTES, Generator};
+use tenure_core::Generator;
 
 use super::Producer;
+use crate::actors::answers;
 use crate::client::Client;
 use crate::errors;
 use crate::value::Encoded;
@@ -14,12 +15,19 @@ pub struct ItemSender {
     method: String,
     /// Whether the call has retries, whose items are compared with these by their digests.
     may_repeat: bool,
+    turn: u64,
     producer: Producer,
 }
 
 impl ItemSender {
     pub fn new(client: Py<Client>, method: &str, may_repeat: bool, turn: u64) -> Self {
-        Self { client, method: method.to_owned(), may_repeat, producer: Producer::new(Generator::Call(turn)) }
+        Self {
+            client,
+            method: method.to_owned(),
+            may_repeat,
+            turn,
+            producer: Producer::new(Generator::Call(turn)),
+        }
     }
 }
 
@@ -39,11 +47,11 @@ impl ItemSender {
         let (py, session, method) = (item.py(), &self.client.get().session, &self.method);
         session.channel.check_open()?;
         let encode = if self.may_repeat { Encoded::inspected } else { Encoded::new };
-        let encoded = encode(item)
-            .map_err(|error| errors::unpicklable(py, &format!("what {method} yielded"), error))?;
-        let unsent = session
-            .seal(py, encoded, CARRIED_BYTES)?
+        let unpicklable = |error| errors::unpicklable(py, &format!("what {method} yielded"), error);
+        let unsent = answers::seal(py, session, || encode(item).map_err(unpicklable))?
             .map_err(|full| errors::store_full(&format!("Could not store what {method} yielded"), &full))?;
+        answers::confirm(py, self.turn)?;
+        answers::report_subprocesses(session);
         self.producer.send(py, session, unsent, false)
     }
 

@@ -6,6 +6,8 @@ use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::process::faults_of_reaped_children;
 
+/// By default it counts from the start of the process.
+#[derive(Default)]
 pub struct Subprocesses {
     faults_so_far: libc::c_long,
 }

@@ -14,14 +14,16 @@ use crate::owner::tasks::{Phase, ending, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Keeping, Unavailable};
-use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq};
+use crate::timing::DISK_REST;
+use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time};
 
-/// An output whose download has failed. Its host may only have paused.
+/// An output whose download has failed. Its host may only have paused, or room may yet be freed.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unfetched {
     call: TaskSeq,
     attempt: AttemptId,
     result: Seq,
+    due: Time,
 }
 
 pub(super) fn on_ended(
@@ -142,17 +144,34 @@ pub(in crate::owner) fn fetch_later(
     (call, attempt): (TaskSeq, AttemptId),
     result: Seq,
     why: &Unavailable,
+    now: Time,
 ) -> bool {
-    let is_due = *why == Unavailable::NoSource
-        && state.tasks.is_securing(call, attempt)
-        && state.tasks.task(call).template.role == Role::Method;
-    state.actors.unfetched.extend(is_due.then_some(Unfetched { call, attempt, result }));
-    is_due
+    if !state.tasks.is_securing(call, attempt) || state.tasks.task(call).template.role != Role::Method {
+        return false;
+    }
+    let due = match why {
+        Unavailable::NoSource => now,
+        Unavailable::NoRoom(full) => {
+            let run = state.tasks.run(call);
+            // An error's summary is at hand already.
+            if run.raised.is_some() || now - *run.passing_shortage_since.get_or_insert(now) >= full.patience()
+            {
+                return false;
+            }
+            now + DISK_REST
+        }
+    };
+    state.actors.unfetched.push(Unfetched { call, attempt, result, due });
+    true
 }
 
 pub(super) fn fetch_again(state: &mut OwnerState, services: &mut Services) {
-    for unfetched @ Unfetched { call, attempt, result } in std::mem::take(&mut state.actors.unfetched) {
+    for unfetched @ Unfetched { call, attempt, result, due } in std::mem::take(&mut state.actors.unfetched) {
         if !state.tasks.is_securing(call, attempt) {
+            continue;
+        }
+        if services.cx.now < due {
+            state.actors.unfetched.push(unfetched);
             continue;
         }
         let (stored, cx) = (state.results.entry(result).stored(), &services.cx);

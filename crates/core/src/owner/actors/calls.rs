@@ -212,6 +212,10 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
     hosts.into_iter().flatten().for_each(|it| cx.expect_owner(it.host));
     if line.address().is_some_and(|it| !is_silent(it.host, cx)) {
         line.unavailable_for = Duration::ZERO;
+        // The host reports the actor's death only to the calls that it has.
+        if line.sent.is_empty() && line.ask_at <= cx.now && !is_silent(owner.node, cx) {
+            line.ask(cx);
+        }
         return;
     }
     cx.expect_owner(owner.node);

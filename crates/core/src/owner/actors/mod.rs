@@ -15,6 +15,7 @@ pub(super) mod lives;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::retries::rule;
 use super::state::OwnerState;
 use super::tasks::{Phase, ending};
 use super::{Owner, Owners};
@@ -126,12 +127,16 @@ impl Owner {
         }
     }
 
-    pub fn on_call_retrying(&mut self, call: TaskSeq, attempt: AttemptId, services: &mut Services) {
-        if self.state.tasks.phase(call) == Some(Phase::Called(attempt)) {
+    /// Counts one of a call's retries before its actor may use it. Returns whether there was one, and the call is still wanted.
+    pub fn retry_call(&mut self, call: TaskSeq, attempt: AttemptId, services: &mut Services) -> bool {
+        let may = self.state.tasks.phase(call) == Some(Phase::Called(attempt))
+            && rule::retries_left(self.state.tasks.task(call)) > 0;
+        if may {
             super::streams::attempts::on_retrying(&mut self.state, call, services);
             let run = self.state.tasks.run(call);
             run.failures = run.failures.saturating_add(1);
         }
+        may
     }
 }
 

@@ -6,7 +6,7 @@
 //! [`admit`] then says when and how. **An ordinary attempt starts only once nothing is left of the earlier ones**. While those are
 //! out of reach or slow, a confined attempt may start, since it can spoil nothing.
 
-use crate::owner::tasks::Task;
+use crate::owner::tasks::{Phase, Task};
 use crate::policy::Strikes;
 use crate::services::Services;
 use crate::{BackupRule, Role, TaskId};
@@ -70,6 +70,7 @@ fn allows(task: &Task, reason: Reason) -> bool {
     let strikes = task.run.as_ref().and_then(|run| run.strikes.as_deref());
     match reason {
         Reason::Interrupted => retries_left(task) > 0,
+        Reason::Stalled if matches!(task.phase(), Some(Phase::Waiting { .. } | Phase::Stalled)) => true,
         // A call changes its actor, and later calls wait behind it.
         _ if task.template.role == Role::Method => matches!(reason, Reason::Requeued | Reason::NotStarted),
         // Suspicion is not worth an actor's state.

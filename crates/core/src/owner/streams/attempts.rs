@@ -278,6 +278,11 @@ pub(super) fn grant_credit(state: &mut OwnerState, task: TaskSeq, services: &mut
 
 pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
     for task in state.streams.feeds.keys().copied().collect::<Vec<_>>() {
+        // A method that never ends would keep its actor from all other callers.
+        let has_lost_reader = state.streams.open.get(&task).is_some_and(|it| it.has_lost_reader);
+        if has_lost_reader && state.tasks.task(task).template.role == Role::Method {
+            stop(state, task, services);
+        }
         start_again_if_past(state, task, services);
         keeping::fetch_again(state, task, services);
     }

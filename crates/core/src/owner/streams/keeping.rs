@@ -13,7 +13,8 @@ use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending;
 use crate::services::Services;
 use crate::signal::{Gate, Keeping, Unavailable};
-use crate::{AttemptId, Cause, ResultId, StreamItem, TaskSeq};
+use crate::timing::DISK_REST;
+use crate::{AttemptId, Cause, ResultId, StreamItem, TaskSeq, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unready {
@@ -21,6 +22,7 @@ pub(super) struct Unready {
     has_recipe: bool,
     is_listed: bool,
     fetch: Fetch,
+    shortage_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,8 @@ enum Fetch {
     UnderWay,
     /// Its runner did not answer, and may only be paused.
     Interrupted,
+    /// The owner's node had no room, and is asked again at this time.
+    CrowdedOut(Time),
 }
 
 /// The item's value has just been set.
@@ -37,8 +41,13 @@ pub(super) fn begin(state: &mut OwnerState, item: &StreamItem, has_recipe: bool,
     let &StreamItem { task, attempt, index, ref output, .. } = item;
     let result = task.seq.item(index);
     state.results.entry(result).stage = Stage::Securing(output.digest);
-    let mut unready =
-        Unready { digest: ItemDigest::of(output), has_recipe, is_listed: true, fetch: Fetch::Done };
+    let mut unready = Unready {
+        digest: ItemDigest::of(output),
+        has_recipe,
+        is_listed: true,
+        fetch: Fetch::Done,
+        shortage_since: None,
+    };
     if !output.inner.is_empty() {
         let borrowed = state.results.contain(result, &output.inner, services);
         unready.is_listed =
@@ -65,7 +74,7 @@ fn fetch(
 fn make_ready(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
     while let OwnerState { streams, waiters, .. } = state
         && let (Some(stream), Some(feed)) = (streams.open.get_mut(&task), streams.feeds.get_mut(&task))
-        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done }) =
+        && let Some(&Unready { digest, has_recipe, is_listed: true, fetch: Fetch::Done, .. }) =
             feed.unready.front()
     {
         feed.unready.pop_front();
@@ -118,9 +127,15 @@ pub(in crate::owner) fn on_fetched(
     services: &mut Services,
 ) {
     let Some(unready) = unready(state, task, which) else { return };
+    let now = services.cx.now;
     unready.fetch = match outcome {
         Ok(()) => Fetch::Done,
         Err(Unavailable::NoSource) => Fetch::Interrupted,
+        Err(Unavailable::NoRoom(full))
+            if now - *unready.shortage_since.get_or_insert(now) < full.patience() =>
+        {
+            Fetch::CrowdedOut(now + DISK_REST)
+        }
         Err(Unavailable::NoRoom(full)) => {
             let failure = failing::failure(state, task, services.cx.me.node, Cause::StoreFull(full));
             return failing::fail(state, task, failure, services);
@@ -133,11 +148,15 @@ pub(in crate::owner) fn on_fetched(
 /// Resumes the interrupted fetches once the runner answers again. If it no longer has one of those items, the task starts again.
 pub(super) fn fetch_again(state: &mut OwnerState, task: TaskSeq, services: &mut Services) {
     let Some(feed) = state.streams.feeds.get(&task) else { return };
-    let is_stuck = feed.unready.front().is_some_and(|it| it.fetch == Fetch::Interrupted);
+    let now = services.cx.now;
+    let is_due = |it: &Unready| {
+        it.fetch == Fetch::Interrupted || matches!(it.fetch, Fetch::CrowdedOut(due) if due <= now)
+    };
+    let is_stuck = feed.unready.front().is_some_and(is_due);
     if !is_stuck || services.cx.suspicion.is_suspect(feed.runner) {
         return;
     }
-    let indexed = unready_indexes(feed).zip(&feed.unready).filter(|(_, it)| it.fetch == Fetch::Interrupted);
+    let indexed = unready_indexes(feed).zip(&feed.unready).filter(|(_, it)| is_due(it));
     for which @ (_, index) in indexed.map(|(index, _)| (feed.attempt, index)).collect::<Vec<_>>() {
         if state.results.entry(task.item(index)).stored().is_none() {
             return attempts::stop(state, task, services);

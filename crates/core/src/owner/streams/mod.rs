@@ -48,6 +48,8 @@ struct Stream {
     digest: RunningDigest,
     end: Option<StreamEnd>,
     is_closed: bool,
+    /// Its reader's process has been killed while it was open.
+    has_lost_reader: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

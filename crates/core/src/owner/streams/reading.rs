@@ -87,7 +87,7 @@ fn take(state: &mut OwnerState, creator: &mut Creator, task: TaskSeq) -> StreamR
 /// The reader's process is being killed.
 pub(in crate::owner) fn close_all(state: &mut OwnerState) {
     for (&task, stream) in &mut state.streams.open {
-        stream.is_closed = true;
+        stream.has_lost_reader |= !std::mem::replace(&mut stream.is_closed, true);
         state.streams.closing.push_back(task);
     }
 }

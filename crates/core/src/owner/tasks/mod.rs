@@ -287,7 +287,10 @@ impl Task {
     /// Whether it holds its handles only for an attempt that has yet to be sent.
     pub fn may_sleep(&self) -> bool {
         let is_idle = |phase| !matches!(phase, Phase::Placed(..) | Phase::Securing { .. });
-        !self.is_asleep && self.covers == 1 && self.phase().is_some_and(is_idle)
+        // A call must go on holding its actor.
+        let is_stalled_call =
+            self.template.role == crate::Role::Method && self.phase() == Some(Phase::Stalled);
+        !is_stalled_call && !self.is_asleep && self.covers == 1 && self.phase().is_some_and(is_idle)
     }
 
     fn is_shielded(&self) -> bool {

@@ -23,9 +23,10 @@ use crate::owner::state::OwnerState;
 use crate::owner::suspension;
 use crate::services::Services;
 use crate::timing::{
-    DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, SUSPECT_AFTER, UNWANTED_STALL_LASTS,
+    CALL_AWAITS_FAULT_FOR, DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, SUSPECT_AFTER,
+    UNWANTED_STALL_LASTS,
 };
-use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Seq, TaskSeq, Time};
+use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Role, Seq, TaskSeq, Time};
 
 /// A borrowed input is asked for again after this share of the stall so far, but no sooner than [`LEAST_PAUSE`].
 const PAUSE_DIVISOR: u32 = 16;
@@ -233,6 +234,7 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
         task.outputs(seq).any(|result| state.results.get(result).is_some_and(|it| it.retains > 0));
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
+        _ if task.template.role == Role::Method => CALL_AWAITS_FAULT_FOR,
         // Only a head may decide that an owner is lost.
         Cause::OwnerLost if !is_away(failure.node, cx) => Duration::MAX,
         // The program has seen the error and let go, so it would not expect the task to run again.

@@ -6,13 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::end;
+use crate::context::Context;
 use crate::placement::calls::position;
 use crate::runner::Producer;
 use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
+use crate::timing::DISK_REST;
 use crate::{
-    ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, MethodCall, NodeId, Outcome, OwnerId,
-    ProcessId, Reply, ResultId, TaskId, View,
+    ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
+    NodeId, Outcome, OwnerId, ProcessId, Reply, RequestId, ResultId, TaskId, Time, View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
@@ -37,6 +39,10 @@ pub(super) struct Inbox {
     assigned: VecDeque<(u64, Assigned)>,
     /// Those of the calls that are generators, waiting or assigned.
     pub producers: BTreeMap<SlotId, Producer>,
+    /// The assigned calls that wait for their callers' leave to run again.
+    retrying: BTreeMap<SlotId, RequestId>,
+    /// The inputs that have found no room: when to ask for each again, its call's number, and its index.
+    crowded_out: VecDeque<(Time, u64, u32)>,
     /// The handles that the worker has taken up under its calls' cover, and for which this node may not be listed yet.
     /// Each has the turn of the last call that it can have come with.
     covered: Vec<(u64, ResultId)>,
@@ -53,6 +59,8 @@ struct Waiting {
     views: Vec<Option<View>>,
     missing: usize,
     failure: Option<Unavailable>,
+    /// When an input first found no room.
+    shortage_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +117,8 @@ impl Inbox {
             barred,
             assigned,
             producers,
+            retrying: BTreeMap::new(),
+            crowded_out: VecDeque::new(),
             covered,
             input_bytes,
             arrivals,
@@ -124,11 +134,11 @@ impl Inbox {
             return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
         }
         if call.is_generator {
-            self.producers.insert(id_of(&call), Producer::default());
+            self.producers.insert(id_of(&call), Producer::for_call());
         }
         self.arrivals += 1;
         let (number, bytes) = (self.arrivals, input_bytes(&call));
-        let mut call = Waiting { call, views: Vec::new(), missing: 0, failure: None };
+        let mut call = Waiting { call, views: Vec::new(), missing: 0, failure: None, shortage_since: None };
         if self.has_room_for(bytes, services) {
             self.input_bytes += bytes;
             call.ask(self.life, number, services);
@@ -158,10 +168,15 @@ impl Inbox {
         };
         let queue = self.waiting.get_mut(&caller).expect("a call that is fetching is waiting");
         let place = position(queue, number).expect("a call that is fetching is waiting");
-        let call = &mut queue[place].1;
+        let (call, now) = (&mut queue[place].1, services.cx.now);
         match (extent, &call.call.inputs[index as usize]) {
             (Ok(extent), Input::Stored(it)) => call.views[index as usize] = Some(View::of(it.copy, extent)),
             (Ok(_), input) => unreachable!("{input:?} is not fetched"),
+            (Err(Unavailable::NoRoom(full)), _)
+                if now - *call.shortage_since.get_or_insert(now) < full.patience() =>
+            {
+                return self.crowded_out.push_back((now + DISK_REST, number, index));
+            }
             (Err(why), _) => call.failure = Some(why),
         }
         call.missing -= 1;
@@ -170,6 +185,45 @@ impl Inbox {
             self.firsts.extend((place == 0).then_some((number, caller)));
             self.advance(services);
         }
+    }
+
+    pub fn awaits_room(&self) -> bool {
+        !self.crowded_out.is_empty()
+    }
+
+    pub fn ask_for_room_again(&mut self, services: &mut Services) {
+        while let Some(&(_, number, index)) = self.crowded_out.front().filter(|it| it.0 <= services.cx.now) {
+            self.crowded_out.pop_front();
+            let Some(queue) = self.fetching.get(&number).map(|caller| &self.waiting[caller]) else {
+                continue;
+            };
+            let place = position(queue, number).expect("a call that is fetching is waiting");
+            let taker = Taker::CallInput { life: self.life, number, index };
+            if let Input::Stored(location) = &queue[place].1.call.inputs[index as usize]
+                && let Some(extent) = services.store.acquire(location, taker, &mut services.cx)
+            {
+                self.on_input(number, index, Ok(extent), services);
+            }
+        }
+    }
+
+    pub fn ask_to_retry(&mut self, request: RequestId, turn: u64, cx: &mut Context) {
+        let Some(&Assigned { id, has_caller: true, .. }) = self.assigned(turn) else {
+            return cx.reply(self.process, Reply::whether(request, false));
+        };
+        self.retrying.insert(id, request);
+        self.producers.get_mut(&id).into_iter().for_each(Producer::start_again);
+        cx.send(id.submitter, Message::Actor(ActorMessage::AskToRetry(id.attempt)));
+    }
+
+    pub fn on_leave_to_retry(&mut self, call: SlotId, may: bool, cx: &mut Context) {
+        if let Some(request) = self.retrying.remove(&call) {
+            cx.reply(self.process, Reply::whether(request, may));
+        }
+    }
+
+    pub fn has_all_callers(&self) -> bool {
+        self.assigned.iter().all(|(_, call)| call.has_caller)
     }
 
     pub fn count_assigned(&self) -> usize {
@@ -216,6 +270,9 @@ impl Inbox {
     pub fn forget_callers_on(&mut self, node: NodeId, services: &mut Services) {
         for caller in self.waiting.keys().copied().filter(|it| it.node == node).collect::<Vec<_>>() {
             self.end_waiting(caller, None, services);
+        }
+        for call in self.retrying.keys().copied().filter(|it| it.submitter == node).collect::<Vec<_>>() {
+            self.on_leave_to_retry(call, false, &mut services.cx);
         }
         self.barred.retain(|caller| caller.node != node);
         let theirs = self.producers.iter_mut().filter(|(id, _)| id.submitter == node);

@@ -16,7 +16,7 @@ use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::SUSPECT_AFTER;
 use crate::{
     ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, Life, Map, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, ResultId, Sealed, TaskId, Time,
+    NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId, ResultId, Sealed, TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -59,7 +59,7 @@ impl Hosted {
         true
     }
 
-    /// The worker that had this attempt has exited.
+    /// The worker that had this attempt has ended it, or has exited.
     pub fn on_exited(&mut self, life: SlotId, services: &mut Services) {
         if let Some(inbox) = self.inboxes.remove(&life) {
             inbox.close(services);
@@ -67,11 +67,13 @@ impl Hosted {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.withheld.is_empty()
+        !self.withheld.is_empty() || self.inboxes.values().any(Inbox::awaits_room)
     }
 
     /// A dead actor's calls must end, since their callers hold back later ones until they have.
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, services: &mut Services) {
+        self.inboxes.values_mut().for_each(|inbox| inbox.ask_for_room_again(services));
+        let cx = &mut services.cx;
         for (&id, withheld) in &mut self.withheld {
             if let Some(it) = withheld.as_mut().filter(|it| self.inboxes.contains_key(&it.life)) {
                 it.was_up = cx.now;
@@ -125,6 +127,9 @@ impl Runner {
 
     pub fn on_serving(&mut self, process: ProcessId, concurrency: u32, cx: &mut Context) {
         let Some((life, actor)) = self.actor_of(process) else { return };
+        if self.pool.worker(process).has_met_shutdown {
+            return;
+        }
         self.actors.inboxes.entry(life).or_insert_with(|| {
             cx.send(
                 life.submitter,
@@ -181,6 +186,16 @@ impl Runner {
         }
     }
 
+    /// Whether the process is an actor that has finished its constructor.
+    pub fn is_serving(&self, process: ProcessId) -> bool {
+        self.inbox_of(process).is_some()
+    }
+
+    /// Whether it is an actor, and all its calls still have callers to cover the handles in their arguments.
+    pub fn has_covered_calls(&self, process: ProcessId) -> bool {
+        self.inbox_of(process).is_some_and(Inbox::has_all_callers)
+    }
+
     fn inbox_of(&self, process: ProcessId) -> Option<&Inbox> {
         self.actors.inboxes.get(&self.pool.get(process)?.running()?)
     }
@@ -192,17 +207,25 @@ impl Runner {
 
     /// A call's item could never be made again, which [`Reach::Names`] tells its caller.
     pub fn on_call_yield(&mut self, process: ProcessId, turn: u64, item: Sealed, services: &mut Services) {
+        if self.pool.worker(process).has_met_shutdown {
+            return outputs::discard_value(process, &item, services);
+        }
         let call = *self.inbox_of(process).and_then(|it| it.assigned(turn)).expect("the request was vetted");
         let producer = self.producer_in(process, Generator::Call(turn)).expect("the request was vetted");
         producer.send(process, (call.id, call.task, call.job), (item, Reach::Names), services);
     }
 
-    pub fn on_call_retrying(&mut self, process: ProcessId, turn: u64, cx: &mut Context) {
-        self.producer_in(process, Generator::Call(turn)).into_iter().for_each(Producer::start_again);
-        if let Some(call) = self.inbox_of(process).and_then(|it| it.assigned(turn)).filter(|it| it.has_caller)
-        {
-            cx.send(call.id.submitter, Message::Actor(ActorMessage::Retrying(call.id.attempt)));
+    /// The caller counts a retry first, or a lost message would let the call run too often.
+    pub fn ask_to_retry(&mut self, process: ProcessId, request: RequestId, turn: u64, cx: &mut Context) {
+        let life = self.pool.get(process).and_then(|worker| worker.running());
+        match life.and_then(|life| self.actors.inboxes.get_mut(&life)) {
+            Some(inbox) => inbox.ask_to_retry(request, turn, cx),
+            None => cx.reply(process, Reply::whether(request, false)),
         }
+    }
+
+    pub fn on_leave_to_retry(&mut self, call: SlotId, may: bool, cx: &mut Context) {
+        self.actors.inboxes.values_mut().for_each(|inbox| inbox.on_leave_to_retry(call, may, cx));
     }
 
     pub fn on_call_done(
@@ -212,6 +235,10 @@ impl Runner {
         mut ending: Ending,
         services: &mut Services,
     ) {
+        // The actor is being killed, which ends the call as interrupted.
+        if self.pool.worker(process).has_met_shutdown {
+            return outputs::discard(process, ending, services);
+        }
         let life = self.pool.worker(process).running().expect("the request was vetted");
         let inbox = self.actors.inboxes.get_mut(&life).expect("the request was vetted");
         let call = inbox.finish(turn, services);

@@ -1,0 +1,58 @@
+//! What every answer and item of an actor goes through before it leaves: it waits for room, and must be undisturbed.
+
+use std::sync::LazyLock;
+use std::thread;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use tenure_core::timing::DISK_REST;
+use tenure_core::{Failure, INLINE_BYTES, Request, StoreFull};
+
+use super::disturbances;
+use crate::errors;
+use crate::session::{Session, Unsent};
+use crate::value::Encoded;
+use crate::worker::Subprocesses;
+
+/// Waits for room, since a method that has changed its actor cannot make the value again.
+pub fn seal(
+    py: Python<'_>,
+    session: &Session,
+    encode: impl Fn() -> PyResult<Encoded>,
+) -> PyResult<Result<Unsent, StoreFull>> {
+    let mut shortage_since = None;
+    loop {
+        // The node would have to find room for any larger value that a request carried, and could not wait for it.
+        match session.seal(py, encode()?, INLINE_BYTES - 1)? {
+            Err(full) if shortage_since.get_or_insert_with(Instant::now).elapsed() < full.patience() => {
+                py.detach(|| thread::sleep(DISK_REST))
+            }
+            sealed => return Ok(sealed),
+        }
+    }
+}
+
+/// Raises if what this turn's call has made must not count.
+pub fn confirm(py: Python<'_>, turn: u64) -> PyResult<()> {
+    disturbances::failure_of(turn).map_or(Ok(()), |failure| Err(caught(py, &failure)))
+}
+
+pub fn caught(py: Python<'_>, failure: &Failure) -> PyErr {
+    const NOTE: &str = "The actor caught this error and went on. What it made does not count, because a fault would then \
+                        have decided it. Give the call max_task_retries, or make a fallback in the driver instead.";
+    let error = errors::failed(py, failure);
+    // The error is what matters, and its class may refuse a note.
+    _ = error.value(py).call_method1("add_note", (NOTE,));
+    error
+}
+
+/// Call it before posting anything that the actor has made. In a shutdown, the node then refuses that.
+pub fn report_subprocesses(session: &Session) {
+    static SUBPROCESSES: LazyLock<Mutex<Subprocesses>> = LazyLock::new(Mutex::default);
+    // The lock lasts until this is posted, or another thread's answer could go first.
+    let mut subprocesses = SUBPROCESSES.lock();
+    if subprocesses.has_had_any() {
+        session.channel.post(Request::HadSubprocess);
+    }
+}

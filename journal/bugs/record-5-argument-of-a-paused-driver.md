@@ -1,0 +1,9 @@
+# record-5: A call failed for good while its argument's owner was paused (also actors-21)
+
+Found by a tester who checked a record of requests against the promises. A pause of 10 s was enough.
+
+**Cause.** No call was allowed to stall.
+
+**Fix.** A call that is waiting for its inputs stalls as a task does. It does so for two minutes, since its caller's later calls wait behind it.
+
+**Tests.** `test_a_call_whose_arguments_owner_was_paused_for_10_s_runs`.
