@@ -69,11 +69,3 @@ def test_a_builder_may_be_the_first_to_import_quantlib(script, first):
             print("refused")
     """
     assert script(source).succeed().strip() == "TARGET"
-
-
-OPEN_CASES = {
-    "test_a_second_function_sees_what_the_builder_has_set[global]": "callers-6",
-    "test_a_second_function_sees_what_the_builder_has_set[class_attribute]": "callers-6",
-    "test_a_task_gets_the_same_inner_object_that_the_outer_one_was_built_from[20]": "callers-11",
-    "test_a_builder_may_be_the_first_to_import_quantlib[builder]": "callers-13",
-}

@@ -111,17 +111,3 @@ def test_globals_that_are_views_of_each_other_stay_so(script, run):
         show(lambda: {RUNS[run]})
     """
     assert printed(script, source) in ("(1, True)", "refused")
-
-
-OPEN_CASES = {
-    "test_each_call_in_a_batch_of_joblib_shares_its_globals_with_methods[200000]": "callers-4",
-    "test_the_methods_of_an_input_share_the_globals_of_dasks_task[result]": "callers-5",
-    **{
-        f"test_globals_that_are_views_of_each_other_stay_so[{it}]": "callers-19"
-        for it in ("joblib", "dask", "builder")
-    },
-    **{
-        f"test_an_argument_that_is_a_key_in_a_module_is_found_or_refused[{it}]": "callers-9"
-        for it in ("joblib", "dask", "builder")
-    },
-}

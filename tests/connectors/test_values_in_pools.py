@@ -120,8 +120,5 @@ def test_control_an_executors_map_gives_the_values_before_an_ordinary_error(answ
 
 
 OPEN_CASES = {
-    "test_a_put_values_methods_have_the_globals_of_a_pools_call[executor]": "clients-5",
-    "test_a_put_values_methods_have_the_globals_of_a_pools_call[graph]": "clients-5",
-    "test_a_put_values_methods_have_the_globals_of_a_pools_call[parallel]": "clients-5",
     "test_an_executors_map_gives_the_values_before_a_cancelled_call": "clients-18",
 }

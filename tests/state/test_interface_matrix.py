@@ -97,7 +97,8 @@ for n in (1, 1, 1, 1, 2, 1, 3):
     assert read() == n
     try:
         seen.append((n, {call}))
-    except tenure.exceptions.StateError:
+    except (tenure.exceptions.StateError, tenure.exceptions.ActorDiedError) as error:
+        assert "StateError" in f"{type(error)} {error}"  # A constructor's error ends its actor.
         seen.append((n, "refused"))
 print(json.dumps(seen))
 """
@@ -123,57 +124,3 @@ def test_a_call_has_the_number_of_its_time(script, place, interface):
     assert all(it == number or (it == "refused" and may_refuse(place, interface)) for number, it in seen), (
         seen
     )
-
-
-OPEN_CASES = {
-    "test_a_call_has_the_number_of_its_time[class with a handle-put]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[class with a handle-put, child]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[class with a handle-per_worker value]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[class with a handle-per_worker method]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[class with a handle-new actor, put]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[bound built-in-argument]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-put]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-put, child]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-map item]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-map fixed]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-per_worker method]": "values-2",
-    "test_a_call_has_the_number_of_its_time[bound built-in-new actor, put]": "values-2",
-    "test_a_call_has_the_number_of_its_time[closure-put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[closure-put, child]": "values-4",
-    "test_a_call_has_the_number_of_its_time[closure-per_worker value]": "values-4",
-    "test_a_call_has_the_number_of_its_time[closure-per_worker method]": "values-4",
-    "test_a_call_has_the_number_of_its_time[closure-new actor, put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[default-put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[default-put, child]": "values-4",
-    "test_a_call_has_the_number_of_its_time[default-per_worker value]": "values-4",
-    "test_a_call_has_the_number_of_its_time[default-per_worker method]": "values-4",
-    "test_a_call_has_the_number_of_its_time[default-new actor, put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[function attribute-put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[function attribute-put, child]": "values-4",
-    "test_a_call_has_the_number_of_its_time[function attribute-per_worker value]": "values-4",
-    "test_a_call_has_the_number_of_its_time[function attribute-per_worker method]": "values-4",
-    "test_a_call_has_the_number_of_its_time[function attribute-new actor, put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[enum member-put]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[enum member-put, child]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[enum member-per_worker value]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[enum member-per_worker method]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[enum member-new actor, put]": "pyside-1",
-    "test_a_call_has_the_number_of_its_time[cached result-put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[cached result-put, child]": "values-4",
-    "test_a_call_has_the_number_of_its_time[cached result-per_worker value]": "values-4",
-    "test_a_call_has_the_number_of_its_time[cached result-per_worker method]": "values-4",
-    "test_a_call_has_the_number_of_its_time[cached result-new actor, put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[cached result-executor]": "values-7",
-    "test_a_call_has_the_number_of_its_time[cached result-executor map]": "values-7",
-    "test_a_call_has_the_number_of_its_time[singledispatch-put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[singledispatch-put, child]": "values-4",
-    "test_a_call_has_the_number_of_its_time[singledispatch-per_worker value]": "values-4",
-    "test_a_call_has_the_number_of_its_time[singledispatch-per_worker method]": "values-4",
-    "test_a_call_has_the_number_of_its_time[singledispatch-new actor, put]": "values-4",
-    "test_a_call_has_the_number_of_its_time[singledispatch-executor]": "values-7",
-    "test_a_call_has_the_number_of_its_time[singledispatch-executor map]": "values-7",
-    "test_a_call_has_the_number_of_its_time[ufunc-task]": "values-9",
-    "test_a_call_has_the_number_of_its_time[ufunc-generator]": "values-9",
-    "test_a_call_has_the_number_of_its_time[ufunc-map]": "values-9",
-    "test_a_call_has_the_number_of_its_time[ufunc-new actor]": "values-9",
-}

@@ -162,6 +162,3 @@ def test_the_call_after_ctrl_c_has_the_state_of_its_time(script, tmp_path, place
 @pytest.mark.parametrize("place", OF_EACH_THREAD)
 def test_calls_that_overlap_each_have_their_own_threads_state(script, tmp_path, place, interface):
     run(script, tmp_path, place, interface, OTHER_THREAD)
-
-
-OPEN_CASES = {"test_the_call_after_ctrl_c_has_the_state_of_its_time[stored value-executor]": "clients-5"}

@@ -22,6 +22,3 @@ def test_a_removed_holiday_stays_removed_or_the_task_raises(script, project, pla
             print("refused")
     """
     assert script(source, PYTHONPATH=str(project.folder)).succeed().strip() in ("False False", "refused")
-
-
-OPEN_CASES = {"test_a_removed_holiday_stays_removed_or_the_task_raises[body]": "callers-20"}

@@ -191,9 +191,3 @@ def test_an_executors_call_has_the_globals_after_ctrl_c_in_an_earlier_submit(che
 
 def test_control_an_executors_call_has_the_globals_after_a_harmless_signal(check):
     check(INTERRUPTED_SUBMIT.format(signal="CONT"), may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_an_executor_sees_a_change_to_a_wrapper_after_its_first_call[cached result]": "values-7",
-    "test_an_executor_sees_a_change_to_a_wrapper_after_its_first_call[registered type]": "values-7",
-}

@@ -202,12 +202,3 @@ def test_a_call_from_an_executors_callback_has_the_environment_of_its_submission
 
 def test_control_a_call_from_the_main_thread_has_the_environment_of_its_submission(check):
     check(CALLBACK.format(line="follow_up(first.result())"), may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_put_value_has_the_class_attributes_of_the_call[InDollars-Currency.USD]": "pyside-1",
-    "test_a_put_value_has_the_class_attributes_of_the_call[Local-Local]": "pyside-1",
-    "test_a_put_value_has_the_class_attributes_of_the_call[WithAHandle-WithAHandle]": "pyside-1",
-    "test_keys_of_a_global_table_in_a_column_are_found_or_refused[np.array(desks)]": "pyside-2",
-    "test_keys_of_a_global_table_in_a_column_are_found_or_refused[pd.Series(desks)]": "pyside-2",
-}

@@ -279,21 +279,3 @@ def test_an_enums_member_is_as_at_the_call_after_another_task_has_read_an_older_
 
 def test_control_an_enums_member_is_as_at_the_call_after_another_task_has_read_a_text(check):
     check(CURRENCIES.format(value="'USD'"), may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_function_in_a_put_query_has_the_globals_of_the_call": "values-21",
-    "test_a_put_value_has_the_globals_of_the_call_wherever_its_handle_is[in a call of an executor]": "values-3",
-    "test_a_put_value_has_the_globals_of_the_call_wherever_its_handle_is[in a frame]": "values-3",
-    "test_a_put_value_has_the_globals_of_the_call_wherever_its_handle_is[in a global of an argument]": "values-3",
-    "test_a_put_value_has_the_globals_of_the_call_wherever_its_handle_is[in a lambda]": "values-3",
-    "test_a_put_values_callee_is_as_at_the_call[attribute]": "values-4",
-    "test_a_put_values_callee_is_as_at_the_call[closure]": "values-4",
-    "test_a_put_values_callee_is_as_at_the_call[singledispatch]": "values-4",
-    "test_a_put_values_method_has_a_class_that_the_script_has_replaced": "values-5",
-    "test_a_ufunc_of_the_script_has_the_globals_of_the_call": "values-9",
-    "test_an_arguments_cached_method_has_the_globals_of_the_call": "values-2",
-    "test_an_arguments_method_finds_the_scripts_subclasses": "values-13",
-    "test_an_arguments_method_has_the_table_behind_a_bound_method_as_at_the_call": "values-2",
-    "test_an_attribute_of_a_remote_function_is_as_at_the_call": "values-10",
-}

@@ -214,10 +214,6 @@ def test_control_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a
 
 OPEN_CASES = {
     "test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view": "values-22",
-    "test_a_value_keeps_what_a_librarys_pickle_would_lose[slices-argument]": "values-12",
-    "test_a_value_keeps_what_a_librarys_pickle_would_lose[slices-result]": "values-12",
-    "test_a_value_keeps_what_a_librarys_pickle_would_lose[subclass-argument]": "values-12",
-    "test_a_value_keeps_what_a_librarys_pickle_would_lose[subclass-result]": "values-12",
 }
 
 EXPECTED_ERRORS = {

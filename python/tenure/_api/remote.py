@@ -9,10 +9,9 @@ worker had.
 import builtins
 import functools
 import inspect
-import itertools
 import os
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import FunctionType, ModuleType
 from typing import (
     Any,
@@ -33,8 +32,9 @@ from tenure._functions import loaded
 from tenure._functions.sending import Sending
 from tenure._inspection import history, reach
 from tenure._interpreter import expiry, lazy_annotations
-from tenure._native import Client, Code, Template
+from tenure._native import Client, Code, ObjectRef, Template
 from tenure._script_globals import anchors, puts
+from tenure._script_globals.manifest import Manifest
 from tenure._state import caller
 from tenure._values import classes, references
 from tenure._values.digests import Uncompared
@@ -60,7 +60,8 @@ class Frozen(NamedTuple):
     """A function with its options and its caller's state, as they were at one time."""
 
     template: Template
-    sending: Sending
+    manifest: Manifest
+    """The arguments are to be pickled for it."""
     code: Code
     options: Options
 
@@ -129,15 +130,21 @@ class _Function:
             raise ValueError(f"backpressure is for generators, and {self.name} is not streamed.")
         return options
 
-    def has_variables_for(self, arguments: tuple[object, ...], sending: Sending) -> bool:
-        """If not, it is to be pickled again with those that its `put` values need."""
+    def suits(self, sending: Sending, manifest: Manifest, arguments: Sequence[object]) -> bool:
+        """Every call passes this once its arguments are pickled. If not, the function is to be sent again."""
+        if not sending.has_state:  # A pool has checked its call at the time of `submit`.
+            return True
+        if sending.keys or caller.reader.keys:
+            caller.check_keys(sending.keys, arguments)
+        if not puts.by_handle and not manifest.definitions:
+            return True
+        inputs = [hash(it) for it in arguments if type(it) is ObjectRef]
+        call = puts.Call.of(inputs, manifest.handles + sending.handles, manifest.definitions.values())
+        if call is None or call.key in sending.checked:
+            return True
         now = puts.Brought(sending.names, sending.classes)
         if not sending.given:
             self._own = now
-        if not (records := puts.records_in(arguments, sending.handles)):
-            return True
-        if (call := puts.Call(records, arguments)).key in sending.checked:
-            return True
         if (given := call.to_give(sending.given, self._own, now, sending.globals)) != sending.given:
             self.given, self.sending = given, None
             return False
@@ -223,11 +230,6 @@ def check_signature(
         raise TypeError(f"{name}{signature} cannot be called like this: {error}") from None
 
 
-def _check_keys(sending: Sending, arguments: Iterable[object]) -> None:
-    if sending.keys or (caller.reader.keys and sending.has_state):
-        caller.check_keys(sending.keys, arguments)
-
-
 def _with_group(options: Options, sending: Sending) -> Options:
     if not (group := sending.group):
         return options
@@ -302,21 +304,32 @@ class TaskFunction(Generic[Handles_co]):
             self._function.check_call(shape, args, kwargs)
         client = _session.current or _session.client()
         if (known := self._template) is not None and (signs := (sending := known[1]).signs) is not None:
-            is_usual = not (puts.by_handle or sending.keys or caller.reader.keys)
-            if (
-                sending is self._function.sending
-                and client.defined(known[0])
-                and (is_usual or (signs.hold() and self._suits(sending, (*args, *kwargs.values()))))
-            ):
-                handles: Handles_co = sending.submit(client.submit, known[0], args, kwargs, signs.hold)
+            if sending is self._function.sending and client.defined(known[0]):
+                handles = self._submit(client, known, args, kwargs, signs.hold)
                 if handles is not NotImplemented:
                     return handles
             sending.signs = None
         return self._check_and_submit(client, args, kwargs)
 
-    def _suits(self, sending: Sending, arguments: tuple[object, ...]) -> bool:
-        _check_keys(sending, arguments)
-        return not puts.by_handle or self._function.has_variables_for(arguments, sending)
+    def _submit(
+        self,
+        client: Client,
+        known: tuple[Template, Sending],
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        is_current: Callable[[], bool],
+    ) -> Handles_co:
+        """`NotImplemented` if the function's pickle will not do."""
+        (template, sending), suits = known, self._function.suits
+        manifest, arguments = Manifest(sending.globals), (*args, *kwargs.values()) if kwargs else args
+        handles: Handles_co = manifest.filled_by(
+            client.submit,
+            template,
+            args,
+            kwargs,
+            lambda: is_current() and suits(sending, manifest, arguments),
+        )
+        return handles
 
     def _check_and_submit(self, client: Client, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Handles_co:
         if (code := sender.current) is not None:
@@ -332,20 +345,17 @@ class TaskFunction(Generic[Handles_co]):
                 self._function.note_user(self)
                 if self._function.expires and classes.running is not None:
                     loaded.at_end.append(functools.partial(setattr, self, "_template", None))
-            if self._suits(known[1], (*args, *kwargs.values())):
-                check = functools.partial(known[1].is_current, call)
-                handles = known[1].submit(client.submit, known[0], args, kwargs, check)
-                if handles is NotImplemented:
-                    call = call or object()
-                elif call is None:
-                    known[1].note_full_check()
+            handles = self._submit(client, known, args, kwargs, functools.partial(known[1].is_current, call))
+            if handles is NotImplemented:
+                call = call or object()
+            elif call is None:
+                known[1].note_full_check()
         return handles
 
-    def _freeze(self, client: Client, arguments: list[object], items: list[Any]) -> Iterator[Frozen]:
+    def _freeze(self, client: Client, arguments: list[object]) -> Iterator[Frozen]:
         """Checks the caller's state once, for many calls. The last that it yields is good for them all.
 
-        Their arguments are to be pickled in each turn, since the last check comes after that. The handles
-        and classes in `items` are then to be added to `arguments`, since a search for them would be slow.
+        Their arguments are to be pickled in each turn, since the last check comes after that.
         """
         if (code := sender.current) is not None:
             code.note_call()
@@ -357,12 +367,11 @@ class TaskFunction(Generic[Handles_co]):
             function.note_user(self)
             if pickled is None or pickled.sending is not sending:  # Another thread has replaced it.
                 continue
-            _check_keys(sending, itertools.chain(arguments, items))
-            yield Frozen(template, sending, pickled.code, _with_group(self._options, sending))
-            if not puts.by_handle or function.has_variables_for(tuple(arguments), sending):
-                if sending.is_current(call):
-                    return
-                call = call or object()
+            manifest = Manifest(sending.globals)
+            yield Frozen(template, manifest, pickled.code, _with_group(self._options, sending))
+            if sending.is_current(call) and function.suits(sending, manifest, arguments):
+                return
+            call = call or object()
 
     def __call__(self, /, *args: object, **kwargs: object) -> NoReturn:
         name = self._function.name

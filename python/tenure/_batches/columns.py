@@ -179,8 +179,8 @@ class Packer:
     def __init__(self) -> None:
         self.stored: list[object] = []
         """While these live, other calls use the same stored values for equal items."""
-        self.handles: set[ObjectRef[Any]] = set()
-        """Those that it has met, at any depth."""
+        self.inputs: set[object] = set()
+        """The items that are handles, and the `id` of each batch."""
         self.definitions: dict[int, object] = {}
         """The script's classes that it has met, by `id`."""
 
@@ -190,13 +190,14 @@ class Packer:
 
     def argument(self, column: Column, span: range) -> tuple[Source, object]:
         if isinstance(column, Batch):
+            self.inputs.add(id(column))
             part = bisect.bisect_right(column._starts, span.start) - 1
             return span.start - column._starts[part], functools.partial(column._part, part)
         items = column[span.start : span.stop]
         if type(items) is range:
             return "items", items
         if type(items[0]) is ObjectRef:
-            self.handles.add(items[0])
+            self.inputs.add(items[0])
             return "one value", items[0]
         if type(items) is not list:  # The pickle of a strided slice has a layout that depends on its length.
             items = sys.modules["numpy"].ascontiguousarray(items)
@@ -216,7 +217,6 @@ class Packer:
         met: list[object] = []
         pickled = arguments.dump(value, undated=met)
         self.definitions.update((id(it), it) for it in met if isinstance(it, type))
-        self.handles.update(pickled[2])
         return pickled, not met and not pickled[2]
 
     def _put(self, value: object, pickled: pickling.Pickled) -> ObjectRef[Any]:

@@ -40,15 +40,15 @@ def submit_map(
     starts = _starts(table, length, chunksize, pace)
     spans = list(itertools.starmap(range, itertools.pairwise([*starts, length])))
 
-    client, arguments = session.client(), list(keywords.values())
+    client, lists = session.client(), [it for it in originals if type(it) is list]
     # If the caller's state has changed while the items were pickled, the loop takes another turn.
-    for frozen in function._freeze(client, arguments, [it for it in originals if type(it) is list]):
+    for frozen in function._freeze(client, [*keywords.values(), *lists]):
         packer = columns.Packer()
-        packed = frozen.sending.submit(packer.arguments, table, spans)
-        arguments += *packer.handles, *packer.definitions.values()
+        packed = frozen.manifest.filled_by(packer.arguments, table, spans)
+        frozen.manifest.handles += map(hash, packer.inputs)
         code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
         fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options)
-        harness = frozen.sending.submit(client.put, Harness(run_part, fixed))
+        harness = frozen.manifest.filled_by(client.put, Harness(run_part, fixed))
     submitter = Submitter(client, frozen.template, harness, fixed.inputs())
 
     def submit_part(number: int) -> ObjectRef[Part]:

@@ -29,7 +29,7 @@ def submit_tree(
     function: TaskFunction[Any], starts: Sequence[int], parts: Sequence[ObjectRef[Part]]
 ) -> ObjectRef[Any]:
     client = session.client()
-    *_, frozen = function._freeze(client, [], [])
+    *_, frozen = function._freeze(client, [*parts[:1]])
 
     def submit(*args: object) -> Any:
         return client.submit(frozen.template, args, {}, lambda: True)

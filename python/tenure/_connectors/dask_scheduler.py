@@ -25,7 +25,7 @@ from tenure._connectors.pool import Pool, Variants, as_raised, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._decorator import remote
 from tenure._native import Completions, ObjectRef
-from tenure._values.writable import guarded, loader, writable
+from tenure._values.writable import guarded, writable
 from tenure.exceptions import TaskError, TenureError
 
 if dask.config.get("dataframe.shuffle.method", None) is None:
@@ -97,7 +97,7 @@ def _run(
     """
 
     def load_all() -> tuple[Any, tuple[object, ...]]:
-        return loader(load)(), writable(tuple(map(operator.call, inputs)))
+        return pool_worker.load_call(load), writable(tuple(map(operator.call, inputs)))
 
     try:
         with (
@@ -138,7 +138,7 @@ def _submit(
             handles[key] = results.put(guarded(node.value))
         else:
             reducer = dask_operations.Reducer()
-            handles[key], receipt = pool.pack(node, node, reducer).submit(
+            handles[key], receipt = pool.pack(node, node, reducer, [handles[it] for it in inputs]).submit(
                 tasks, key_split(key), reducer.seed, inputs, *(handles[read] for read in inputs)
             )
             unfinished.add(receipt)

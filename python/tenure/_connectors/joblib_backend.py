@@ -17,13 +17,14 @@ from joblib.parallel import ParallelBackendBase
 from tenure._api.options import Options
 from tenure._api.results import cancel, get, put
 from tenure._batches import sizes
+from tenure._connectors import pool_worker
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, Pool, count_cpus
 from tenure._inspection import callees
 from tenure._native import ObjectRef
+from tenure._values import classes
 from tenure._values.shared_memory import read_only, writes_to_shared_memory
-from tenure._values.writable import loader
 from tenure.exceptions import TenureError
 
 _SHARED_FROM_BYTES = 1 << 20
@@ -66,7 +67,9 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
 
 
 def _load_and_call(apart: list[Any]) -> object:
-    function, args, kwargs = loader(apart[0])()
+    assert classes.running is not None
+    classes.running.settled.clear()  # Their methods are to have this call's globals.
+    function, args, kwargs = pool_worker.load_call(apart[0])
     return function(*args, **kwargs)
 
 

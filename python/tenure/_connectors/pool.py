@@ -13,12 +13,14 @@ Every other pool has workers of its own. They end with it, unless a Dask graph l
 import contextlib
 import functools
 import itertools
+import operator
 import os
 import pickle
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tenure import _native, _state
@@ -27,7 +29,7 @@ from tenure._api.cluster import cluster_resources
 from tenure._api.options import Options
 from tenure._api.results import put
 from tenure._connectors import backlog, callers_state
-from tenure._connectors.pool_worker import ExitError, Inheritance, Start
+from tenure._connectors.pool_worker import ExitError, Inheritance, Start, enter_given
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
@@ -35,8 +37,10 @@ from tenure._decorator import RemoteFunction
 from tenure._inspection import callees
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
+from tenure._script_globals import anchors, namespaces, puts
 from tenure._state import surroundings
-from tenure._values import pickling, script_reducers, task_errors
+from tenure._values import pickling, script_reducers, slices, task_errors
+from tenure._values.stand_ins import Loads
 from tenure._values.writable import CallPickler, Deferred, Reducer
 from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError, StateError
 
@@ -45,6 +49,8 @@ _HEAD_POLL_S = 0.25
 _SPARE_S = 20.0
 _INLINE_START_BYTES = 8 << 10
 
+_Pickled = tuple[State | None, Deferred]
+
 _start_numbers = itertools.count()
 
 
@@ -52,6 +58,14 @@ class Apart(NamedTuple):
     """Parts of a call that share no object with each other or the rest. Each arrives as for `loader`."""
 
     values: list[Any]
+
+
+class _PicklerWithGlobals(CallPickler):
+    """For a call that brings its own globals. As with a task, the code in its inputs shares those."""
+
+    def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        *reduced, set_state = super()._dynamic_function_reduce(function)
+        return *reduced, namespaces.set_state_of_copy if namespaces.is_of_the_script(function) else set_state
 
 
 class Workers:
@@ -120,13 +134,18 @@ class Pool:
         self._own_groups: dict[int, Callable[[], object]] = {}
         """All that it has had, each with what ends it."""
 
-    def pack(self, call: object, function: object, reducer: Reducer | None = None) -> "Call":
-        """`function` is the program's, which the call may wrap."""
+    def pack(
+        self, call: object, function: object, reducer: Reducer | None = None, inputs: Sequence[object] = ()
+    ) -> "Call":
+        """`function` is the program's, which the call may wrap. It is also given the values of `inputs`."""
+        if self._script is None and (self._started or _state.current()) and _state.caller.reader.keys:
+            _state.caller.check_keys({}, [call, *inputs])
+        pickle_call = functools.partial(self._pickle_with_variables, call, reducer, [*map(hash, inputs)])
         with self._lock:
             if (started := self._started) is None:
-                started, state, packed = self._pack_first(call, reducer)
+                started, state, packed = self._pack_first(pickle_call)
             else:
-                state, packed = self._pickle(call, reducer)
+                state, packed = pickle_call()
             return Call(started, self._plainest(state), packed, callees.key_of(function))
 
     def pack_with_present_state(self, call: object, function: object, is_callback: bool) -> "Call":
@@ -184,6 +203,32 @@ class Pool:
                 client.await_group(group, list(nodes))
             nodes.clear()
 
+    def _pickle_with_variables(self, call: object, reducer: Reducer | None, inputs: list[int]) -> _Pickled:
+        """With those that the code in its `put` values needs, as for a task."""
+        if not puts.by_handle:
+            return self._pickle(call, reducer)
+        classes = dict[int, type]()
+
+        def reduce(obj: Any) -> Any:
+            if issubclass(type(obj), type):
+                classes[id(obj)] = obj
+            return reducer and reducer(obj)
+
+        state, packed = self._pickle(call, reduce)
+        of_pieces = (it for piece in state.pieces.values() for it in piece.handles) if state else ()
+        carried = [*map(hash, (*packed.parts[2], *of_pieces, *_state.current().handles))]
+        if (needs := puts.Call.of(inputs, carried, classes.values())) is None:
+            return state, packed
+        # A worker has one copy of a class that an earlier call has brought, and no value replaces that.
+        kept = [it for it in puts.classes_behind(inputs + carried) if self._script and self._script.holds(it)]
+        own, nothing = puts.Brought(classes=kept), anchors.Globals(set())
+        if given := needs.to_give(puts.Given(), own, own, nothing):
+            needs.to_give(given, own, puts.brought_by(given), nothing)
+        elif not kept:
+            return state, packed
+        steps = kept, Loads(enter_given, puts.function_that_mentions(given)), call
+        return self._pickle(Loads(operator.getitem, steps, 2), reducer)
+
     def _pickle(self, value: object, reducer: Reducer | None = None) -> tuple[State | None, Deferred]:
         """Also returns what the value can reach of the script's state."""
 
@@ -196,23 +241,25 @@ class Pool:
 
         script, mentions = self._script, Mentions({}, [], [], set(), [])
         if script is None:
-            pickler: Callable[..., CallPickler] = functools.partial(CallPickler, reducer=reduce)
+            pickler: Callable[..., CallPickler] = functools.partial(_PicklerWithGlobals, reducer=reduce)
         else:
             pickler = functools.partial(ArgumentPickler, script, mentions, reducer=reduce)
         try:
-            packed = Deferred(value, pickler)
+            packed = Deferred.of_parts(
+                slices.dump(value, pickler, pickling.dump_value, only_of_variables=True)
+            )
             return None if script is None else script.describe(mentions), packed
         finally:
             mentions.by_identity.clear()  # `reduce` is in a cycle, which must not keep the arguments alive.
 
-    def _pack_first(self, call: object, reducer: Reducer | None) -> tuple[_Started, State | None, Deferred]:
+    def _pack_first(self, pickle_call: Callable[[], _Pickled]) -> tuple[_Started, State | None, Deferred]:
         now, initializer = callers_state.current(self._kind, None), None
         if self._script is not None:
             self._script.note_inherited(now.snapshot)
         if self._script is not None and self._initializer is not None:
             # It comes first, so that the closures that share its cells are known.
             initializer = self._script.describe_initializer(self._initializer)
-        state, packed = self._pickle(call, reducer)
+        state, packed = pickle_call()
         inheritance = Inheritance(
             now.snapshot,
             surroundings.current(self._kind),  # Pickling may have imported more.

@@ -19,8 +19,9 @@ from tenure._code import pins
 from tenure._connectors import callers_state
 from tenure._connectors.script import caller, worker
 from tenure._connectors.script.parcels import State
+from tenure._functions.loaded import at_end
 from tenure._inspection import modules, reach, refusal
-from tenure._script_globals import namespaces
+from tenure._script_globals import arguments, namespaces, puts
 from tenure._state.surroundings import Kind, Surroundings, generators, imports, quantlib
 from tenure._values import classes
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
@@ -90,12 +91,41 @@ def running(
             worker.current.update(state)
             worker.current.share_with_modules(state)
             namespaces.of_the_running_task = worker.current.main_globals
-        loaded = [loader(load)()]
+        loaded = [load_call(load)]
         _state.check()
         if not is_only_worker():
             quantlib.worker.check_function(function)
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
         _state.confirm()
+        if arguments.current is not None:
+            arguments.current.for_results.leave()
+
+
+def load_call(load: Callable[[], _T] | bytes) -> _T:
+    """If it brings its own globals, the code in whatever it reads shares those."""
+    functions = namespaces.loading = list[FunctionType]()
+    try:
+        call = loader(load)()
+    finally:
+        namespaces.loading = None
+    if (script := arguments.Script.of(functions)) is not None:
+        _leave_script()
+        script.enter()
+        script.is_loading_arguments = False
+        at_end.append(_leave_script)
+    return call
+
+
+def _leave_script() -> None:
+    if arguments.current is not None:
+        arguments.current.leave()
+
+
+def enter_given(function: FunctionType) -> None:
+    """The first step of a call that brings variables for the sake of `put` values."""
+    puts.note_given(function)
+    own = namespaces.of_the_running_task = function.__globals__
+    at_end.append(lambda: own.pop(namespaces.GIVEN, None))
 
 
 class carrying_exit:

@@ -6,7 +6,7 @@ import operator
 import os
 import pickle
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, cast
 
@@ -16,15 +16,14 @@ from tenure import _state
 from tenure._code import sender
 from tenure._functions import loaded
 from tenure._inspection import declarations, modules, reach
-from tenure._inspection.digests import caches
 from tenure._interpreter import expiry, lazy_annotations, singletons
 from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
 from tenure._native import ObjectRef, Parts, Signs
-from tenure._script_globals import anchors, keys, namespaces, puts, slices
-from tenure._script_globals.arguments import callers_namespace, purpose
+from tenure._script_globals import anchors, keys, namespaces, puts
+from tenure._script_globals.arguments import callers_namespace
 from tenure._state import caller, copied_parts, parts, subclasses, surroundings
-from tenure._values import cached_results, references, script_reducers, stand_ins, wrappers
 from tenure._values import classes as _classes
+from tenure._values import references, script_reducers, slices, stand_ins, wrappers
 from tenure._values.pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._values.stand_ins import Loads
 from tenure._values.watch import Watch
@@ -49,18 +48,8 @@ class _TaskPickler(FunctionPickler):
         self.globals_sent: list[tuple[dict[str, object], dict[str, object]]] = []
         """Each function's namespace, and the values that it was pickled with."""
         self.arrays: list[object] = []
-        self.slices: slices.Slices = {}
-        self.cached: list[object] = []
 
     def reducer_override(self, obj: object) -> Any:
-        if id(obj) in self.slices:
-            return self.slices[id(obj)]
-        kind: Any = type(obj)
-        if kind is reach.Cached:
-            caches.watch_clearings(obj)
-            self.cached += [obj] * wrappers.is_wrapper(obj)
-        elif kind.__name__ == "ndarray" and kind.__module__ == "numpy":
-            self.arrays.append(obj)
         reduced = singletons.reduce(obj) or super().reducer_override(obj)
         if type(reduced) is tuple and reduced[-1] is _classes.set_state:
             _classes.add_origin(cast(type, obj), reduced[2][2])
@@ -105,7 +94,7 @@ class Sending:
         self.function, self.given = function, given
         self.globals = anchors.Globals(set() if anchored is None else anchored)
         self.handles: list[int] = []
-        """The hashes of the handles among its own variables."""
+        """The hashes of the handles in its pickle."""
         self.names = frozenset[str]()
         """The script's globals that its code mentions."""
         self.classes = weakref.WeakSet[type]()
@@ -180,16 +169,6 @@ class Sending:
                 signs.add_call(True, _are_all_subclasses, self._bases, self._subclasses)
         return signs
 
-    def submit(self, submit: Callable[..., Any], *args: object) -> Any:
-        """The arguments that `submit` pickles may rely on what this pickle of the function has."""
-        if not self.globals.names:
-            return submit(*args)
-        token = purpose.set(self.globals)
-        try:
-            return submit(*args)
-        finally:
-            purpose.reset(token)
-
     def check_labels(self) -> None:
         """The function has changed. Nobody expects a new docstring to restart what tasks have counted."""
         for reference, labels in self.labels:
@@ -254,24 +233,23 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     sending.watch = Watch(follows_code=True)
     sending.watch.begin(sending.function, mention, *extra or (), *(it.args for it in reducers))
     handles = dump(pickler, function)
+    sending.watch.cover([*pickler.script_functions, *pickler.script_classes])
     _confirm_globals(pickler, sending.watch)
     if extra is None and sending.has_state and (extra := sending.choose_subclasses(pickler)):
         return _dump(sending, extra)
     if file.tell() > _LARGE_BYTES and _classes.running is None:
         expiry.expire_soon(sending.watch)
-    for it in pickler.cached:
-        sending.watch.add_probe(cached_results.Results(it).has_changed)
     pickled = file.getvalue()
     if sending.has_state:  # Only that first pickle shows what the function leads to.
-        _note_contents(sending, pickler, handles)
+        _note_contents(sending, pickler)
         pickled, handles = _dump_with_state(sending, function, pickler, pickled)
+        sending.handles = list(map(hash, handles))
     if (code := sender.current) is not None:
         code.note_function()
     return pickled, [], handles
 
 
-def _note_contents(sending: Sending, pickler: _TaskPickler, handles: list[ObjectRef[Any]]) -> None:
-    sending.handles = list(map(hash, handles))
+def _note_contents(sending: Sending, pickler: _TaskPickler) -> None:
     sending.names = frozenset[str]().union(*map(cloudpickle._extract_code_globals, pickler.script_code))
     sending.classes = weakref.WeakSet(pickler.script_classes)
     variables = {name: it for _, sent in pickler.globals_sent for name, it in sent.items()}

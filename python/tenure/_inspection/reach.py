@@ -91,6 +91,12 @@ def is_code(kind: type) -> bool:
     return issubclass(kind, type | FunctionType | ModuleType | Cached) or is_remote(kind)
 
 
+def is_native_function(value: Any) -> bool:
+    """Not if it is bound to an object, as `RATES.get` is. Its pickle has that object."""
+    is_native = type(value) is types.BuiltinFunctionType
+    return is_native and issubclass(type(value.__self__), ModuleType | type | types.NoneType)
+
+
 def is_constant(kind: type) -> bool:
     return kind.__qualname__ in _CONSTANTS.get(package_of(kind), "").split()
 
@@ -132,10 +138,6 @@ def functions_among(objects: Objects) -> list[FunctionType]:
 def parts_of_function(function: FunctionType) -> tuple[object, ...]:
     made_when_read = vars(function), lazy_annotations.of(function)
     return function.__closure__, function.__defaults__, function.__kwdefaults__, *made_when_read
-
-
-def handles_in(values: Iterable[object]) -> Iterable[_native.ObjectRef[Any]]:
-    return _native.objects_in(values, None, OpenClasses(_CONTAINERS), _native.ObjectRef).values()
 
 
 def parts_of(*objects: Any) -> list[Any]:

@@ -20,7 +20,7 @@ from tenure._inspection import refusal
 from tenure._native import ObjectRef
 from tenure._per_worker.definitions import Definitions, Premises, digest_of
 from tenure._per_worker.recipe import Call, Recipe
-from tenure._state.surroundings import moment, quantlib
+from tenure._state.surroundings import options, quantlib
 
 K = TypeVar("K")
 
@@ -42,6 +42,10 @@ class Built:
     """By how much the process grew while it was built."""
     additions: quantlib.Additions
     """What it, and the objects that it was built from, have added to QuantLib's tables."""
+    inner: list["Built"]
+    """All that it was built from. A task may be given one of those too, and must get the same object."""
+    is_for_any_function: bool
+    """Not if the builder has changed its function's globals or classes, since another's would lack that."""
 
 
 @dataclasses.dataclass
@@ -87,13 +91,15 @@ def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Bu
     found = {}
     for place, (recipe, use) in recipes.items():
         if (built := use.built) is None:
-            built = next((it for it in _objects if it.key == use.key and it.premises.hold()), None)
+            alike = (it for it in _objects if it.key == use.key and it.is_for_any_function)
+            built = next((it for it in alike if it.premises.hold()), None)
             built = use.built = built or _build(recipe, use, in_use)
             use.definitions.save()
             _uses.setdefault(loaded.running_function()[0], {})[use.key[0]] = use
         use.definitions.put_back()
         built.premises.put_back()
-        _objects[built] = _objects.pop(built, None)
+        for each in built, *built.inner:
+            _objects[each] = _objects.pop(each, None)
         found[place] = built
     return found
 
@@ -122,10 +128,11 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
         given |= {place: it.value for place, it in inner.items()}
         _drop(_surplus(in_use))
         with quantlib.worker.building() as added:
-            settings, size_before, began = moment.now().options, _resident_bytes(), time.perf_counter()
+            digest = use.definitions.digest()
+            settings, size_before, began = options.chosen(), _resident_bytes(), time.perf_counter()
             value = _apply(builder, given)
             seconds, size = time.perf_counter() - began, max(_resident_bytes() - size_before, 0)
-            if moment.now().options != settings:
+            if options.chosen() != settings:
                 refusal.refuse(
                     f"{recipe._name}, given to tenure.per_worker, has changed a library's settings, such as "
                     "QuantLib's evaluation date. A task that found the object already built would run under "
@@ -133,11 +140,15 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
                 )
     premises.save()
     additions = frozenset(added).union(*(it.additions for it in inner.values()))
-    return Built(use.key, premises, value, seconds, size, additions)
+    parts = [*dict.fromkeys(each for it in inner.values() for each in (it, *it.inner))]
+    return Built(
+        use.key, premises, value, seconds, size, additions, parts, use.definitions.digest() == digest
+    )
 
 
 def _surplus(in_use: set[_Key]) -> list[Built]:
     count, size, evicted = len(_objects), sum(it.resident_bytes for it in _objects), []
+    in_use = in_use | {each.key for it in _objects if it.key in in_use for each in it.inner}
     for built in _objects:
         if built.key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
             count, size = count - 1, size - built.resident_bytes
@@ -147,6 +158,7 @@ def _surplus(in_use: set[_Key]) -> list[Built]:
 
 def _drop(dropped: list[Built]) -> None:
     """It empties that list, so that the objects are freed here."""
+    dropped += [it for it in _objects if it not in dropped and any(each in dropped for each in it.inner)]
     size = sum(it.resident_bytes for it in dropped)
     for known in _uses.values():
         for name in [name for name, use in known.items() if use.built in dropped]:

@@ -37,6 +37,11 @@ class Definitions:
     def note(self, variable: Variable) -> None:
         self.variables.add(variable)
 
+    def digest(self) -> object:
+        """Of the values that they have now."""
+        namespace = {} if arguments.current is None else arguments.current.namespace
+        return digest_of([namespace.get(it) if isinstance(it, str) else it for it in self.variables])
+
     def save(self) -> None:
         own = (it for it in self.variables if isinstance(it, type) and not classes.is_of_a_module(it))
         self._classes = {cls: classes.Saved(cls) for cls in own}

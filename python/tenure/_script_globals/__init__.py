@@ -2,10 +2,10 @@
 
 - `namespaces`: where a process has those globals.
 - `arguments` and `anchors`: the code in a call's arguments shares the task's globals, and their objects.
+- `manifest`: the handles and the code that a call's pickles have.
 - `puts` and `versions`: a `put` value whose code mentions a variable that the script has changed since.
 - `result_globals`: the code in another task's result, which has that task's globals.
 - `keys`: an argument that is also a key of a global, and would not be found there.
-- `slices`: arrays that share memory.
 
 In an error, and in `tenure.local`, the script's variable `RATE` is called `__main__.RATE`.
 """

@@ -13,8 +13,7 @@ import math
 import pickle
 import weakref
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextvars import ContextVar
+from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType
 from typing import Any
 
@@ -22,14 +21,19 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import reach
 from tenure._interpreter.main_module import script_globals
-from tenure._script_globals import anchors, namespaces
+from tenure._script_globals import anchors, manifest, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
-from tenure._values import classes, outlines, packed_classes, private_memory, quoted, references, stand_ins
+from tenure._values import (
+    classes,
+    outlines,
+    packed_classes,
+    private_memory,
+    quoted,
+    references,
+    slices,
+    stand_ins,
+)
 from tenure._values.pickling import Pickled, ValuePickler, dump_value
-
-purpose = ContextVar[anchors.Globals | Callable[[Any], None] | None]("purpose", default=None)
-"""For a call, what its function brings. For a driver's `put`, what to tell of code and of a handle."""
-
 
 # The caller's side
 
@@ -42,16 +46,18 @@ class _Pickler(ValuePickler):
     """The script's classes and functions that it has met, each with the values that it brings."""
 
     def reduce_class(self, cls: type) -> Any:
-        if callable(note := purpose.get()):
-            note(cls)
-        if (reduced := packed_classes.reduce(self, cls)) is None or self.packs is None:
+        if (written := manifest.current.get()) is not None:
+            written.note(cls)
+        # A packed class has its own globals, so a later change to one could not reach a stored value.
+        is_stored = written is not None and written.brought is None
+        if (reduced := packed_classes.reduce(self, cls, may_have_globals=not is_stored)) is None:
             if cls.__module__ == "__main__":
                 self.kept[cls] = reach.kept_by(cls)
             return super().reduce_class(cls)
         self.kept[cls] = []
-        if callable(note):
+        if written is not None and self.packs is not None:
             for function in self.packs[cls].contents.functions:
-                note(function)
+                written.note(function)
         return reduced
 
     def reduce_marker(self, marker: object) -> Any:
@@ -60,19 +66,20 @@ class _Pickler(ValuePickler):
         return super().reduce_marker(marker) if place is None else (references.value_at, place)
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
-        if callable(brought := purpose.get()):
+        if (written := manifest.current.get()) is not None:
             quoted.note(function)
-            brought(function)
+            written.note(function)
+        brought = None if written is None else written.brought
         _, arguments, (attributes, slots), *rest = super()._dynamic_function_reduce(function)
         if function.__globals__ is not callers_namespace():
             return classes.function_of_a_result, arguments, (attributes, slots), *rest
-        if isinstance(brought, anchors.Globals) and brought.namespace is function.__globals__:
+        if brought is not None and brought.namespace is function.__globals__:
             slots["__globals__"] = {
                 name: it for name, it in slots["__globals__"].items() if name not in brought.names
             }
         self.kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
         state = (attributes, slots), classes.now() if self.dates_classes else 0
-        is_checked = classes.running is None or isinstance(brought, anchors.Globals)
+        is_checked = classes.running is None or brought is not None
         return _make_function, (is_checked, *arguments), state, None, None, _set_state
 
 
@@ -112,9 +119,10 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     list, and the caller must also send the classes in a dated pickle, so that they count as the newest.
     """
     by_definition: dict[Any, list[object]] = {}
-    pickled = outlines.dump(value, functools.partial(_first_pickler, by_definition, undated is None))
-    if pickled[2] and callable(note := purpose.get()):
-        note(pickled[2][0])
+    make = functools.partial(_first_pickler, by_definition, undated is None)
+    pickled = slices.dump(value, make, outlines.dump, only_of_variables=undated is not None)
+    if pickled[2] and (written := manifest.current.get()) is not None:
+        written.handles += map(hash, pickled[2])
     if undated is not None:
         undated += by_definition
     if not any(by_definition.values()):
@@ -123,7 +131,7 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
         return pickled
     pickler = functools.partial(_SecondPickler, levels, keeps_nans, undated is None)
-    data, buffers, handles = dump_value(value, pickler)
+    data, buffers, handles = slices.dump(value, pickler, dump_value, only_of_variables=undated is not None)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))
         data = dump_value(call)[0] + private_memory.MARK * data.endswith(private_memory.MARK)
@@ -135,10 +143,12 @@ def _has_a_modules_nan(values: list[Any]) -> bool:
 
 
 def _stand_ins_for(by_definition: dict[Any, list[object]], value: object) -> list[anchors.StandIns]:
-    if isinstance(brought := purpose.get(), anchors.Globals):
+    if (written := manifest.current.get()) is not None and (brought := written.brought) is not None:
+        if not brought.names:
+            return []
         return [brought.stand_ins([it for each in by_definition.values() for it in each], value)]
     # `puts` sees to the classes and the globals, and so to the functions that those have.
-    functions = [it for it in by_definition if type(it) is FunctionType] if brought is not None else []
+    functions = [it for it in by_definition if type(it) is FunctionType] if written is not None else []
     by_definition.clear()  # Its references would count.
     if not reach.mutable_among(reach.objects_in(it for each in functions for it in reach.kept_by(each))):
         return []
@@ -283,4 +293,8 @@ def _set_state(function: FunctionType, dated: tuple[Any, int]) -> None:
     if current is not None and function.__globals__ is current.namespace:
         current.admit(function, state[1]["__globals__"], time)
         state[1]["__globals__"] = {}
+    elif current is None and (given := (own := namespaces.of_the_running_task).get(namespaces.GIVEN)):
+        names = given & cloudpickle._extract_code_globals(function.__code__).keys()  # It is a pool's call.
+        sent = {name: it for name, it in state[1]["__globals__"].items() if name not in names}
+        state[1]["__globals__"] = sent | {name: own[name] for name in names if name in own}
     cloudpickle._function_setstate(function, state)

@@ -3,13 +3,16 @@
 An object that equals only itself arrives as a copy, which the task would not find in that table.
 """
 
+import contextlib
+import io
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, NoReturn
 
-from tenure._inspection import declarations
-from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in, objects_in
+from tenure._inspection import declarations, reach
+from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in
 from tenure._native import ObjectRef
+from tenure._values import pickling
 from tenure.exceptions import StateError
 
 _HOOKS = "__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__"
@@ -25,6 +28,35 @@ class _InAPut(weakref.ref[object]):
 _in_puts: dict[int, _InAPut] = {}
 """By `id`, the objects in `put` values that equal only themselves."""
 
+_inside: dict[int, frozenset[int]] = {}
+"""By a handle's hash, those of the values with such objects that it leads to, itself included."""
+
+
+class _DataPickler(pickling.ValuePickler):
+    is_loaded = False
+
+    def reducer_override(self, obj: Any) -> Any:
+        is_code = obj is not tuple and reach.is_code(type(obj))
+        return (tuple, ()) if is_code else super().reducer_override(obj)
+
+
+def _objects_in(values: Iterable[object]) -> Objects:
+    """With those that only a reducer shows, such as the cells of an array."""
+    objects = reach.objects_in(values)
+    if opaque := set(filter(_may_hide_objects, set(map(type, objects.values())))):
+        pickler = _DataPickler(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
+        for value in [it for it in objects.values() if type(it) in opaque]:
+            with contextlib.suppress(Exception):  # Then it is not sent either.
+                pickling.dump(pickler, value)
+        objects |= {key: it for key, (_, it) in pickler.memo.copy().items()}
+    return objects
+
+
+def _may_hide_objects(kind: type) -> bool:
+    if kind in (dict, frozenset, list, set, tuple) or reach.is_constant(kind) or reach.is_code(kind):
+        return False
+    return not all(is_jobs(it) and reach.PICKLING_METHODS.isdisjoint(vars(it)) for it in kind.__mro__[:-1])
+
 
 def is_found_only_by_identity(kind: type) -> bool:
     """A class with one of the hooks may make its copies equal, or one object."""
@@ -33,7 +65,7 @@ def is_found_only_by_identity(kind: type) -> bool:
 
 def among(variables: Mapping[str, object]) -> dict[int, str]:
     """By `id`, the keys that equal only themselves, each with the global that has the table."""
-    return {key: name for name, value in variables.items() for key in _keys_in(objects_in([value]))}
+    return {key: name for name, value in variables.items() for key in _keys_in(_objects_in([value]))}
 
 
 def _keys_in(objects: Objects) -> set[int]:
@@ -49,8 +81,9 @@ def check(
     arguments: Iterable[object],
 ) -> None:
     """The keys are given by `id`. `variable_with` names the module's variable that has one."""
-    objects = objects_in(arguments)
-    if _in_puts and (handles := {hash(it) for it in objects.values() if type(it) is ObjectRef}):
+    objects = _objects_in(arguments)
+    given = (hash(it) for it in objects.values() if type(it) is ObjectRef)
+    if _in_puts and (handles := _values_behind(given)):
         for key in (_in_puts.keys() & of_the_script.keys()) | (_in_puts.keys() & of_modules):
             if (known := _in_puts.get(key)) is not None and not handles.isdisjoint(known.handles):
                 objects[key] = known()
@@ -62,15 +95,25 @@ def check(
             _refuse(it, found)
 
 
+def _values_behind(handles: Iterable[int]) -> frozenset[int]:
+    return frozenset[int]().union(*filter(None, map(_inside.get, handles)))
+
+
+def note_inner_handles(handle: ObjectRef[Any], inner: list[int]) -> None:
+    if found := _values_behind([hash(handle), *inner]):
+        _inside[hash(handle)] = found
+
+
 def note_put(handle: ObjectRef[Any], value: object, kinds: set[type]) -> None:
     """A value that has its own table with such a key is taken to look it up there."""
-    objects, kinds = objects_in([value]), {it for it in kinds if it.__weakrefoffset__}
+    objects, kinds = _objects_in([value]), {it for it in kinds if it.__weakrefoffset__}
     own_keys, number, first = _keys_in(objects), hash(handle), set[int]()
     for key in [key for key, it in objects.items() if type(it) in kinds and key not in own_keys]:
         if (known := _in_puts.get(key)) is None:
             known = _in_puts[key] = _InAPut(objects[key], _forget)
             known.key, known.handles = key, first
         known.handles.add(number)
+    _inside[number] = frozenset([number])
 
 
 def _forget(dead: _InAPut, pop: Callable[[int, None], object] = _in_puts.pop) -> None:

@@ -8,12 +8,11 @@ globals travels with the function too, so that the object stays one.
 """
 
 import builtins
-import enum
+import contextlib
 import functools
-import itertools
 import weakref
 from collections.abc import Callable, Collection, Iterable
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
@@ -23,7 +22,8 @@ from tenure._inspection.reach import objects_in
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._interpreter.main_module import script_globals
 from tenure._native import ObjectRef
-from tenure._script_globals import anchors, arguments, keys, namespaces, versions
+from tenure._script_globals import anchors, arguments, keys, manifest, namespaces, versions
+from tenure._script_globals.manifest import Manifest
 from tenure._script_globals.versions import Version
 from tenure._values import classes as _classes
 from tenure._values import pickling
@@ -37,6 +37,7 @@ _Noted = list[tuple[CodeType | None, list[Version]]]
 _CONSTRUCTORS = {"__init__", "__init_subclass__", "__new__", "__post_init__"}
 _NO_INSTANCE = None, ()
 _NOTHING = Given()
+_SUBCLASSES = "__subclasses__"
 
 
 class Record(NamedTuple):
@@ -49,6 +50,8 @@ class Record(NamedTuple):
     """The globals among those that had one of the value's objects."""
     parts: frozenset[int]
     """The `id`s of the value's objects that any of those variables had."""
+    sealed: frozenset[Version]
+    """Those of the functions that a library has pickled itself, as Polars does those of a query."""
 
 
 class Brought(NamedTuple):
@@ -62,6 +65,8 @@ by_handle: dict[int, frozenset[Record]] = {}
 """By the handle's hash, so that the value can be freed. It has the records of the handles inside it too."""
 
 _interned: dict[frozenset[Record], frozenset[Record]] = {}
+_passed_on: dict[frozenset[str], Record] = {}
+"""Those of the handles that tasks have been given, and may return. It has one for each set of variables."""
 _instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
 """By `id`, the objects of values that have been put. The script may add one to a global later."""
 
@@ -69,55 +74,65 @@ _instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
 # At a `put`
 
 
+class _OfAPut(Manifest):
+    def __init__(self) -> None:
+        super().__init__(None)
+        self.noted, self.by_identity, self.sealed = _Noted(), set[type](), set[Version]()
+
+    def note(self, definition: Any) -> None:
+        if type(definition) is FunctionType:
+            self.note_function(definition)
+            return
+        if keys.is_found_only_by_identity(definition):
+            self.by_identity.add(definition)
+        if definition.__module__ == "__main__":
+            self.noted.append((None, versions.of_a_class(definition)))
+
+    def note_function(self, function: FunctionType) -> list[Version]:
+        namespace, code = function.__globals__, function.__code__
+        # A function that came with a result has a copy of some globals, which is no module's namespace.
+        is_run_apart = function.__module__ == "__main__" and namespace.get("__spec__", ...) is None
+        if namespace is not script_globals() and not is_run_apart:
+            return []
+        names = (it for it in cloudpickle._extract_code_globals(code) if _is_variable(namespace, it))
+        self.noted.append((code, found := [versions.of_a_global(namespace, it) for it in names]))
+        return found
+
+
+def _reduce_function(pickler: Any, function: FunctionType) -> Any:
+    """Takes the place of cloudpickle's own, since a library's reducer may use that and return only bytes."""
+    if type(pickler) is cloudpickle.Pickler and type(written := manifest.current.get()) is _OfAPut:
+        written.sealed.update(written.note_function(function))
+    return _cloudpickles_own(pickler, function)
+
+
+_cloudpickles_own = cloudpickle.Pickler._dynamic_function_reduce
+cloudpickle.Pickler._dynamic_function_reduce = _reduce_function
+
+
 def put(store: Callable[[Any], ObjectRef[Any]], value: object) -> ObjectRef[Any]:
-    noted: _Noted = []
-    by_identity = set[type]()
-    token = arguments.purpose.set(
-        functools.partial(_note, noted, by_identity) if _classes.running is None else None
-    )
+    written = _OfAPut()
+    token = manifest.current.set(written if _classes.running is None else None)
     try:
         handle = store(value)
     finally:
-        arguments.purpose.reset(token)
-    if by_identity:
-        keys.note_put(handle, value, by_identity)
-    records = records_in([value]) if by_handle and (None, []) in noted else frozenset()
-    if any(found for _, found in noted):
-        records |= {_record(value, noted)}
+        manifest.current.reset(token)
+    if written.by_identity:
+        keys.note_put(handle, value, written.by_identity)
+    keys.note_inner_handles(handle, written.handles)
+    records = _records_of(written.handles)
+    if any(found for _, found in written.noted):
+        records |= {_record(value, written.noted, frozenset(written.sealed))}
     if records:
         by_handle[hash(handle)] = _interned.setdefault(records, records)
     return handle
 
 
-def _note(noted: _Noted, by_identity: set[type], definition: Any) -> None:
-    if _is_class(definition) and keys.is_found_only_by_identity(definition):
-        by_identity.add(definition)
-    if type(definition) is ObjectRef:  # Only then is the value searched for handles.
-        noted.append((None, []))
-    elif type(definition) is FunctionType:
-        namespace, code = definition.__globals__, definition.__code__
-        # A function that came with a result has a copy of some globals, which is no module's namespace.
-        if namespace is script_globals() or (
-            definition.__module__ == "__main__" and "__spec__" in namespace and namespace["__spec__"] is None
-        ):
-            names = (it for it in cloudpickle._extract_code_globals(code) if _is_variable(namespace, it))
-            noted.append((code, [versions.of_a_global(namespace, it) for it in names]))
-    elif _is_class(definition) and _is_of_the_script(definition):
-        noted.append((None, versions.of_a_class(definition)))
-
-
-def _is_of_the_script(cls: type) -> bool:
-    """An enum's attributes do not change, and a version would keep alive a class that a function has made."""
-    return cls.__module__ == "__main__" and "<" not in cls.__qualname__ and not issubclass(cls, enum.Enum)
-
-
 def _is_variable(namespace: namespaces.Namespace, name: str) -> bool:
-    if name not in namespace:
-        return name not in vars(builtins)
-    return name[:2] != "__" and not issubclass(type(namespace[name]), ModuleType)
+    return name[:2] != "__" if name in namespace else name not in vars(builtins)
 
 
-def _record(value: object, noted: _Noted) -> Record:
+def _record(value: object, noted: _Noted, sealed: frozenset[Version]) -> Record:
     found = frozenset(version for _, each in noted for version in each)
     used = frozenset[str]().union(
         *(names_in(it) | strings_in(it) for it, _ in noted if it and it.co_name not in _CONSTRUCTORS)
@@ -126,7 +141,7 @@ def _record(value: object, noted: _Noted) -> Record:
     own = _with_identity(objects_in([value])) if any(tables.values()) else {}
     parts = {version: own.keys() & it.keys() for version, it in tables.items()}
     shared = frozenset(version.key for version, it in parts.items() if it and version.cls is None)
-    record = Record(found, used, shared, frozenset[int]().union(*parts.values()))
+    record = Record(found, used, shared, frozenset[int]().union(*parts.values()), sealed)
     for key, it in own.items():
         if type(it).__weakrefoffset__ and type(it).__name__ != "ndarray":  # That could no longer be resized.
             entry = _instances.get(key) or (weakref.ref(it, functools.partial(_instances.pop, key)), set())
@@ -148,17 +163,59 @@ def _with_identity(objects: reach.Objects) -> reach.Objects:
 # At a call
 
 
-def records_in(values: Collection[object], hashes: Iterable[int] = ()) -> frozenset[Record]:
-    """Of the handles in these values, and of those that have these hashes."""
-    found = itertools.chain(hashes, map(hash, reach.handles_in(values)))
-    return frozenset[Record]().union(*filter(None, set(map(by_handle.get, found))))
+def _records_of(handles: Iterable[int]) -> frozenset[Record]:
+    return frozenset[Record]().union(*filter(None, set(map(by_handle.get, handles))))
+
+
+def classes_behind(handles: Iterable[int]) -> set[type]:
+    return {it.cls for record in _records_of(handles) for it in record.versions if it.cls is not None}
 
 
 class Call:
-    """The `put` values that a call leads to."""
+    """**Every interface asks this what must travel with a call**, once its arguments are pickled."""
 
-    def __init__(self, records: frozenset[Record], values: tuple[object, ...]) -> None:
-        self._records, self._arguments = records, values
+    @classmethod
+    def of(cls, inputs: list[int], carried: list[int], definitions: Collection[Any]) -> "Call | None":
+        """It takes the hashes of the handles that arrive as values, and of those that stay handles."""
+        asks = any(_asks_for_subclasses(it.__code__) for it in definitions if type(it) is FunctionType)
+        handles = inputs + carried
+        is_needed = asks or (handles and (_passed_on or not by_handle.keys().isdisjoint(handles)))
+        return cls(inputs, carried, definitions, asks) if is_needed else None
+
+    def __init__(
+        self, inputs: list[int], carried: list[int], definitions: Collection[Any], asks: bool
+    ) -> None:
+        inner, classes = _records_of(carried), frozenset(filter(_is_class, definitions))
+        records = inner | _records_of(inputs)
+        self._certain = self._possible = _Values(records, classes)
+        if _passed_on and not all(map(by_handle.__contains__, (*inputs, *carried))):
+            self._possible = _Values(records.union(_passed_on.copy().values()), classes)
+        for record in inner:
+            _passed_on.setdefault(frozenset(it.name_of(it.key) for it in record.versions), record)
+        self._bases = _NOTHING
+        if asks or any(_SUBCLASSES in it.used for it in records):
+            # A function that has that name among its globals is sent with its classes' subclasses.
+            bases = classes | classes_behind([*inputs, *carried])
+            self._bases = Given({_SUBCLASSES, *(it for it in bases if it.__module__ == "__main__")})
+        self.key = self._certain.key, self._possible.key, self._bases
+        """Until the function changes, a call with the same key needs no other variables."""
+
+    def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals) -> Given:
+        """`own` is what the function brings by itself. `now` and `sent` are what it brings with `given`."""
+        return self._certain.to_give(given, own, now, sent, self._bases | self._possible.sendable())
+
+
+@functools.lru_cache(maxsize=4096)
+def _asks_for_subclasses(code: CodeType) -> bool:
+    return _SUBCLASSES in names_in(code)
+
+
+class _Values:
+    """Some `put` values, and what the script has changed since."""
+
+    def __init__(self, records: frozenset[Record], classes: frozenset[type]) -> None:
+        """`classes` are those in the call's arguments."""
+        self._records, self._classes = records, classes
         self._changes = frozenset(
             _Change(record, it, key)
             for record in records
@@ -166,10 +223,15 @@ class Call:
             for key in it.changed_keys()
         )
         self.key = records, self._changes
-        """Until the function changes, a call with the same key needs no other variables."""
 
-    def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals) -> Given:
-        """`own` is what the function brings by itself. `now` and `sent` are what it brings with `given`."""
+    def sendable(self) -> Given:
+        """For values that a call may lead to, through a task's result. That is no reason to refuse it."""
+        staying = {name for it in self._records for name in it.shared}
+        staying |= {it.key for it in self._changes if declarations.is_local(it.name)}
+        changed = {it.variable for it in self._changes if it.key not in staying}
+        return Given(it for it in changed if not staying or staying.isdisjoint(brought_by(Given([it])).names))
+
+    def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals, more: Given) -> Given:
         local = {it for it in self._changes if declarations.is_local(it.name)}
         changes = sorted(self._changes - local, key=lambda it: it.name)
         wanted = Given(it.variable for it in changes)
@@ -186,7 +248,7 @@ class Call:
             if _shares(it, each, sent)
         }
         changes += sorted(sharing, key=lambda it: it.name)
-        wanted |= {it.variable for it in sharing}
+        wanted |= more | {it.variable for it in sharing}
         wanted = (wanted & given) | that_can_travel(wanted - given)
 
         # A variable brings along all that its own code mentions, and some of that must come with the value.
@@ -202,17 +264,16 @@ class Call:
             return given | wanted
         if given != wanted:
             return wanted
-        _refuse(changes[0].name, f"It would bring along {min(parted)}, which has to stay with the value")
+        _refuse(
+            changes[0].name if changes else min(parted),
+            f"It would bring along {min(parted)}, which has to stay with the value",
+        )
 
     def _brings_newer(self, cls: type) -> bool:
         """A task has the newest copy of a class."""
-        kinds: set[Any] = {
-            *map(type, objects_in(self._arguments).values()),
-            *filter(_is_class, self._arguments),
-        }
         outdated = {it.record for it in self._changes if it.version.cls is cls}
         is_in_a_later_put = any(it.cls is cls for each in self._records - outdated for it in each.versions)
-        return is_in_a_later_put or any(cls in it.__mro__ for it in kinds)
+        return is_in_a_later_put or cls in self._classes
 
 
 class _Change(NamedTuple):
@@ -234,6 +295,8 @@ def _check_global(change: _Change, is_sent: bool) -> None:
     value = version.namespace.get(key)
     if version.namespace is not script_globals():
         _refuse(change.name, "It is a global of a file that was run apart, as by %run without -i")
+    if version in record.sealed:
+        _refuse(change.name, "A library has pickled that code itself, with the old value")
     if versions.has_handles(value) and not version.is_for_handles:
         _refuse(change.name, "It now has handles, where that code had values")
     has_its_object = any(record in _instances.get(it, _NO_INSTANCE)[1] for it in _objects_of(version))
@@ -322,6 +385,15 @@ def function_that_mentions(given: Given) -> Any:
     function = eval(f"lambda *_: [{', '.join(names)}]", namespaces.of_the_caller())
     function.__defaults__ = *names, *sorted((it for it in given if isinstance(it, type)), key=repr)
     return function
+
+
+def brought_by(given: Given) -> Brought:
+    written = Manifest(anchors.Globals(set()))
+    with contextlib.suppress(Exception):  # What cannot be pickled is not sent.
+        written.filled_by(arguments.dump, function_that_mentions(given))
+    code = (it.__code__ for it in written.definitions.values() if type(it) is FunctionType)
+    names = frozenset[str]().union(*map(cloudpickle._extract_code_globals, code))
+    return Brought(names, list(filter(_is_class, written.definitions.values())))
 
 
 def note_given(function: FunctionType) -> None:

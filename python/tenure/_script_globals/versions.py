@@ -1,25 +1,32 @@
 """What the script's variables were at a `put`. Two puts with no change in between share a version."""
 
+import contextlib
 import copyreg
+import enum
 import gc
 import itertools
+import weakref
 from types import FunctionType
 from typing import Any
 
+from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef
+from tenure._values.checksums import checksum_of
 from tenure._values.watch import Watch
 
 _FIRST_ENTRIES = 100
 _DATA = object()
 """Stands for a class's attribute that has a version of its own."""
+INSIDE = "__dict__"
+"""The key for what a class's methods, and an enum's members, keep inside themselves."""
 
 
 class Version(Watch):
     """Of a global or a class's attribute. With no `key`, of a class's methods and list of attributes."""
 
     def __init__(self, namespace: dict[str, Any], key: str, cls: type | None) -> None:
-        super().__init__(follows_code=False)
+        super().__init__(follows_code=True)
         self.namespace, self.key, self.cls = namespace, key, cls
         value = namespace.get(key)
         self.is_for_handles = value is None or (type(value) is dict and not value) or has_handles(value)
@@ -38,14 +45,24 @@ class Version(Watch):
             self.add_variables(namespace, (name for name, it in self._members.items() if it is not _DATA))
             self._found.clear()
             return
-        self.add_variables(namespace, [key])
-        if type(value) is FunctionType:
-            self.add_shallow(value)  # What its defaults contain is part of its copy.
+        if cls is not None and key == INSIDE:
+            self._found += _insides_of(cls)
+        else:
+            self.add_variables(namespace, [key])
         self.begin()
         expiry.expire_soon(self)
 
+    def _add_function(self, function: FunctionType) -> None:
+        """Its globals have versions of their own."""
+        self.add_shallow(function)
+        self._found += reach.parts_of_function(function)
+
+    def _add_class(self, cls: type) -> None:
+        """So has a class."""
+
     def name_of(self, key: str) -> str:
-        return f"__main__.{key}" if self.cls is None else f"__main__.{self.cls.__qualname__}.{key}"
+        owner = "__main__" if self.cls is None else f"__main__.{self.cls.__qualname__}"
+        return owner if key == INSIDE else f"{owner}.{key}"
 
     def changed_keys(self) -> set[str]:
         if not self.is_past():
@@ -70,7 +87,47 @@ class Version(Watch):
         super().spend()
 
 
+class _Unwatched(Version):
+    """Of a whole class that a watch must not keep alive, since a function has made it or it has handles."""
+
+    def __init__(self, cls: type) -> None:
+        Watch.__init__(self)
+        self._cls, self.key, self._at_the_put = weakref.ref(cls), "", _checksums_of(cls)
+
+    @property
+    def cls(self) -> type:  # type: ignore[override]
+        return self._cls() or object
+
+    @property
+    def namespace(self) -> dict[str, Any]:  # type: ignore[override]
+        return dict(vars(self.cls))
+
+    def changed_keys(self) -> set[str]:
+        if (cls := self._cls()) is None:
+            return set()
+        return {name for name, _ in _checksums_of(cls).items() ^ self._at_the_put.items()}
+
+
+def _checksums_of(cls: type) -> dict[str, int]:
+    members = {name: it for name, it in vars(cls).copy().items() if name[:2] != "__" or callable(it)}
+    found = {name: id(it) for name, it in members.items()}
+    data = {name: members.get(name) for name in _data_in(cls)}
+    insides = [reach.kept_by(it) if type(it) is FunctionType else it for it in _insides_of(cls)]
+    for name, value in (data | {INSIDE: insides}).items():
+        with contextlib.suppress(Exception):  # Then it differs from what it was at the `put`.
+            found[name] = checksum_of(value)
+    return found
+
+
+def _insides_of(cls: type) -> list[Any]:
+    methods = [it for it in vars(cls).copy().values() if hasattr(type(it), "__get__")]
+    if not issubclass(cls, enum.Enum):
+        return methods
+    return [*(it for it in methods if type(it) is not enum.property), *map(vars, cls.__members__.values())]
+
+
 _latest: dict[tuple[int, str], Version] = {}
+_unwatched = weakref.WeakKeyDictionary[type, _Unwatched]()
 
 
 def of_a_global(namespace: dict[str, Any], key: str) -> Version:
@@ -78,12 +135,19 @@ def of_a_global(namespace: dict[str, Any], key: str) -> Version:
 
 
 def of_a_class(cls: type) -> list[Version]:
-    """None if an attribute has handles, which a version would keep after the script has dropped the class."""
-    [namespace] = gc.get_referents(vars(cls))
-    data = [name for name, it in namespace.copy().items() if _is_data(name, it)]
-    if any(has_handles(namespace.get(it)) for it in data):
-        return []
-    return [_current(namespace, key, cls) for key in ("", *data)]
+    [namespace], data = gc.get_referents(vars(cls)), _data_in(cls)
+    if "<" not in cls.__qualname__ and not any(has_handles(namespace.get(it)) for it in data):
+        return [_current(namespace, key, cls) for key in ("", INSIDE, *data)]
+    if (version := _unwatched.get(cls)) is None or version.changed_keys():
+        version = _unwatched[cls] = _Unwatched(cls)
+    return [version]
+
+
+def _data_in(cls: type) -> list[str]:
+    names = [name for name, it in vars(cls).copy().items() if _is_data(name, it)]
+    if issubclass(cls, enum.Enum):
+        return [it for it in names if it not in cls.__members__ and not it[0] == it[-1] == "_"]
+    return names
 
 
 def _is_data(name: str, member: object) -> bool:

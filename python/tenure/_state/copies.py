@@ -18,8 +18,8 @@ from tenure._inspection import history
 from tenure._inspection.modules import Place
 from tenure._interpreter import singletons
 from tenure._native import ObjectRef, checksum, unpickle
-from tenure._script_globals import namespaces, slices
-from tenure._values import pickling, references, wrappers
+from tenure._script_globals import namespaces
+from tenure._values import pickling, references, slices, wrappers
 from tenure._values.stand_ins import Loads
 
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
@@ -100,7 +100,7 @@ def dump_with_globals(
     views: slices.Slices = {}
     for _ in range(2):  # Only the first pickle shows whether some of its arrays share memory.
         pickler = _Pickler(file := open_file(), places)
-        pickler.to_copy, pickler.views = id(value) if is_copied and id(value) in places else None, views
+        pickler.to_copy, pickler.slices = id(value) if is_copied and id(value) in places else None, views
         handles = tuple(pickling.dump(pickler, value))
         if views or not (views := slices.in_a_sent_value(value, pickler.arrays)):
             break
@@ -119,7 +119,6 @@ class _Pickler(pickling.FunctionPickler):
         self.to_copy: int | None = None
         """The `id` of an object that is copied where it is first met, whatever its place."""
         self.arrays: list[object] = []
-        self.views: slices.Slices = {}
         self.has_script_code = False
         self.script_globals: ScriptGlobals = {}
 
@@ -132,10 +131,6 @@ class _Pickler(pickling.FunctionPickler):
         return self._places[id(obj)] if id(obj) in self._places else references.place_of(obj)
 
     def reducer_override(self, obj: Any) -> Any:
-        if id(obj) in self.views:
-            return self.views[id(obj)]
-        if type(obj) is getattr(sys.modules.get("numpy"), "ndarray", None):
-            self.arrays.append(obj)
         if type(obj) in _LOCKS:
             return _LOCKS[type(obj)], ()
         if (reduced := singletons.reduce(obj)) is not None:

@@ -21,6 +21,9 @@ from tenure._interpreter.main_module import script_globals
 from tenure._native import add_audit_hook
 from tenure._values import classes
 
+VARIABLE = "cached results"
+"""What a pool calls them."""
+
 _SCOPE = Scope(modules.is_job, names_the_script=True)
 
 
@@ -90,13 +93,28 @@ class Results:
         }
 
 
-def function_to_send(cached: Any) -> Callable[..., object]:
+def function_to_send(cached: Any, is_kept: bool) -> Callable[..., object]:
+    """A pool's worker keeps its copy, and is told with each call what to `expect`."""
     function: Callable[..., object] = cached.__wrapped__
-    if not (digests := Results(cached).digests):
+    digests = {} if is_kept else Results(cached).digests
+    if not digests and not is_kept:
         return function
     is_typed = cached.cache_parameters()["typed"]
     checked = functools.partial(_call_and_compare, function, _name_of(cached), is_typed, digests)
     return functools.update_wrapper(checked, function)
+
+
+def expect(copy: Any, digests: dict[int, Variable]) -> None:
+    """A result that differs is computed again, since this worker's own calls may have changed it."""
+    callers = copy.__wrapped__.args[-1]
+    new = {key: it for key, it in digests.items() if callers.get(key) != it}
+    callers.clear()
+    callers.update(digests)
+    for key, result in Cache(copy, frozenset()).entries() if new else ():
+        if (expected := new.get(digest_of(key, _SCOPE).digest)) and digest_of(
+            result, _SCOPE
+        ).digest != expected.digest:
+            return Cached.cache_clear(copy)
 
 
 def _call_and_compare(
@@ -109,6 +127,8 @@ def _call_and_compare(
     **kwargs: Any,
 ) -> object:
     result = function(*args, **kwargs)
+    if not callers:
+        return result
     scratch = functools.lru_cache(None, is_typed)(lambda *_, **__: None)
     scratch(*args, **kwargs)
     [(key, _)] = Cache(scratch, frozenset()).entries()

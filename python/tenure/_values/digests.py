@@ -21,7 +21,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _native
 from tenure._inspection import reach
-from tenure._values import canonical, derived, outlines, packed_classes, trust
+from tenure._values import canonical, derived, outlines, packed_classes, slices, trust
 from tenure._values import classes as _classes
 from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 
@@ -38,7 +38,7 @@ class DumpedResult(NamedTuple):
 
 def dump_result(value: object, finds_opaque_type: bool) -> DumpedResult:
     notes = _Notes()
-    pickled = outlines.dump(value, functools.partial(_ResultPickler, notes))
+    pickled = slices.dump(value, functools.partial(_ResultPickler, notes), outlines.dump)
     digest = functools.partial(_canonical_digest, pickled, notes) if notes.layout_type else None
     opaque_type = trust.untrusted_type(value) if finds_opaque_type and notes.has_objects else None
     return DumpedResult(pickled, digest, opaque_type)
@@ -131,7 +131,7 @@ class _ResultPickler(ValuePickler):
         return make, (*arguments, Uncompared(tracking_id), extra), state, *rest
 
     def reduce_with_layout(self, obj: Any, as_usual: Reducer | None) -> Any:
-        if not _is_array(obj) or not canonical.is_dense(obj):
+        if not _is_array(obj) or not canonical.is_dense(obj) or id(obj) in self.slices:
             self._notes.layout_type = self._notes.layout_type or canonical.full_name(type(obj))
         return None if as_usual is None else as_usual(self, obj)
 

@@ -15,7 +15,7 @@ import io
 import operator
 import pickle
 import sys
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -75,8 +75,11 @@ class Pack:
         self.contents, self._signs = _Contents(attributes), _signs_of(cls)
         self.objects = _objects_with_identity(attributes, self.contents)
         self.make, self.arguments, (first, body, _), *_ = classes.reduce(cls, False)
-        pickler = _Pickler(file := io.BytesIO())
+        pickler = _Pickler(file := io.BytesIO(), self.contents)
         pickler.dump((first, body))
+        self.has_globals = any(
+            of.get("__name__") == "__main__" and name in of for of, name, _ in self.contents.variables
+        )
         self.data, self.others = file.getvalue(), tuple(pickler.others)
         # Other classes are loaded before the pack, and one may keep instances that need its first methods.
         if first and not all(
@@ -99,7 +102,7 @@ def _objects_with_identity(attributes: classes.Attributes, contents: _Contents) 
     """Those that a value may have too, and that a program may compare with `is`."""
     for _, name, value in contents.variables:
         is_named = type(value) is FunctionType and not reach.is_pickled_by_value(value)
-        is_code = is_named or issubclass(type(value), type | ModuleType | BuiltinFunctionType)
+        is_code = is_named or issubclass(type(value), type | ModuleType) or reach.is_native_function(value)
         if not is_code and (value is not contents or name not in _BUILT_INS):
             raise _NotOnlyCodeError
     kept = [it for name, it in attributes.items() if name not in _DESCRIPTIONS]
@@ -122,8 +125,9 @@ def _objects_with_identity(attributes: classes.Attributes, contents: _Contents) 
 
 
 class _Pickler(FunctionPickler):
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, watched: _Contents) -> None:
         super().__init__(file, protocol=5)
+        self._watched = {it.__code__ for it in watched.functions}
         self.others: dict[type, int] = {}
 
     def persistent_id(self, obj: Any) -> int | None:
@@ -131,6 +135,11 @@ class _Pickler(FunctionPickler):
         if isinstance(obj, type) and reach.package_of(obj) not in _PARTS_OF_CODE:
             return self.others.setdefault(obj, len(self.others))
         return None
+
+    def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        if function.__code__ not in self._watched:  # A change to it would never be sent.
+            raise _NotOnlyCodeError
+        return super()._dynamic_function_reduce(function)
 
     def reducer_override(self, obj: object) -> Any:
         kind = type(obj)
@@ -181,7 +190,7 @@ _packs, _loaded = _Cache(), _Cache()
 unpackable = WeakSet[type]()
 
 
-def reduce(pickler: ValuePickler, cls: type) -> Any:
+def reduce(pickler: ValuePickler, cls: type, may_have_globals: bool = True) -> Any:
     """`None` if the class is not to be packed. Otherwise the pack is added to the pickler's."""
     if pickler.packs is None or type(cls) is not type or cls.__module__ != "__main__" or cls in unpackable:
         return None
@@ -196,6 +205,8 @@ def reduce(pickler: ValuePickler, cls: type) -> Any:
             return None
         if classes.running is None:
             expiry.expire_soon(_packs)
+    if pack.has_globals and not may_have_globals:
+        return None
     pickler.packs[cls] = pack
     pickler.wants_private_memory |= private_memory.is_wanted_by(cls)
     state = _set_state, pack.data, pack.others, classes.extras_of(cls, pickler.dates_classes)

@@ -14,7 +14,7 @@ import os
 import pickle
 import random
 import sys
-from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, ClassVar, ParamSpec, TypeVar
 from weakref import WeakKeyDictionary
@@ -69,6 +69,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """The classes that it has packed, if it may (`packed_classes`)."""
     wants_private_memory = False
     """Whether it has met a class whose instances may not work with read-only arrays."""
+    arrays: list[Any] | None = None
+    """Those that it has met, if it is to note them."""
+    slices: Mapping[int, tuple[Any, ...]] = {}
+    """By `id`, how to make again the arrays that share memory (`slices`)."""
     is_loaded = True
     """False if the pickle is only a trial or is only hashed, so that it need not prepare for a load."""
     dates_classes = True
@@ -76,7 +80,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """See `own_new`. A result is new to its reader, whose `__new__` is to count it."""
     watches_torch = False
     is_for_variables = False
-    """If so, a view of a dict brings that dict, and any library's reducer is checked for lost attributes."""
+    """If so, a view of a dict brings that dict."""
     parts_frames = False
     """Whether frames that share a column each get their own."""
     guarded_arrays: tuple[str, ...] = ()
@@ -104,11 +108,16 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _trials(self) -> "_Trials":
         return _Trials()
 
+    @functools.cached_property
+    def variables(self) -> list[object]:
+        """The globals and closures of the functions that it has pickled by value."""
+        return []
+
     def forget_objects(self) -> None:
         """Its next pickle is then complete in itself."""
         # `clear_memo` would keep the table as large as it has ever been, and wipe all of it each time.
         self.memo: dict[int, Any] = {}
-        for name in "_circles", "_columns", "_trials", "wants_private_memory":
+        for name in "_circles", "_columns", "_trials", "variables", "wants_private_memory":
             self.__dict__.pop(name, None)
 
     def can_travel(self, attribute: object) -> bool:
@@ -188,12 +197,18 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         """Cloudpickle calls this for each function that it pickles by value."""
         quoted.note(function)
-        return super()._dynamic_function_reduce(lazy_annotations.readable(function))
+        reduced = super()._dynamic_function_reduce(lazy_annotations.readable(function))
+        self.variables.append(reduced[2][1])
+        return reduced
 
     def reduce_marker(self, marker: object) -> Any:
         return main_module.reduce_marker(marker, is_driver=classes.running is None)
 
     def reduce_array(self, array: Any) -> Any:
+        if id(array) in self.slices:
+            return self.slices[id(array)]
+        if self.arrays is not None and type(array).__name__ == "ndarray":
+            self.arrays.append(array)
         if self.wants_private_memory and private_memory.is_view_of_the_store(array):
             return array.copy(order="A").__reduce_ex__(5)  # Its own pickle would say that it is read-only.
         name = type(array).__name__
@@ -207,8 +222,7 @@ def _reduce_handle(pickler: ValuePickler, handle: ObjectRef[Any]) -> Any:
 
 
 def _reduce_derived(base: type, pickler: ValuePickler, obj: object) -> Any:
-    is_checked = pickler.is_for_variables or derived.is_known(base)
-    return derived.reduce(obj, base, pickler.can_travel) if is_checked else None
+    return derived.reduce(obj, base, pickler.can_travel)
 
 
 def _reduce_key(otherwise: Reducer | None, pickler: ValuePickler, key: object) -> Any:
@@ -245,7 +259,8 @@ def _reduce_sentinel(_: ValuePickler, sentinel: object) -> Any:
 
 
 def _reduce_view(pickler: ValuePickler, view: object) -> Any:
-    return builtin_values.reduce_view(view, pickler.can_travel) if pickler.is_for_variables else None
+    is_variable = pickler.is_for_variables or id(view) in reach.objects_in(pickler.variables)
+    return builtin_values.reduce_view(view, pickler.can_travel) if is_variable else None
 
 
 def _refuse_pipe(*_: object) -> Any:

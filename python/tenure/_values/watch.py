@@ -29,9 +29,10 @@ from cloudpickle import cloudpickle
 
 from tenure._code import sender
 from tenure._inspection import reach
+from tenure._inspection.digests import caches
 from tenure._interpreter import lazy_annotations
 from tenure._native import Parts, Signs
-from tenure._values import quoted, references, wrappers
+from tenure._values import cached_results, quoted, references, wrappers
 from tenure._values.checksums import Checksums
 
 _SLOW_S = 10
@@ -57,6 +58,8 @@ _PLAIN_HOOKS = [
     vars(dataclasses)["_dataclass_getstate"].__code__,
 ]
 """These only list an instance's items or slots."""
+_OF_A_REMOTE_FUNCTION = {"_options", "_template"}
+"""The first never changes, and the second is not sent."""
 
 _spent_s = 0.0
 
@@ -75,6 +78,8 @@ class Watch:
         """The variables and the parts."""
         self._signs.add_parts(self._parts)
         self._checksums: Checksums | None = None
+        self._code = set[int]()
+        """The `id`s of the functions and classes that it has searched."""
         self._probes: list[Callable[[], bool]] = []
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
@@ -107,6 +112,10 @@ class Watch:
         except Exception:  # The caller then pickles the values again, and sees the error.
             self.spend()
 
+    def cover(self, pickled: Iterable[object]) -> None:
+        """The pickler has written these functions and classes, whether or not the search has led to them."""
+        self.begin(*(it for it in pickled if id(it) not in self._code))
+
     def _search(self, seen: reach.Objects) -> list[object]:
         """Returns the values that it cannot take apart."""
         others: list[object] = []
@@ -114,7 +123,7 @@ class Watch:
             level, self._found = self._found, []
             self._part_count += len(level)
             groups: dict[type, list[Any]] = {
-                it: [] for it in set(map(type, level)) if not reach.is_constant(it)
+                it: [] for it in set(map(type, level)) if not reach.is_constant(it) or it.__name__ == "ufunc"
             }
             for value in [it for it in level if type(it) in groups] if groups else ():
                 if id(value) not in seen:
@@ -124,6 +133,8 @@ class Watch:
                     self._add_code(values if self._follows_code else [])
                 elif kind in (datetime.datetime, datetime.time):
                     self._found += (it.tzinfo for it in values)
+                elif reach.is_constant(kind):  # A ufunc may be made of a function.
+                    self._found += filter(callable, gc.get_referents(*values))
                 elif kind in _IMMUTABLE:
                     self._found += gc.get_referents(*values)
                 elif kind in _CONTAINERS or (_shows_its_parts(kind) and not _has_hooks(kind)):
@@ -150,9 +161,10 @@ class Watch:
             self.add_variables(vars(value), self._checksums.pass_over_state_of(value))
 
     def _add_code(self, values: list[Any]) -> None:
-        for code in values:
+        for code in [it for it in values if id(it) not in self._code]:
+            self._code.add(id(code))
             if reach.is_remote(type(code)):
-                self.add_variables(vars(code), vars(code).keys() & {"_function", "function"})
+                self._add_remote(vars(code))
             elif wrappers.is_wrapper(code):
                 self._add_wrapper(code)
             elif type(code) is reach.Cached or _is_sent_by_name(code):
@@ -165,9 +177,19 @@ class Watch:
             elif code.__flags__ & copyreg._HEAPTYPE:  # type: ignore[attr-defined]
                 self._add_class(code)
 
+    def _add_remote(self, attributes: dict[str, Any]) -> None:
+        if "_function" not in attributes:
+            return self.add_variables(attributes, attributes.keys() & {"function"})
+        names = attributes.keys() - _OF_A_REMOTE_FUNCTION
+        self.add_variables(attributes, names)
+        self.add_probe(lambda: attributes.keys() - _OF_A_REMOTE_FUNCTION != names)
+
     def _add_wrapper(self, wrapper: Any) -> None:
         if type(wrapper) is FunctionType:  # It is under `singledispatch`.
             self._found.append(vars(wrapper).get("registry"))
+        else:
+            caches.watch_clearings(wrapper)
+            self.add_probe(cached_results.Results(wrapper).has_changed)
         self.add_shallow(vars(wrapper))
         self._found += wrapper.__wrapped__, *wrappers.attributes_of(wrapper).values()
 

@@ -1,9 +1,10 @@
 """The decorators of `functools` that cloudpickle cannot send by value. The reader applies each again."""
 
 import functools
+import gc
 import sys
 import typing
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from types import FunctionType
 from typing import Any
 
@@ -47,13 +48,20 @@ def is_wrapper(obj: object) -> bool:
     return name is None or cloudpickle._lookup_module_and_qualname(obj, name) is None
 
 
-def recipe_for(wrapper: Any) -> tuple[Any, ...]:
+def recipe_for(wrapper: Any, is_kept: bool = False) -> tuple[Any, ...]:
     """The copy starts with an empty cache, and without `attributes_of` the wrapper."""
     if type(wrapper) is Cached:
         from tenure._values import cached_results  # That module needs this one.
 
-        return _cache, (cached_results.function_to_send(wrapper), wrapper.cache_parameters())
+        return _cache, (cached_results.function_to_send(wrapper, is_kept), wrapper.cache_parameters())
     return _dispatch, (wrapper.__wrapped__, dict(wrapper.registry))
+
+
+def set_registry(dispatcher: Any, registry: Mapping[type, object]) -> None:
+    [own] = gc.get_referents(dispatcher.registry)
+    own.clear()
+    for kind, implementation in registry.items():  # This empties its cache, and notes any abstract class.
+        dispatcher.register(kind, implementation)
 
 
 def attributes_of(wrapper: object) -> dict[str, Any]:

@@ -22,7 +22,7 @@ from tenure._interpreter import singletons
 from tenure._interpreter.bytecode import names_in
 from tenure._script_globals import keys
 from tenure._state import parts
-from tenure._values import classes, pickling, references, wrappers
+from tenure._values import cached_results, classes, pickling, references, wrappers
 from tenure._values.checksums import checksum_of
 from tenure._values.watch import Watch
 from tenure._values.writable import SMALL_BYTES
@@ -118,6 +118,7 @@ class Script:
         self._owners: WeakValueDictionary[int, Piece] = WeakValueDictionary()
         self._sliced: dict[tuple[int, str], list[object]] = {}
         """The arrays of which a variable's slices were sent as copies."""
+        self._results: dict[int, cached_results.Results] = {}
         self._initializer: list[Piece] = []
         self._arrays: list[Piece] = []
         """Those that are sent only for the sake of their slices, until a piece refers to them."""
@@ -239,6 +240,15 @@ class Script:
         walk.visit_piece(self._initializer[-1])
         return walk.state(), self._initializer[-1].number
 
+    def holds(self, holder: object) -> bool:
+        return id(holder) in self._holders
+
+    def results_of(self, cached: object) -> object:
+        """The digests of a function's cached results. It is the same object until they change."""
+        if (known := self._results.get(id(cached))) is None or known.has_changed():
+            known = self._results[id(cached)] = cached_results.Results(cached)
+        return known.digests
+
     def is_kept(self, function: FunctionType) -> bool:
         """Otherwise it is a lambda or a closure, which a program may make anew for every call."""
         holders = function, *(function.__closure__ or ())
@@ -325,6 +335,8 @@ class _Walk:
                 self._state.orders[id(holder)] = [it for it in list(vars(holder)) if it[:2] != "__"]
             for variable in list(variables_of(holder)):
                 self.visit_variable(*variable)
+            if type(holder) is reach.Cached:
+                self.visit_variable(holder, cached_results.VARIABLE, self._script.results_of(holder))
 
     def visit_variable(self, holder: object, name: str, value: object) -> None:
         if (id(holder), name) not in self._seen:

@@ -56,7 +56,7 @@ class Recipe:
         if isinstance(holder, type):
             return worker.make_class, classes.reduce(holder, False)[:2]
         if wrappers.is_wrapper(holder):
-            return wrappers.recipe_for(holder)
+            return wrappers.recipe_for(holder, is_kept=True)
         cells = tuple(map(_Reference, holder.__closure__ or ()))
         names = {
             name: getattr(holder, name) for name in ("__name__", "__qualname__", "__module__", "__doc__")

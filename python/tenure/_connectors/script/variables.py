@@ -35,6 +35,8 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     """Those that code can reach through it. A namespace leads to none, since most of its names are unused."""
     if wrappers.is_wrapper(holder):
         yield from ((holder, name, value) for name, value in wrappers.attributes_of(holder).items())
+        if type(holder) is FunctionType:  # It is under `singledispatch`.
+            yield holder, "registry", vars(holder)["registry"]
     elif isinstance(holder, FunctionType):
         yield from ((holder.__globals__, name, holder.__globals__[name]) for name in globals_of(holder))
         readable = lazy_annotations.readable(holder)

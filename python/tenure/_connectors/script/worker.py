@@ -22,10 +22,11 @@ from tenure._api.results import get
 from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._inspection import digests, refusal
+from tenure._inspection.digests.definitions import is_dispatcher
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
 from tenure._state import copied_parts, parts, proof
-from tenure._values import classes, references, stand_ins
+from tenure._values import cached_results, classes, references, stand_ins, wrappers
 from tenure._values.checksums import checksum_of
 from tenure.exceptions import StateError
 
@@ -233,6 +234,10 @@ def _write(holder: Any, name: str, value: object) -> None:
         holder[name] = value
     elif isinstance(holder, type):
         classes.assign(holder, name, value)
+    elif name == cached_results.VARIABLE:
+        cached_results.expect(holder, cast(Any, value))
+    elif name == "registry" and type(holder) is FunctionType and is_dispatcher(holder):
+        wrappers.set_registry(holder, cast(Any, value))
     else:
         setattr(holder, name, value)
 

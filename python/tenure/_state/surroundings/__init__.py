@@ -188,6 +188,7 @@ class importing:
     def __enter__(self) -> None:
         native_writes.pause_for_import(self._context)
         if self._is_repeat:
+            quantlib.worker.note_repeated_import()
             self._context.enter_context(imports.repeating(self._name, is_job=self._is_job))
         elif imports.is_watched(self._name):
             self._context.enter_context(imports.recording(self._name, is_job=self._is_job))

@@ -172,19 +172,26 @@ class Worker:
     """Tasks often set QuantLib's date and leave it so. Another function must not price at that date."""
 
     def __init__(self) -> None:
-        self._is_compared = False
+        self._compared: int | None = None
+        """The version of the tables that were last compared."""
+        self._is_due = True
         self._settings: dict[str, Any] | None = None
         self._function: Hashable = None
         self._additions: list[int] = []
         """For each build that has changed the tables, how many writes it made."""
 
     def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
-        """It looks once, after the first imports that bring QuantLib. What tasks add later is their own."""
+        """It looks after imports, until a task writes to the tables. What tasks add is their own."""
         if library is not None and self._settings is None:
             self._settings = read_settings(library)
-        if library is not None and callers is not None and not self._is_compared:
-            self._is_compared = True
-            yield from _differences(callers, may_have_more=may_have_more)
+        if library is not None and callers is not None and self._is_due:
+            is_first, self._is_due = self._compared is None, False
+            self._compared = -1 if may_have_more else version
+            if is_first or not may_have_more:
+                yield from _differences(callers, may_have_more=may_have_more)
+
+    def note_repeated_import(self) -> None:
+        self._is_due |= self._compared == version
 
     def accept_settings(self) -> None:
         """A pool's initializer has chosen them for all its calls."""

@@ -1,4 +1,4 @@
-"""Arrays of the script that share memory. Their copies share it too, or a write to one would be lost."""
+"""Arrays that share memory. Their copies share it too, or a write to one would be lost."""
 
 import itertools
 import sys
@@ -9,12 +9,38 @@ from typing import Any
 from tenure._inspection import digests
 from tenure._inspection.mapped_files import bounds_of
 from tenure._inspection.reach import objects_in
+from tenure._values.pickling import MakePickler, Pickled, ValuePickler
 
 _FEW = 32
 """Among more views of one array, only neighbours are compared."""
 
+Dump = Callable[[object, MakePickler], Pickled]
 Slices = dict[int, tuple[Any, ...]]
 """By a view's `id`, what makes it again over a copy of the memory."""
+
+
+def dump(value: object, make: MakePickler, dump_with: Dump, *, only_of_variables: bool = False) -> Pickled:
+    """A value with such arrays is pickled again, and arrives in writable memory.
+
+    `only_of_variables` is for the arguments of several calls, which must not see each other's writes.
+    """
+    arrays, variables, views = list[Any](), list[object](), Slices()
+
+    def make_with_views(*args: Any, **kwargs: Any) -> ValuePickler:
+        pickler = make(*args, **kwargs)
+        pickler.arrays, pickler.variables = arrays, variables
+        pickler.slices, pickler.wants_private_memory = views, bool(views)
+        return pickler
+
+    try:
+        pickled = dump_with(value, make_with_views)
+        if len(arrays) > 1:
+            roots = variables if only_of_variables else [value, *variables]
+            views |= among(roots, [*{id(it): it for it in arrays}.values()])
+        return dump_with(value, make_with_views) if views else pickled
+    finally:  # A pickler may be in a cycle, which must not keep them alive.
+        for each in arrays, variables, views:
+            each.clear()
 
 
 def among(values: Iterable[object], arrays: list[Any]) -> Slices:
