@@ -188,7 +188,6 @@ MAY_RAISE = {
 FIRST_RUN = "test_a_program_is_right_or_raises_state_error"
 
 OPEN_CASES = {
-    f"{FIRST_RUN}[common_random_numbers]": "Q3",  # A limit: see `support.limits`.
     f"{FIRST_RUN}[accessor_of_a_house_module]": "Q7",
     f"{FIRST_RUN}[rebuilt_after_quotes_were_overwritten]": "Q8",
 }

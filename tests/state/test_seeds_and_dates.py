@@ -31,6 +31,57 @@ def test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator(script, tmp
     assert answer(program, "StateError") in ("40", REFUSED)
 
 
+MODELS = {
+    "Random": ("import random\nrng = random.Random(42)", "rng.seed(seed)"),
+    "an imported method": ("import random as rng\nfrom random import seed as sow\nsow(42)", "sow(seed)"),
+    "RandomState": ("import numpy as np\nrng = np.random.RandomState(42)", "rng.seed(seed)"),
+    "NumPy's global": ("import numpy.random as rng\nrng.seed(42)", "rng.seed(seed)"),
+    "Generator": (
+        "import numpy as np\nrng = np.random.default_rng(7)",
+        "rng.bit_generator.state = np.random.PCG64(seed).state",
+    ),
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("model", MODELS)
+def test_one_task_may_draw_from_a_seeded_generator_and_any_may_seed_it_again(script, tmp_path, model):
+    start, seed = MODELS[model]
+    functions = f"def draw(): return rng.random()\ndef seeded(seed):\n    {seed}\n    return draw()"
+    (tmp_path / "model.py").write_text(f"{start}\n{functions}\n")
+    script("""
+        import pytest, tenure, model
+        tenure.init(num_cpus=1)
+        afresh = tenure.remote(max_calls=1)(lambda: __import__("model").draw())
+        first = tenure.get(afresh.remote())
+        seeded = tenure.get([tenure.remote(model.seeded).remote(42) for _ in range(3)])
+        tenure.get(tenure.remote(max_calls=1)(abs).remote(0))
+        with pytest.raises(tenure.exceptions.StateError, match="seed of its own"):
+            tenure.get(afresh.remote())
+        assert first == model.draw() and seeded == [model.seeded(42)] * 3
+        """).succeed()
+
+
+def test_tasks_do_not_repeat_the_draws_that_a_set_up_has_seeded(script):
+    program = script("""
+        import random, tenure
+        tenure.init(num_cpus=2)
+        tenure.setup(random.seed, 42)
+        draw = tenure.remote(max_calls=1)(lambda: random.random())
+        print(len(set(tenure.get([draw.remote() for _ in range(4)]))))
+        """)
+    assert answer(program, "StateError") in ("4", REFUSED)
+
+
+def test_tasks_may_draw_from_a_generator_that_each_import_seeds_differently(script, tmp_path):
+    (tmp_path / "model.py").write_text("import random\nrandom.seed()\ndef draw(): return random.random()")
+    script("""
+        import tenure, model
+        tenure.init(num_cpus=2)
+        assert len(set(tenure.get([tenure.remote(model.draw).remote() for _ in range(20)]))) == 20
+        """).succeed()
+
+
 # A per-worker builder runs at a date that an earlier task has left.
 
 
@@ -56,10 +107,3 @@ def test_a_per_worker_builder_has_the_callers_evaluation_date(script, restores):
         print(*(tenure.get(price.remote(11, it)) for it in markets))
         """)
     assert answer(program, "StateError") in ("2027-01-08 2027-01-08", REFUSED)
-
-
-OPEN_CASES = {
-    "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[default_rng]": "leads-4",
-    "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[numpy_seed]": "leads-4",
-    "test_tasks_do_not_repeat_the_draws_of_a_modules_seeded_generator[random_seed]": "leads-4",
-}

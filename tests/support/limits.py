@@ -23,8 +23,6 @@ class Limit(NamedTuple):
     answer: object
 
 
-DICE = "import random\nDICE = random.Random(1)\ndef draw(): return DICE.randrange(1000)"
-
 LIMITS = {
     "a task's change does not come back": Limit(
         "ROWS = []\ndef add(): ROWS.append(1)", "call(model.add); seen = model.ROWS", []
@@ -33,12 +31,6 @@ LIMITS = {
         "RATES = [1]\ndef bump(): RATES[0] += 1\ndef read(): return RATES[0]",
         "call(model.bump); model.RATES[0] = 1; seen = call(model.read)",
         2,
-    ),
-    "the driver seeds a generator as its import did": Limit(
-        DICE, "seen = len({model.DICE.seed(1) or call(model.draw) for _ in range(2)})", 2
-    ),
-    "every worker starts a seeded generator alike": Limit(
-        DICE, "seen = len({call_afresh(model.draw) for _ in range(2)})", 1
     ),
     "a library keeps a setting inside itself": Limit(
         "", "import calendar; calendar.setfirstweekday(6); seen = call(lambda: calendar.firstweekday())", 0

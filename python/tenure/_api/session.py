@@ -12,6 +12,7 @@ from tenure._api import job_outcome, runs, task_output
 from tenure._api.options import Options, check_amount, check_name, check_resources, whole_number
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
+from tenure._code.questions import Subjects
 from tenure._code.runtime_env import RuntimeEnv, setup_hook
 from tenure._environments import lock as environment_lock
 from tenure._inspection import declarations
@@ -19,6 +20,7 @@ from tenure._interpreter import main_module, unsupported
 from tenure._native import Client
 from tenure._state import surroundings
 from tenure._state.surroundings.preloading import variables_at_imports
+from tenure._state.surroundings.seeds import FirstDraws
 
 _HARMLESS_RAY_OPTIONS = {
     "dashboard_host",
@@ -152,7 +154,8 @@ def init(
             setup=setup.encode(),
             environment=lock,
         )
-        sender.current = sender.Sender(driver, env, installed, {"import_variables": variables_at_imports})
+        subjects: Subjects = {"import_variables": variables_at_imports, "first_draw": FirstDraws().answer}
+        sender.current = sender.Sender(driver, env, installed, subjects)
         current, _notices = driver, task_output.Notices(driver)
         try:
             if hook is not None:

@@ -22,7 +22,7 @@ from tenure._connectors.script.parcels import State
 from tenure._functions.loaded import at_end
 from tenure._inspection import modules, reach, refusal
 from tenure._script_globals import arguments, namespaces, puts
-from tenure._state.surroundings import Kind, Surroundings, generators, imports, quantlib
+from tenure._state.surroundings import Kind, Surroundings, generators, imports, quantlib, seeds
 from tenure._values import classes
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
@@ -151,7 +151,7 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
         pins.follow_driver(session.client())
         if is_only_worker():
             refusal.report_here()
-            worker.current.is_only_worker = True
+            worker.current.is_only_worker = seeds.is_only_worker = True
         # loky runs the initializer before it imports anything. Dask first runs the top of the script.
         _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
         _inheritance = inheritance

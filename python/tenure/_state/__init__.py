@@ -29,6 +29,7 @@ def check() -> None:
     """A worker's last step before a task's code runs. It raises if a module differs."""
     worker.check()
     namespaces.of_held_functions.start_task()
+    surroundings.seeds.after_loading(None if worker.snapshot is None else worker.snapshot.group)
 
 
 def confirm() -> None:

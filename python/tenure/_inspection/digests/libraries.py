@@ -5,6 +5,7 @@ import copyreg
 import functools
 import gc
 import itertools
+import pickle
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -232,4 +233,6 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "numpy.ma.core.MaskedArray": _parts_of_masked_array,
     "numpy.memmap": _parts_of_mapped_array,
     "numpy.ndarray": parts_of_array,
+    # It never uses its seed sequence, which a worker replaces (`seeds`).
+    "numpy.random.mtrand.RandomState": lambda it: [pickle.dumps(it.get_state(legacy=False))],
 }

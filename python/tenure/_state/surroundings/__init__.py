@@ -32,6 +32,7 @@ from tenure._state.surroundings import (
     options,
     quantlib,
     registrations,
+    seeds,
     variables,
 )
 from tenure._state.surroundings.moment import Moment
@@ -66,6 +67,7 @@ class Surroundings(NamedTuple):
             return
         if _entered is None:
             generators.note_start()
+            seeds.before_loading()
         _entered = self
         if self.kind == "task":
             pins.enter(self.pins)
@@ -186,6 +188,8 @@ class importing:
         self._is_repeat = imports.is_repeat(spec.name) and not is_reload
 
     def __enter__(self) -> None:
+        if _is_worker and self._is_job:
+            seeds.before_loading()
         native_writes.pause_for_import(self._context)
         if self._is_repeat:
             quantlib.worker.note_repeated_import()
@@ -209,6 +213,7 @@ class importing:
             imports.forget_failed(self._name)
         elif _has_started and not _depth.imports and imports.is_watched(self._name):
             _verify(is_after_a_new_import=self._is_job and not self._is_repeat)
+        _end_loading()
 
     def _finish(self) -> None:
         if not self._is_job:
@@ -232,6 +237,13 @@ class importing_together:
         _depth.imports -= 1
         if error is None and _has_started and not _depth.imports:
             _verify()
+        _end_loading()
+
+
+def _end_loading() -> None:
+    """After an import that a task's own code has made."""
+    if _has_started and not _depth.imports and classes.running is not None and classes.running.has_started:
+        seeds.after_loading()
 
 
 class _Depth(threading.local):
@@ -312,9 +324,11 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
 def note_signs_of_rest(signs: Signs) -> None:
     """While those hold, `confirm_task` has nothing to do for a task."""
     signs.add_length(library_variables.expected, 0)
+    signs.add_length(seeds.watched, 0)
 
 
 def confirm_task() -> None:
+    seeds.confirm()
     _refuse_if_any(list(library_variables.skipped_set_ups()))
     if _entered is not None and _entered.kind != "task" and _entered.pins.changed_data:
         unsent.check_native_reads()
@@ -322,3 +336,4 @@ def confirm_task() -> None:
 
 def end_task() -> None:
     directory.end_task()
+    seeds.end_task()

@@ -1,6 +1,7 @@
 """The current directory. A worker follows its caller to another if its machine has that one."""
 
 import contextlib
+import functools
 import os
 import sys
 from typing import Any
@@ -24,6 +25,8 @@ is_moved = False
 """Whether an earlier task has left this worker elsewhere. One that has threads outlives that task."""
 _left: list[str | None] = []
 """Where this worker was before the running task's own code first moved it."""
+has_task_moved = functools.partial(bool, _left)
+"""It is native, since a batch asks after each item."""
 
 
 def note_start_of_driver(working_dir: str | None) -> None:

@@ -11,6 +11,9 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
+MARK = 0x7E_4E_2E
+"""The entropy of a seed sequence that `seeds` has put in the place of a discarded one."""
+
 _untouched: dict[str, object] = {}
 """Each generator's state, as the worker's start or a repeated import has left it."""
 
@@ -24,6 +27,12 @@ def _numpy() -> Any:
     return module if hasattr(module, "get_bit_generator") else None
 
 
+def has_been_seeded(bit_generator: Any) -> bool:
+    """`numpy.random.seed` discards the seed sequence."""
+    entropy = getattr(bit_generator.seed_seq, "entropy", MARK)
+    return type(entropy) is int and entropy == MARK
+
+
 def _states() -> dict[str, Any]:
     found: dict[str, Any] = {"random": random.getstate()}
     if (numpy := _numpy()) is not None:
@@ -34,7 +43,7 @@ def _states() -> dict[str, Any]:
 @contextlib.contextmanager
 def around_import(*, may_seed: bool) -> Iterator[None]:
     before = _states()
-    if "numpy" in before and before["numpy"][0].seed_seq is not None:  # Seeding discards that.
+    if "numpy" in before and not has_been_seeded(before["numpy"][0]):
         _untouched.setdefault("numpy", before["numpy"])
     try:
         yield

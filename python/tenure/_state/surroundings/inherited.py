@@ -11,6 +11,7 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
+from tenure._state.surroundings.generators import has_been_seeded
 from tenure._state.surroundings.variables import stack
 
 Settings = dict[str, object]
@@ -51,7 +52,7 @@ def kept() -> Iterator[None]:
 def numpys_seed() -> object:
     """A fork reseeds `random` but not NumPy, so one worker goes on from the program's `numpy.random.seed`."""
     generator = sys.modules.get("numpy.random")
-    if generator is None or generator.get_bit_generator().seed_seq is not None:  # Seeding discards that.
+    if generator is None or not has_been_seeded(generator.get_bit_generator()):
         return None
     return pickle.dumps(generator.get_state(legacy=False))
 

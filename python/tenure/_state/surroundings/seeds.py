@@ -1,0 +1,220 @@
+"""The random generators that an import or a set-up has seeded, and that every worker therefore starts alike.
+
+**Only one task of a job may draw from such a generator without seeding it.** That task has the numbers that
+one process would give it. Any other would repeat them, or go on from whichever task its worker had run.
+"""
+
+import functools
+import pickle
+import random
+import sys
+from collections.abc import Iterator
+from types import FunctionType
+from typing import Any
+
+from tenure._code import questions
+from tenure._code.unsent import places
+from tenure._inspection import declarations, modules, reach, refusal
+from tenure._native import checksum
+from tenure._state.surroundings import generators
+from tenure._values import classes
+
+_SEEDING_METHODS = random.Random.seed, random.Random.setstate
+
+
+class FirstDraws:
+    """The driver's record of which task has drawn from each."""
+
+    def __init__(self) -> None:
+        self._first: dict[tuple[str, int], tuple[str, int]] = {}
+
+    def answer(self, name: str, group: int, state: str, task: int) -> str:
+        first_state, first_task = self._first.setdefault((name, group), (state, task))
+        return "unlike" if state != first_state else "first" if task == first_task else "repeated"
+
+
+# The worker's side
+
+
+class _Generator:
+    def __init__(self, generator: Any) -> None:
+        self._generator = generator
+        self.state, self._stream = self._state(), _marked_stream(generator)
+
+    def _state(self) -> str:
+        it = self._generator
+        if isinstance(it, random.Random):
+            return str(hash(random.Random.getstate(it)[1]))
+        return checksum(pickle.dumps(getattr(it, "_bit_generator", it).state))
+
+    def has_moved(self) -> bool:
+        return self._state() != self.state
+
+    def is_seeded_again(self) -> bool:
+        return _stream_of(self._generator) != self._stream
+
+
+watched: dict[str, _Generator] = {}
+"""By the name of the variable, followed by a number if that has several."""
+_drawn = set[str]()
+"""Those that the running task has drawn from."""
+_first_states: dict[str, str] = {}
+"""As they were before this worker's first draws."""
+_of_tasks = set[str]()
+"""Those that a task has seeded, or that differ between workers."""
+_global_streams: dict[str, object] = {}
+_seed_counts: dict[int, int] = {}
+"""By the `id` of each of Python's generators that is watched."""
+_group: int | None = None
+_is_loading = False
+is_only_worker = False
+"""Such a worker runs all of a pool's calls in their order, as one process would."""
+
+
+@functools.cache
+def _count_calls_of(method: Any) -> None:
+    """It replaces the method's code, so that `from random import seed` is covered, and keeps its digest."""
+    code = method.__code__
+    original = FunctionType(code, method.__globals__, None, method.__defaults__, method.__closure__)
+
+    def counting(self: object, *args: Any, _original: Any, _counts: dict[int, int], **kwargs: Any) -> object:
+        if id(self) in _counts:
+            _counts[id(self)] += 1
+        return _original(self, *args, **kwargs)
+
+    method.__code__ = counting.__code__.replace(
+        co_name=code.co_name, co_qualname=code.co_qualname, co_freevars=code.co_freevars
+    )
+    method.__defaults__, method.__kwdefaults__ = None, {"_original": original, "_counts": _seed_counts}
+
+
+def _stream_of(generator: Any) -> object:
+    """A new seed changes it, and a draw does not."""
+    if isinstance(generator, random.Random):
+        return _seed_counts.setdefault(id(generator), 0)
+    if (bits := getattr(generator, "_bit_generator", None)) is None:
+        return None
+    inner = bits.state["state"]
+    return bits, bits.seed_seq, inner.get("inc"), [*inner["key"]] if "counter" in inner else None
+
+
+def _marked_stream(generator: Any) -> object:
+    """`RandomState.seed` discards the seed sequence, so it is given one to discard."""
+    if (bits := getattr(generator, "_bit_generator", None)) is not None and bits.seed_seq is None:
+        bits.__setstate__((bits.state, sys.modules["numpy.random"].SeedSequence(generators.MARK)))
+    return _stream_of(generator)
+
+
+def _numpy() -> Any:
+    """Before NumPy 2, a generator cannot be given a seed sequence."""
+    is_new = hasattr(sys.modules.get("numpy"), "isdtype")
+    return sys.modules.get("numpy.random") if is_new else None
+
+
+def _globals() -> dict[str, Any]:
+    numpys = getattr(getattr(_numpy(), "mtrand", None), "_rand", None)
+    return {"random": vars(random)["_inst"]} | ({} if numpys is None else {"numpy.random": numpys})
+
+
+def _in_modules() -> Iterator[tuple[str, Any]]:
+    numpy, seen = _numpy(), reach.Objects()
+    kinds = random.Random, *(getattr(numpy, it, ()) for it in ("Generator", "RandomState", "SeedSequence"))
+    seen |= {id(it): it for it in _globals().values()}
+    variables = {
+        f"{name}.{path}": value
+        for name, module in modules.job_modules().items()
+        for path, value in modules.variables_of(module)
+        if type(value) not in (float, int, str) and not reach.is_code(type(value))
+    }
+    for name in sorted(variables, key=_is_declared, reverse=True):  # A declaration covers its other names.
+        objects = {
+            key: it for key, it in reach.objects_in([variables[name]], seen).items() if key not in seen
+        }
+        seen |= objects
+        found = (it for it in objects.values() if issubclass(type(it), kinds))
+        for number, it in enumerate(() if _is_declared(name) else found):
+            if not isinstance(it, random.SystemRandom):
+                yield f"{name} {number}", it
+
+
+def _is_declared(name: str) -> bool:
+    return declarations.is_local(name) or not declarations.in_force.send.isdisjoint(modules.prefixes(name))
+
+
+def before_loading() -> None:
+    """Imports or set-ups are about to run. What they draw or seed is no task's doing."""
+    global _is_loading
+    if not _is_loading:
+        for method in _SEEDING_METHODS:
+            _count_calls_of(method)
+        _note_draws()
+        _global_streams.update((name, _marked_stream(it)) for name, it in _globals().items())
+        _is_loading = True
+
+
+def after_loading(group: int | None = None) -> None:
+    """`group` stands for the caller's set-ups and sent values."""
+    global _is_loading, _group
+    _group = _group if group is None else group
+    if _is_loading and not is_only_worker:
+        for name, it in _globals().items():
+            is_seeded = (
+                it._bit_generator.seed_seq is None
+                if name != "random"
+                else _stream_of(it) != _global_streams[name]
+            )
+            if (is_seeded or name in watched) and not _is_declared(name):
+                watched[name] = _Generator(it)
+        watched.update(
+            (name, _Generator(it)) for name, it in _found(_group, len(modules.job_modules())).items()
+        )
+    _is_loading = False
+
+
+@functools.lru_cache(maxsize=1)
+def _found(*stamp: object) -> dict[str, Any]:
+    """The arguments only key the cache."""
+    return {name: it for name, it in _in_modules() if name not in _of_tasks}
+
+
+def _release(name: str) -> None:
+    watched.pop(name, None)
+    _of_tasks.add(name)
+    _found.cache_clear()
+
+
+def _note_draws() -> None:
+    for name, generator in list(watched.items()):
+        if generator.has_moved():
+            if generator.is_seeded_again():
+                _release(name)
+            else:
+                _drawn.add(name)
+                watched[name] = _Generator(generator._generator)
+                _first_states.setdefault(name, generator.state)
+
+
+def confirm() -> None:
+    _note_draws()
+    while _drawn and classes.running is not None and places.driver is not None:
+        name = _drawn.pop()
+        answer = questions.ask(
+            places.driver, "first_draw", name, _group, _first_states[name], classes.running.lineage
+        )
+        if answer == "unlike":
+            _release(name)
+        elif answer == "repeated":
+            variable = name.partition(" ")[0]
+            refusal.refuse(
+                f"This task and another have drawn from {variable}, which an import or a set-up has seeded. "
+                "Every worker starts it alike, so tasks would repeat each other's numbers. Give each task a "
+                f'seed of its own. If the numbers do not matter, add tenure.local("{variable}").',
+                [variable],
+            )
+
+
+def end_task() -> None:
+    """A task that has failed was not confirmed, and its draws are not the next one's."""
+    if watched:
+        _note_draws()
+        _drawn.clear()
