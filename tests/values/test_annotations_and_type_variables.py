@@ -112,15 +112,3 @@ def test_from_3_13_a_type_variable_keeps_its_default(agrees):
 @needs_3_13
 def test_control_a_type_variable_keeps_its_bound(agrees):
     agrees(QUOTE.format(parameter="T: float"))
-
-
-OPEN_CASES = {"test_from_3_13_a_type_variable_keeps_its_default": "outside-4"}
-if sys.version_info >= (3, 14):
-    OPEN_CASES |= {
-        "test_on_3_14_a_class_in_a_task_has_the_globals_of_its_annotations[ClassVar]": "outside-1",
-        "test_on_3_14_a_class_in_a_task_has_the_globals_of_its_annotations[InitVar]": "outside-1",
-        "test_on_3_14_a_function_that_a_task_wraps_keeps_its_annotations": "outside-3",
-        "test_on_3_14_a_task_can_register_a_function_by_its_annotation": "outside-3",
-    }
-
-EXPECTED_ERRORS = {"test_on_3_14_a_task_can_register_a_function_by_its_annotation": "TaskError(TypeError)"}

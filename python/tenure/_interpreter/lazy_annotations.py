@@ -4,12 +4,15 @@ A program that never reads them is right even so, as when it imports a name only
 annotations travel as strings.
 """
 
+import functools
 import importlib
 import inspect
 import sys
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any
+
+from cloudpickle import cloudpickle
 
 ARE_LAZY = sys.version_info >= (3, 14)
 
@@ -39,6 +42,24 @@ def readable(function: FunctionType) -> FunctionType:
 def of_class(cls: type) -> dict[str, Any]:
     """What a copy needs in its body. Cloudpickle leaves out the function that evaluates them."""
     return {"__annotations_cache__": of(cls)} if ARE_LAZY and vars(cls).get("__annotate_func__") else {}
+
+
+def set_state(function: FunctionType, state: Any) -> None:
+    """Takes the place of cloudpickle's. `functools` reads only `__annotate__`, which a copy would lack."""
+    _cloudpickles_own(function, state)
+    if hints := function.__annotations__:
+        vars(FunctionType)["__annotate__"].__set__(function, functools.partial(_annotate, hints))
+
+
+def _annotate(hints: dict[str, Any], wanted_format: int) -> dict[str, Any]:
+    library = importlib.import_module("annotationlib")
+    return dict(library.annotations_to_string(hints) if wanted_format == library.Format.STRING else hints)
+
+
+_cloudpickles_own = cloudpickle._function_setstate
+if ARE_LAZY:
+    # Under the same name, so that a pickle which the program makes itself can be loaded without tenure.
+    cloudpickle._function_setstate = functools.wraps(_cloudpickles_own)(set_state)
 
 
 def signature_of(function: Callable[..., object]) -> inspect.Signature:

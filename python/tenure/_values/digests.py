@@ -21,7 +21,7 @@ from cloudpickle import cloudpickle
 
 from tenure import _native
 from tenure._inspection import reach
-from tenure._values import canonical, derived, outlines, packed_classes, slices, trust
+from tenure._values import canonical, derived, outlines, packed_classes, slices, trust, wrappers
 from tenure._values import classes as _classes
 from tenure._values.pickling import Pickled, Reducer, Reducers, ValuePickler, dump_value
 
@@ -136,8 +136,8 @@ class _ResultPickler(ValuePickler):
         return None if as_usual is None else as_usual(self, obj)
 
     def reduce_type_variable(self, variable: object) -> Any:
-        reduced = self.dispatch_table[TypeVar](variable)
-        if reduced[0] is not cloudpickle._make_typevar:
+        reduced = wrappers.reduce_type_variable(variable)
+        if reduced[0] is getattr:
             return reduced
         make, (*arguments, tracking_id) = reduced
         return make, (*arguments, Uncompared(tracking_id))

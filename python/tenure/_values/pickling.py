@@ -300,6 +300,7 @@ _BY_CLASS: dict[type, Reducer] = {
     **dict.fromkeys(builtin_values.VIEWS, _reduce_view),
     FunctionType: lambda pickler, it: _noting_names(it, pickler.reduce_function(it)),
     ObjectRef: _reduce_handle,
+    TypeVar: lambda _, variable: wrappers.reduce_type_variable(variable),
     object: lambda pickler, marker: pickler.reduce_marker(marker),
 }
 _BY_NAME: dict[str, Reducer] = {

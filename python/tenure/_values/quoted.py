@@ -64,8 +64,8 @@ def _can_be_called(value: object) -> bool:
 
 
 def _names_in(code: CodeType, function: FunctionType) -> Iterator[str]:
-    if not code.co_flags & inspect.CO_OPTIMIZED:
-        # Cloudpickle overlooks the globals in the body of a class that a function defines.
+    if not code.co_flags & inspect.CO_OPTIMIZED or "__classdict__" in code.co_freevars:
+        # Cloudpickle overlooks the globals in a local class's body and annotations.
         read = bytecode.globals_read_by_class(code)
         yield from (it for it in read if it in function.__globals__ and it[:2] != "__")
     if not _LOOKUPS.isdisjoint(code.co_names) and _LOOKUPS & cloudpickle._extract_code_globals(code).keys():

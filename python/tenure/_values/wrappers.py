@@ -125,6 +125,22 @@ def _reduce_typing_form(obj: Any) -> Any:
     return _alias, (obj.__name__, repr(*value)), value, None, None, _define_alias
 
 
+def reduce_type_variable(variable: Any) -> Any:
+    """Cloudpickle leaves out the default that one may have from Python 3.13 on."""
+    make, arguments = DISPATCH_TABLE[typing.TypeVar](variable)
+    if make is not cloudpickle._make_typevar or sys.version_info < (3, 13) or not variable.has_default():
+        return make, arguments
+    return _type_variable, (variable.__default__, *arguments)
+
+
+def _type_variable(default: object, name: str, bound: object, constraints: Any, *rest: Any) -> object:
+    covariant, contravariant, tracking_id = rest
+    options = {"bound": bound, "covariant": covariant, "contravariant": contravariant, "default": default}
+    return cloudpickle._lookup_class_or_track(
+        tracking_id, vars(typing)["TypeVar"](name, *constraints, **options)
+    )
+
+
 def _generic_alias(name: str, value: object, parameters: tuple[object, ...]) -> object:
     return vars(typing)["TypeAliasType"](name, value, type_params=parameters)
 

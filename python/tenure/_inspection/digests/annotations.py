@@ -24,7 +24,7 @@ def of(definition: Any, hold: Callable[[object], None]) -> tuple[object, ...]:
     else:
         return ()
     # Any other lazy ones follow from their module's code and variables, which are compared.
-    if is_lazy and (home[0] == "__main__" or "<" in home[1]):
+    if is_lazy and (type(is_lazy) is not types.FunctionType or home[0] == "__main__" or "<" in home[1]):
         hints = lazy_annotations.of(definition)
     if type(hints) is not dict:
         return ()
