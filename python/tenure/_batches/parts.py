@@ -1,6 +1,7 @@
 """The value of a part's task: its items' values, among which there may be failures."""
 
 import contextlib
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -11,6 +12,11 @@ from tenure.exceptions import GetTimeoutError, ObjectStoreFullError, OwnerLostEr
 
 ERRORS_OF_THE_TASK = GetTimeoutError, ObjectStoreFullError, OwnerLostError, StateError
 """The runtime must see these, since it may run the task again or retire the worker."""
+
+
+def errors_of_items() -> tuple[type[BaseException], ...]:
+    """A cancellation of `asyncio` is no `Exception`, but is an item's own error."""
+    return Exception, getattr(sys.modules.get("asyncio.exceptions"), "CancelledError", Exception)
 
 
 class Timing:
@@ -30,7 +36,7 @@ class Failure:
         self._origin = origin
 
     @classmethod
-    def of(cls, error: Exception) -> "Failure":
+    def of(cls, error: BaseException) -> "Failure":
         client = session.client()
         running = client.running_task()
         assert running is not None
@@ -48,7 +54,7 @@ Part = tuple[list[Any], bool, Timing | None]
 """The values, whether any of them is a `Failure`, and how long they took if that is known."""
 
 
-def name_item(error: Exception, name: str, index: int) -> None:
+def name_item(error: BaseException, name: str, index: int) -> None:
     with contextlib.suppress(Exception):  # Its class may be frozen, so `add_note` might not work.
         notes = getattr(error, "__notes__", ())
         vars(error)["__notes__"] = [*notes, f"It was raised by item {index} of {name}."]

@@ -8,6 +8,7 @@ each item. Once one has changed, as a random generator does, each later item is 
 import functools
 import itertools
 import marshal
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
@@ -16,9 +17,13 @@ from tenure import _per_worker
 from tenure._api import session
 from tenure._batches import copies, sizes, splitting
 from tenure._batches.fixed import FixedArguments
-from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, name_item
+from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, errors_of_items, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
+from tenure._functions import loaded
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
+from tenure._state.surroundings import directory
+
+_PAUSES_IN_A_REBUILD_S = 0.1, 0.3, 0.9
 
 
 def run_part(
@@ -62,6 +67,7 @@ class _Run:
         """How many of the items, from the first on, this task is to run itself."""
         self._children: list[ObjectRef[Part]] = []
         self._handles: Handles | None = None
+        self._has_raised, self._directory = False, directory.path()
 
     def one_item(self) -> Part:
         began = time.perf_counter()
@@ -76,16 +82,35 @@ class _Run:
         began, self._handles = time.perf_counter(), handles
         shared = [*filter(self._sharing.may_change, map(self._given.get, self._shared_keys()))]
         fixed = FixedArguments(shared) if shared else None
-        self._run(self._with_keywords(), None if fixed is None else fixed.have_changed)
+        has_moved = directory.has_task_moved
+        self._run(
+            self._with_keywords(), has_moved if fixed is None else lambda: has_moved() or fixed.have_changed()
+        )
         if fixed and fixed.were_written_unseen():
             self._start_again(handles[1])
         self._run(self._call_with_copies, None)
+        if loaded.attempt.is_rebuild:
+            self._retry_failures(handles[1])
         seconds = time.perf_counter() - began
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
             self._has_failures |= has_failures
             seconds += timing.seconds if timing else 0
         return self._result(seconds)
+
+    def _retry_failures(self, by_position: dict[int, ObjectRef[Any]]) -> None:
+        """A task's rebuild is tried again if it raises. An item's error would instead lose its whole part."""
+
+        def call(earlier: list[Any], *row: object) -> object:
+            value = earlier[len(self._values)]
+            return self._call_with_copies(*row) if type(value) is Failure else value
+
+        for pause_s in _PAUSES_IN_A_REBUILD_S:
+            if self._has_raised:
+                time.sleep(pause_s)
+                self._has_raised, earlier = False, self._values.copy()
+                self._start_again(by_position)
+                self._run(functools.partial(call, earlier), None)
 
     def _start_again(self, by_position: dict[int, ObjectRef[Any]]) -> None:
         """Each call has been given its own item to keep, so the items are loaded again."""
@@ -113,12 +138,13 @@ class _Run:
             try:
                 if self._sharing.run_for(splitting.CHECK_EVERY_S, call, columns, values, should_stop):
                     return
-            except Exception as error:
+            except errors_of_items() as error:
                 name_item(error, self._name, self._items[len(values)])
-                if isinstance(error, ERRORS_OF_THE_TASK) or is_disrupted():
+                # A confined attempt's error may be the doing of the attempt that it overlaps.
+                if isinstance(error, ERRORS_OF_THE_TASK) or is_disrupted() or loaded.attempt.is_confined:
                     raise
                 values.append(Failure.of(error))
-                self._has_failures, columns = True, self._columns()
+                self._has_failures, self._has_raised, columns = True, True, self._columns()
                 if should_stop is not None and should_stop():
                     return
             elapsed_s = time.perf_counter() - checked_at
@@ -142,6 +168,8 @@ class _Run:
 
     def _call_with_copies(self, *row: object) -> object:
         assert self._handles is not None
+        if self._directory is not None and directory.has_task_moved() and directory.path() != self._directory:
+            os.chdir(self._directory)
         harness, by_position = self._handles
         handles: dict[Any, Any] = {**by_position, **self._fixed.inputs()}
         keys = [it for it in self._shared_keys() if it in handles]

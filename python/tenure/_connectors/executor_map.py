@@ -16,10 +16,11 @@ from typing import TYPE_CHECKING, Any
 
 from tenure._api import futures
 from tenure._batches import sizes
-from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure
+from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, errors_of_items
 from tenure._connectors import pool_worker
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Apart, Call, as_raised
+from tenure._functions import loaded
 from tenure._inspection import reach
 from tenure._values.writable import loader
 
@@ -191,7 +192,9 @@ def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tup
             return call(row)
         except ERRORS_OF_THE_TASK:
             raise
-        except Exception as error:
+        except errors_of_items() as error:
+            if loaded.attempt.is_confined:  # The error may be the doing of the attempt that it overlaps.
+                raise
             return Failure.of(error)
 
     values: list[Any] = []

@@ -11,6 +11,7 @@ import functools
 import pickle
 from collections.abc import Callable, Iterator
 from types import FunctionType
+from typing import NamedTuple
 
 from tenure import _state
 from tenure._code import unsent
@@ -155,6 +156,14 @@ class Loaded:
             self._script.leave()
 
 
+class Attempt(NamedTuple):
+    is_confined: bool = False
+    is_rebuild: bool = False
+
+
+attempt = Attempt()
+"""That of the running task."""
+
 _entered: Loaded | None = None
 
 is_worker = False
@@ -215,8 +224,10 @@ def definitions() -> Iterator[type | FunctionType]:
         yield from [*loaded._classes, *task.settled]
 
 
-def begin(lineage: int) -> None:
-    global is_worker
+def begin(lineage: int, is_confined: bool = False, is_rebuild: bool = False) -> None:
+    global attempt, is_worker
+    if attempt != (is_confined, is_rebuild):
+        attempt = Attempt(is_confined, is_rebuild)
     is_worker, classes.running = True, classes.Task(lineage)
     surroundings.begin_task()
 

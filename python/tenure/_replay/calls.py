@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, cast
 from tenure._api import session
 from tenure._api.remote import submitted_functions
 from tenure._api.results import get
-from tenure._batches import one_item, parts, running
+from tenure._batches import copies, one_item, parts, running
 from tenure._batches.harness import Harness
 from tenure._native import ObjectRef
 from tenure._per_worker.recipe import Recipe
@@ -115,7 +115,9 @@ class Inputs:
 
     def _fetch(self, handle: ObjectRef[Any], item: int | None = None) -> Any:
         if (key := (handle.binary(), item)) in self._values:
-            return self._values[key]
+            return (copier := copies.Copier()).load(
+                copier.dump(self._values[key])
+            )  # Its reader may change it.
         try:
             value = get(handle)
         except ObjectFreedError:
