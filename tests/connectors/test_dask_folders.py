@@ -31,8 +31,3 @@ def test_to_parquet_fills_the_drivers_folder_or_raises(site, is_shared):
         """)
     rows = driver.read()
     assert rows in ((8,) if is_shared else (8, REFUSED))
-
-
-OPEN_CASES = {
-    "test_to_parquet_fills_the_drivers_folder_or_raises[False]": "leads-3",
-}

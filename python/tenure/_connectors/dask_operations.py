@@ -9,7 +9,9 @@ import functools
 import os
 import random
 import sys
+import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 from types import FunctionType
 from typing import Any
 
@@ -78,13 +80,60 @@ def let_bags_group_by_keys() -> None:
     core.groupby_tasks = groupby_tasks
 
 
+class Markers(contextlib.ExitStack):
+    """While a graph runs, a hidden file in each folder that it writes to shows that this is the caller's."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._paths: dict[str, list[str]] = {}
+
+    def in_folder(self, folder: str) -> list[str]:
+        """None if the caller cannot write there, and so cannot mean its own."""
+        if folder not in self._paths:
+            self._paths[folder] = []
+            with contextlib.suppress(OSError):
+                descriptor, path = tempfile.mkstemp(prefix=".tenure-marker-", dir=folder)
+                os.close(descriptor)
+                self.callback(Path(path).unlink, missing_ok=True)
+                self._paths[folder].append(path)
+        return self._paths[folder]
+
+
+def check_markers(paths: list[str]) -> None:
+    """Dask makes a missing folder, so the files would silently land on this node's own disk."""
+    for path in paths:
+        if not os.path.lexists(path):
+            raise FileNotFoundError(
+                f"This graph writes to {os.path.dirname(path)}, and {os.uname().nodename} does not share "
+                "it with the caller. Write to a shared file system or a bucket, or `persist()` and write "
+                "with scheduler='threads'."
+            )
+
+
+def _folder_written_by(part: Any) -> str | None:
+    name = type(part).__name__
+    if (
+        name not in ("OpenFile", "ToParquetFunctionWrapper")
+        or type(getattr(part, "fs", None)).__name__ != "LocalFileSystem"
+    ):
+        return None
+    if name == "OpenFile":
+        return None if "r" in part.mode else str(os.path.dirname(part.path))
+    return str(part.path)
+
+
 class Reducer:
     """Is shown the parts of one node as that is pickled."""
 
     seed: bytes | None = None
     """For a node that draws a sample, which a rebuild must draw again. Dask has no way to seed it."""
 
+    def __init__(self, markers: Markers) -> None:
+        self._markers, self.markers = markers, list[str]()
+
     def __call__(self, part: object) -> Any:
+        if (folder := _folder_written_by(part)) is not None:
+            self.markers += self._markers.in_folder(folder)
         _refuse_locked_writes(part)
         if _name_in_dask(part) is not None and part.__module__ == "dask.bag.random":
             self.seed = os.urandom(16)
