@@ -124,7 +124,6 @@ OPEN_CASES = {
         for call in ("items", "fixed_beside_a_changed_one")
         for question in QUESTIONS
     },
-    "test_an_item_that_moves_does_not_move_the_next[3]": "callers-10",
     "test_a_set_that_items_share_has_one_order_whatever_the_parts[2]": "callers-12",
     "test_a_reduction_that_adds_in_place_works_whatever_the_parts[2]": "callers-15",
     "test_an_item_that_cannot_be_loaded_fails_alone[3]": "callers-16",

@@ -245,6 +245,5 @@ def test_control_an_item_with_an_ordinary_error_fails_alone(answer):
 
 
 OPEN_CASES = {
-    "test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone[asyncio.CancelledError()]": "clients-18",
     "test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone[tenure.exceptions.GetTimeoutError('late')]": "clients-18",
 }

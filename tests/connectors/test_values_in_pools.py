@@ -117,8 +117,3 @@ def test_an_executors_map_gives_the_values_before_a_cancelled_call(answer):
 
 def test_control_an_executors_map_gives_the_values_before_an_ordinary_error(answer):
     assert answer(ERRORS.format(error="KeyError()"), "report(delivered)") == 50
-
-
-OPEN_CASES = {
-    "test_an_executors_map_gives_the_values_before_a_cancelled_call": "clients-18",
-}

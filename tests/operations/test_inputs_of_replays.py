@@ -91,7 +91,6 @@ def test_control_replay_loads_a_handle_among_small_arguments(answer):
 
 
 OPEN_CASES = {
-    "test_replay_gives_each_task_its_own_copy_of_an_input_that_it_makes_again": "clients-16",
     "test_replay_loads_a_handle_among_large_arguments": "clients-20",
     "test_replay_runs_the_item_in_which_a_failure_began[default_parts]": "clients-19",
     "test_replay_runs_the_item_in_which_a_failure_began[following_batch]": "clients-19",

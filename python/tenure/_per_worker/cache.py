@@ -129,10 +129,10 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
         _drop(_surplus(in_use))
         with quantlib.worker.building() as added:
             digest = use.definitions.digest()
-            settings, size_before, began = options.chosen(), _resident_bytes(), time.perf_counter()
+            settings, size_before, began = options.read(), _resident_bytes(), time.perf_counter()
             value = _apply(builder, given)
             seconds, size = time.perf_counter() - began, max(_resident_bytes() - size_before, 0)
-            if options.chosen() != settings:
+            if options.without_defaults(options.read()) != options.without_defaults(settings):
                 refusal.refuse(
                     f"{recipe._name}, given to tenure.per_worker, has changed a library's settings, such as "
                     "QuantLib's evaluation date. A task that found the object already built would run under "

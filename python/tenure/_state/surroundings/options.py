@@ -297,11 +297,6 @@ def lending_to_this_thread(wanted: dict[str, Options]) -> Iterator[None]:
         yield
 
 
-def chosen() -> dict[str, Options]:
-    """Merely importing a library does not change them."""
-    return without_defaults(_waiting | read())
-
-
 def without_defaults(options: dict[str, Options]) -> dict[str, Options]:
     """QuantLib's date is always among them, and by default it is today's."""
     if quantlib.library is None:

@@ -4,17 +4,20 @@
 one process would give it. Any other would repeat them, or go on from whichever task its worker had run.
 """
 
+import contextlib
 import functools
 import pickle
 import random
 import sys
 from collections.abc import Iterator
-from types import FunctionType
+from types import FunctionType, SimpleNamespace
 from typing import Any
 
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, modules, reach, refusal
+from tenure._inspection.digests.definitions import is_definition
+from tenure._inspection.digests.scope import module_of
 from tenure._native import checksum
 from tenure._state.surroundings import generators
 from tenure._values import classes
@@ -26,14 +29,19 @@ class FirstDraws:
     """The driver's record of which task has drawn from each."""
 
     def __init__(self) -> None:
-        self._first: dict[tuple[str, int], tuple[str, int]] = {}
+        self._first: dict[tuple[str, int], tuple[str, int, _Generator | None]] = {}
 
-    def answer(self, name: str, group: int, state: str, task: int) -> str:
-        first_state, first_task = self._first.setdefault((name, group), (state, task))
-        return "unlike" if state != first_state else "first" if task == first_task else "repeated"
-
-
-# The worker's side
+    def answer(self, name: str, group: int, state: str, task: int, is_workers_first: bool) -> str:
+        """If the driver has seeded its own again, it means another task to have the same numbers."""
+        first_state, first_task, own = self._first.get((name, group), (state, task, None))
+        if state != first_state:
+            return "unlike"
+        if not is_workers_first or (task != first_task and not (own and own.is_seeded_again())):
+            return "repeated"
+        _count_seeds()
+        generator = (dict(_in_modules()) | _globals()).get(name)
+        self._first[name, group] = state, task, None if generator is None else _Generator(generator)
+        return "first"
 
 
 class _Generator:
@@ -56,8 +64,8 @@ class _Generator:
 
 watched: dict[str, _Generator] = {}
 """By the name of the variable, followed by a number if that has several."""
-_drawn = set[str]()
-"""Those that the running task has drawn from."""
+_drawn: dict[str, bool] = {}
+"""Those that the running task has drawn from, and whether it was this worker's first to do so."""
 _first_states: dict[str, str] = {}
 """As they were before this worker's first draws."""
 _of_tasks = set[str]()
@@ -72,6 +80,11 @@ is_only_worker = False
 
 
 @functools.cache
+def _count_seeds() -> None:
+    for method in _SEEDING_METHODS:
+        _count_calls_of(method)
+
+
 def _count_calls_of(method: Any) -> None:
     """It replaces the method's code, so that `from random import seed` is covered, and keeps its digest."""
     code = method.__code__
@@ -101,7 +114,9 @@ def _stream_of(generator: Any) -> object:
 def _marked_stream(generator: Any) -> object:
     """`RandomState.seed` discards the seed sequence, so it is given one to discard."""
     if (bits := getattr(generator, "_bit_generator", None)) is not None and bits.seed_seq is None:
-        bits.__setstate__((bits.state, sys.modules["numpy.random"].SeedSequence(generators.MARK)))
+        with bits.lock:
+            mark = sys.modules["numpy.random"].SeedSequence(generators.MARK)
+            bits.__setstate__((bits.state, mark))
     return _stream_of(generator)
 
 
@@ -116,20 +131,29 @@ def _globals() -> dict[str, Any]:
     return {"random": vars(random)["_inst"]} | ({} if numpys is None else {"numpy.random": numpys})
 
 
+class _Holders(reach.OpenClasses):
+    def __missing__(self, kind: type) -> bool:
+        """It calls no hook of a metaclass."""
+        is_container = issubclass(kind, dict | list | tuple | SimpleNamespace)
+        return self.setdefault(
+            kind, is_container or (modules.is_job(module_of(kind)) and not is_definition(kind))
+        )
+
+
 def _in_modules() -> Iterator[tuple[str, Any]]:
-    numpy, seen = _numpy(), reach.Objects()
+    numpy, seen, is_open = _numpy(), reach.Objects(), _Holders()
     kinds = random.Random, *(getattr(numpy, it, ()) for it in ("Generator", "RandomState", "SeedSequence"))
     seen |= {id(it): it for it in _globals().values()}
     variables = {
         f"{name}.{path}": value
         for name, module in modules.job_modules().items()
         for path, value in modules.variables_of(module)
-        if type(value) not in (float, int, str) and not reach.is_code(type(value))
     }
     for name in sorted(variables, key=_is_declared, reverse=True):  # A declaration covers its other names.
-        objects = {
-            key: it for key, it in reach.objects_in([variables[name]], seen).items() if key not in seen
-        }
+        objects = reach.Objects()
+        with contextlib.suppress(TypeError):  # One of its classes cannot be hashed.
+            objects = reach.objects_in([variables[name]], seen, is_open)
+        objects = {key: it for key, it in objects.items() if key not in seen}
         seen |= objects
         found = (it for it in objects.values() if issubclass(type(it), kinds))
         for number, it in enumerate(() if _is_declared(name) else found):
@@ -145,8 +169,7 @@ def before_loading() -> None:
     """Imports or set-ups are about to run. What they draw or seed is no task's doing."""
     global _is_loading
     if not _is_loading:
-        for method in _SEEDING_METHODS:
-            _count_calls_of(method)
+        _count_seeds()
         _note_draws()
         _global_streams.update((name, _marked_stream(it)) for name, it in _globals().items())
         _is_loading = True
@@ -189,7 +212,7 @@ def _note_draws() -> None:
             if generator.is_seeded_again():
                 _release(name)
             else:
-                _drawn.add(name)
+                _drawn.setdefault(name, name not in _first_states)
                 watched[name] = _Generator(generator._generator)
                 _first_states.setdefault(name, generator.state)
 
@@ -197,10 +220,8 @@ def _note_draws() -> None:
 def confirm() -> None:
     _note_draws()
     while _drawn and classes.running is not None and places.driver is not None:
-        name = _drawn.pop()
-        answer = questions.ask(
-            places.driver, "first_draw", name, _group, _first_states[name], classes.running.lineage
-        )
+        (name, is_first), task = _drawn.popitem(), classes.running.lineage
+        answer = questions.ask(places.driver, "first_draw", name, _group, _first_states[name], task, is_first)
         if answer == "unlike":
             _release(name)
         elif answer == "repeated":
