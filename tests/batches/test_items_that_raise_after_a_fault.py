@@ -52,9 +52,3 @@ def test_an_items_exception_does_not_count_beside_a_paused_attempt(cluster, trac
     tenure.wait(batch, timeout=5)  # It can be ready only with the second attempt's exception.
     trace.open("gate")
     assert outcome(lambda: tenure.get(batch)) == [0, 1, 2, 3]
-
-
-OPEN_CASES = {
-    "test_a_rebuild_is_tried_again_if_an_item_raises_once[4]": "callers-1",
-    "test_an_items_exception_does_not_count_beside_a_paused_attempt[4]": "callers-2",
-}

@@ -344,6 +344,8 @@ pub struct Assignment {
     pub inputs: Vec<Argument>,
     /// Present if it may overlap another attempt. Every assignment of one worker has the same.
     pub confinement: Option<Confinement>,
+    /// Whether it, or an ancestor, is making a lost result again.
+    pub is_rebuild: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

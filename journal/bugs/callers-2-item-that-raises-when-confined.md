@@ -1,0 +1,21 @@
+# callers-2: an item's error counted though its attempt overlapped another
+
+## How it showed
+
+A second tester of batches and connectors found it. The item had noticed the paused attempt.
+
+## Cause
+
+The error became the item's value, so the confined attempt seemed to have succeeded.
+
+## Fix
+
+In a confined attempt, an item's error is the task's own, which the runtime ignores. The same holds for `Executor.map`. An item's error in the first attempt still counts, even if a confined one has overlapped it.
+
+## Tests
+
+`an_items_exception_does_not_count_beside_a_paused_attempt`.
+
+## Cost
+
+None was measured, and none is expected.
