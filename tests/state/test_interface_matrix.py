@@ -98,7 +98,7 @@ for n in (1, 1, 1, 1, 2, 1, 3):
     try:
         seen.append((n, {call}))
     except (tenure.exceptions.StateError, tenure.exceptions.ActorDiedError) as error:
-        assert "StateError" in f"{type(error)} {error}"  # A constructor's error ends its actor.
+        assert "StateError" in type(error).__name__ + str(error)  # A constructor's error ends its actor.
         seen.append((n, "refused"))
 print(json.dumps(seen))
 """
