@@ -10,9 +10,9 @@ Its reducer gives only a name, which was taken for the whole object.
 
 ## Fix
 
-A name counts only for compiled code, or if it leads back to the object. Such a ufunc's function, and a Cython function's closure, are compared. Anything else is unreadable.
+A name counts only for compiled code, or if it leads back to the object. Such a ufunc's function, and a Cython function's closure, are compared. Any other object counts as its attributes, or is unreadable if it is native.
 
-Requiring every name to lead back refused `from scipy.special import *`, some of whose compiled ufuncs have no home.
+Requiring every name to lead back refused `from scipy.special import *`, some of whose compiled ufuncs have no home. It also refused mocks, because of their sentinels.
 
 ## Tests
 

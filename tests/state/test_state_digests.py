@@ -76,6 +76,7 @@ EQUAL = {
         X = s.text("select :a"), o.sessionmaker(s.create_engine("sqlite://"))
         """,
     "star imports": "from QuantLib import *\nfrom numpy import *\nfrom typing import *\nfrom scipy.special import *",
+    "a sentinel": "from unittest import mock; X = mock.DEFAULT",
     "a class with no module": """X = eval("type('Link', (), {})()", {})""",
     "decorators with ids": "import dask, joblib\n@dask.delayed\ndef f(): pass\n@joblib.Memory(None).cache\ndef g(): pass",
     "native helpers": "import ctypes, json, struct; X = json.JSONDecoder(), struct.Struct('i'), ctypes.CDLL(None).abs",

@@ -166,7 +166,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         module == "numpy" and name != "numpy.void" and "numpy.generic" in map(name_of_class, bases)
     )
 
-    written_in_python = [it for it in bases if _is_written_in_python(it)]
+    written_in_python = [it for it in bases if is_written_in_python(it)]
     members = [member for it in written_in_python for member in namespace_of(it).items()]
     libraries = [
         it
@@ -180,7 +180,7 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
         is_local or _is_of_each_process(kind),
         is_immutable,
         defining_attributes=[] if is_local else " ".join(defining).split(),
-        native_base=next(it for it in bases if not _is_written_in_python(it)),
+        native_base=next(it for it in bases if not is_written_in_python(it)),
         has_a_library_reducer=any(name in namespace_of(it) for it in libraries for name in _REDUCERS)
         or (not is_job(module) and any(it is kind for it in copyreg.dispatch_table)),
         is_hashed_by_identity=not any("__hash__" in namespace_of(it) for it in bases[:-1]),
@@ -206,7 +206,7 @@ def package_of(kind: type) -> str:
     return module_of(kind).partition(".")[0]
 
 
-def _is_written_in_python(cls: type) -> bool:
+def is_written_in_python(cls: type) -> bool:
     """A `class` statement adds only slots, a `__dict__` and a weak list to its base's memory."""
     if not peek(cls, "__flags__") & _HEAP_TYPE or (base := peek(cls, "__base__")) is None:
         return False

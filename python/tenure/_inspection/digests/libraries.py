@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from types import MappingProxyType
 from typing import Any
 
-from tenure._inspection.digests.layouts import name_of_class
+from tenure._inspection.digests.layouts import is_written_in_python, name_of_class
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._inspection.mapped_files import check_readable
 from tenure._native import hash_pieces
@@ -74,6 +74,8 @@ def _parts_of_named(obj: Any, name: str) -> list[object]:
     for home in itertools.chain([found], sys.modules.copy().values()):
         if functools.reduce(lambda it, part: namespace_of(it).get(part), name.split("."), home) is obj:
             return [name]
+    if all(map(is_written_in_python, peek(type(obj), "__mro__")[:-1])):  # As a sentinel of `mock` is.
+        return [name, object.__getstate__(obj)]
     raise TypeError("its pickle is a name that does not lead to it")
 
 
