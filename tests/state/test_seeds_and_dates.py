@@ -107,3 +107,22 @@ def test_a_per_worker_builder_has_the_callers_evaluation_date(script, restores):
         print(*(tenure.get(price.remote(11, it)) for it in markets))
         """)
     assert answer(program, "StateError") in ("2027-01-08 2027-01-08", REFUSED)
+
+
+DRAWS = {
+    "generator": "tenure.remote(model.stream).remote()",
+    "actor": "[dice.draw.remote() for dice in [tenure.remote(model.Dice).remote()] * 3]",
+}
+
+
+@pytest.mark.parametrize("draws", DRAWS)
+def test_one_generator_or_actor_may_go_on_drawing_from_a_seeded_generator(script, tmp_path, draws):
+    (tmp_path / "model.py").write_text(
+        "import random\nrng = random.Random(42)\nclass Dice:\n def draw(self): return rng.random()\n"
+        "def stream(): yield from (rng.random() for _ in range(3))"
+    )
+    script(f"""
+        import tenure, model
+        tenure.init(num_cpus=1)
+        assert tenure.get(list({DRAWS[draws]})) == list(model.stream())
+        """).succeed()

@@ -207,3 +207,18 @@ def test_dask_stores_only_into_a_target_that_outlives_its_copy(script, tmp_path,
         print("refused")
     """
     assert script(MAP + source).succeed(120).strip() == outcome
+
+
+def test_slices_in_an_items_value_stay_together_whatever_the_parts(script):
+    source = """
+    def make(_):
+        return (weights := np.zeros((3, 4))), weights[:, 0]
+
+    def use(model):
+        model[1][:] = 1
+        return model[0].sum()
+
+    made = [tenure.remote(make).map(range(3), chunksize=it) for it in (1, 3)]
+    print(json.dumps([tenure.get(tenure.remote(use).map(it)) for it in made]))
+    """
+    assert json.loads(script(MAP + source).succeed(120)) == [[3, 3, 3]] * 2

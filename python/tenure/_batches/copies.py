@@ -16,7 +16,7 @@ from tenure._batches.parts import Failure
 from tenure._inspection import reach
 from tenure._native import Sharing, unpickle
 from tenure._script_globals import anchors
-from tenure._values import pickling, private_memory
+from tenure._values import pickling, private_memory, slices
 from tenure._values.watch import _has_hooks, _shows_its_parts
 
 
@@ -73,6 +73,17 @@ class Copier(pickling.ValuePickler):
         super().__init__(self._file, protocol=5, buffer_callback=is_copied)
 
     def dump(self, value: object) -> pickling.Pickled:
+        arrays = self.arrays = list[Any]()
+        try:
+            pickled = self._dump_once(value)
+            if len(arrays) > 1 and (views := slices.among([value], arrays)):
+                self.slices = views
+                return self._dump_once(value)
+            return pickled
+        finally:
+            self.arrays, self.slices = None, {}
+
+    def _dump_once(self, value: object) -> pickling.Pickled:
         try:
             self.handles = {}
             super().dump(value)

@@ -66,6 +66,8 @@ watched: dict[str, _Generator] = {}
 """By the name of the variable, followed by a number if that has several."""
 _drawn: dict[str, bool] = {}
 """Those that the running task has drawn from, and whether it was this worker's first to do so."""
+_granted = set[str]()
+"""Those from which it was the first to draw. It may go on, even if it is a generator or an actor."""
 _first_states: dict[str, str] = {}
 """As they were before this worker's first draws."""
 _of_tasks = set[str]()
@@ -208,7 +210,7 @@ def _release(name: str) -> None:
 
 def _note_draws() -> None:
     for name, generator in list(watched.items()):
-        if generator.has_moved():
+        if name not in _granted and generator.has_moved():
             if generator.is_seeded_again():
                 _release(name)
             else:
@@ -222,7 +224,9 @@ def confirm() -> None:
     while _drawn and classes.running is not None and places.driver is not None:
         (name, is_first), task = _drawn.popitem(), classes.running.lineage
         answer = questions.ask(places.driver, "first_draw", name, _group, _first_states[name], task, is_first)
-        if answer == "unlike":
+        if answer == "first":
+            _granted.add(name)
+        elif answer == "unlike":
             _release(name)
         elif answer == "repeated":
             variable = name.partition(" ")[0]
@@ -235,7 +239,8 @@ def confirm() -> None:
 
 
 def end_task() -> None:
-    """A task that has failed was not confirmed, and its draws are not the next one's."""
+    """Its last draws must not be taken for the next task's."""
     if watched:
+        _granted.clear()
         _note_draws()
         _drawn.clear()
