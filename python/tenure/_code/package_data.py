@@ -55,6 +55,8 @@ class PackageData:
         """Of the packages whose lists of files have not been mentioned."""
         self._due = 0.0
         self._watcher: rewrites.Watcher | None = None
+        self._must_poll = False
+        """Whether the kernel has refused to watch a folder. Every call then looks at the files."""
 
     def stop(self) -> None:
         if self._watcher is not None:
@@ -71,7 +73,7 @@ class PackageData:
                     self._targets[real] = path
         self._watcher = self._watcher or rewrites.Watcher()
         for folder in {*listing.folders, *map(os.path.dirname, self._targets)}:
-            self._watcher.add(folder)
+            self._must_poll |= not self._watcher.add(folder)
         for folder in listing.folders:
             with contextlib.suppress(OSError), os.scandir(folder) as entries:
                 self._folders_and_links.update(it.path for it in entries if it.is_symlink() or it.is_dir())
@@ -79,6 +81,8 @@ class PackageData:
     def is_any_written(self) -> bool:
         """Every submission asks. If so, the next `warnings` brings `changed` up to date."""
         count = len(self.changed)
+        if self._must_poll and self._files:
+            self._due = -1.0
         for path, is_renamed in self._watcher.events() if self._watcher else ():
             path = self._targets.get(path, path)
             if path in self._files:
@@ -91,7 +95,7 @@ class PackageData:
     def note_signs(self, signs: Signs) -> None:
         for watcher in filter(None, signs.add_variables(vars(self), "_watcher")):
             watcher.note_signs(signs)
-        if self._due < 0:
+        if self._due < 0 or (self._must_poll and self._files):
             signs.spend()
 
     def warnings(self) -> Iterator[str]:
