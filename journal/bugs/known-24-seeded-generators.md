@@ -13,7 +13,8 @@ Each worker repeats the import, and with it the seed.
 One process's numbers cannot be had, since tasks run in no order. So a worker watches the generators that imports and set-ups have seeded. A task that draws from one, and has not seeded it, asks the driver whether it is the first to do so. Any other raises `StateError`, unless the driver has since seeded its own again. That task then gets a fresh worker.
 Raising for every such draw was rejected, since a single task has the right numbers. Seeding each worker afresh was rejected, since the run would silently not be repeatable.
 
-A task that assigns a NumPy generator a saved state of the same stream is taken to have drawn, and needs `local`. A generator among the script's own globals is not watched, and nor are NumPy's before its version 2.
+`streams.py` tells a draw from a new seed or state. At first it refused tasks that assign a state (arrival-3). For a Mersenne Twister of NumPy's it now repeats the draws, up to 2**29, so a task that makes more is missed.
+A task that only restores a state which it has saved from the same stream needs `local`. A generator among the script's own globals is not watched, and nor are NumPy's before its version 2.
 
 ## Tests
 

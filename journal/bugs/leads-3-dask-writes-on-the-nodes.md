@@ -10,7 +10,8 @@ Dask makes the path absolute, and each task makes the missing folders.
 
 ## Fix
 
-While a graph runs, the caller keeps a hidden file in each local folder that Dask's writers name. A task that cannot see it raises before it writes. Comparing the folders' identities was rejected, since only some shared file systems have one.
+A task raises before it writes, unless its folder has the identity of the caller's, or the driver can see a file that the task makes there for a moment.
+At first the caller kept a file there while the graph ran. A tester found that later tasks listed it (arrival-1).
 
 ## Tests
 
@@ -18,4 +19,4 @@ While a graph runs, the caller keeps a hidden file in each local folder that Das
 
 ## Cost
 
-A driver that is killed leaves that empty file behind.
+One question to the driver for each worker and folder, on a file system with no common identity.

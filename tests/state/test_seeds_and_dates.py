@@ -126,3 +126,41 @@ def test_one_generator_or_actor_may_go_on_drawing_from_a_seeded_generator(script
         tenure.init(num_cpus=1)
         assert tenure.get(list({DRAWS[draws]})) == list(model.stream())
         """).succeed()
+
+
+@pytest.mark.parametrize(
+    ("generator", "own_state"),
+    [
+        ("RandomState(42)", "rng.set_state(RandomState(number).get_state())"),
+        ("default_rng(42)", "rng.bit_generator.state = PCG64(42).advance(100 * number).state"),
+    ],
+)
+def test_tasks_may_each_assign_a_seeded_generator_a_state(script, tmp_path, generator, own_state):
+    source = f"from numpy.random import *\nrng = {generator}\ndef draw(number):\n {own_state}\n return rng.random()"
+    (tmp_path / "model.py").write_text(source)
+    script("""
+        import tenure, model
+        tenure.init(num_cpus=2)
+        draw = tenure.remote(max_calls=1)(model.draw)
+        parent = tenure.remote(lambda: tenure.get([draw.remote(it) for it in range(3)]))
+        assert tenure.get(parent.remote()) == [model.draw(it) for it in range(3)]
+        """).succeed()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "draw = random.Random(42).random",
+        "def draw(rng=np.random.default_rng(42)): return int(rng.integers(10**9))",
+        "def draw(rng=np.random.RandomState(42)): return rng.normal(size=500_001)[-1]",
+    ],
+)
+def test_tasks_do_not_repeat_the_draws_of_a_generator_behind_a_function(script, tmp_path, source):
+    (tmp_path / "model.py").write_text(f"import random, numpy as np\n{source}")
+    program = script("""
+        import tenure, model
+        tenure.init(num_cpus=2)
+        draw = tenure.remote(max_calls=1)(lambda: model.draw())
+        print(len(set(tenure.get([draw.remote() for _ in range(3)]))))
+        """)
+    assert answer(program, "StateError") in ("3", REFUSED)

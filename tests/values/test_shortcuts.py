@@ -198,6 +198,7 @@ def test_dask_stores_only_into_a_target_that_outlives_its_copy(script, tmp_path,
             if self.cells is None:
                 self.cells = np.memmap({str(file)!r}, "f8")
             self.cells[index[0]] = values
+            self.count = getattr(self, "count", 0) + 1
 
     try:
         dask.array.store(dask.array.ones(4, chunks=2), Target({cells}), lock=False, scheduler=tenure.dask.get)

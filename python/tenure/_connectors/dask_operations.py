@@ -11,14 +11,16 @@ import random
 import sys
 import tempfile
 from collections.abc import Iterator
-from pathlib import Path
 from types import FunctionType
 from typing import Any
 
 from dask._task_spec import DataNode, GraphNode, Task
 from dask.utils import SerializableLock
 
+from tenure._code import folders, questions
+from tenure._code.unsent import places
 from tenure._inspection import reach
+from tenure._values import derived
 from tenure._values.checksums import checksum_of
 from tenure._values.shared_memory import writes_to_shared_memory
 
@@ -80,34 +82,21 @@ def let_bags_group_by_keys() -> None:
     core.groupby_tasks = groupby_tasks
 
 
-class Markers(contextlib.ExitStack):
-    """While a graph runs, a hidden file in each folder that it writes to shows that this is the caller's."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._paths: dict[str, list[str]] = {}
-
-    def in_folder(self, folder: str) -> list[str]:
-        """None if the caller cannot write there, and so cannot mean its own."""
-        if folder not in self._paths:
-            self._paths[folder] = []
-            with contextlib.suppress(OSError):
-                descriptor, path = tempfile.mkstemp(prefix=".tenure-marker-", dir=folder)
-                os.close(descriptor)
-                self.callback(Path(path).unlink, missing_ok=True)
-                self._paths[folder].append(path)
-        return self._paths[folder]
-
-
-def check_markers(paths: list[str]) -> None:
+@functools.cache
+def check_shared(folder: str, callers_identity: str | None) -> None:
     """Dask makes a missing folder, so the files would silently land on this node's own disk."""
-    for path in paths:
-        if not os.path.lexists(path):
-            raise FileNotFoundError(
-                f"This graph writes to {os.path.dirname(path)}, and {os.uname().nodename} does not share "
-                "it with the caller. Write to a shared file system or a bucket, or `persist()` and write "
-                "with scheduler='threads'."
-            )
+    if not folders.is_same(folder, callers_identity) and not _shows_files_to_the_driver(folder):
+        raise FileNotFoundError(
+            f"This graph writes to {folder}, and {os.uname().nodename} does not share it with the caller. "
+            "Write to a shared file system or a bucket, or `persist()` and write with scheduler='threads'."
+        )
+
+
+def _shows_files_to_the_driver(folder: str) -> bool:
+    """Only some shared file systems give a folder one identity on all machines."""
+    with contextlib.suppress(OSError), tempfile.NamedTemporaryFile(prefix=".tenure-", dir=folder) as file:
+        return places.driver is not None and bool(questions.ask(places.driver, "has_data", file.name))
+    return False
 
 
 def _folder_written_by(part: Any) -> str | None:
@@ -128,12 +117,13 @@ class Reducer:
     seed: bytes | None = None
     """For a node that draws a sample, which a rebuild must draw again. Dask has no way to seed it."""
 
-    def __init__(self, markers: Markers) -> None:
-        self._markers, self.markers = markers, list[str]()
+    def __init__(self) -> None:
+        self.folders: dict[str, str | None] = {}
+        """Those of the caller's that the node writes to, each with its identity."""
 
     def __call__(self, part: object) -> Any:
-        if (folder := _folder_written_by(part)) is not None:
-            self.markers += self._markers.in_folder(folder)
+        if (folder := _folder_written_by(part)) is not None and os.path.isdir(folder):
+            self.folders[folder] = folders.identity(folder)
         _refuse_locked_writes(part)
         if _name_in_dask(part) is not None and part.__module__ == "dask.bag.random":
             self.seed = os.urandom(16)
@@ -187,8 +177,21 @@ def _private_contents(target: object) -> int | None:
 
     arrays = [it for it in reach.objects_in([target]).values() if isinstance(it, numpy.ndarray)]
     with contextlib.suppress(Exception):
-        return None if any(map(writes_to_shared_memory, arrays)) else checksum_of(target)
+        return None if any(map(writes_to_shared_memory, arrays)) else checksum_of(_stores_of(target))
     return None
+
+
+def _stores_of(target: object) -> object:
+    """A counter or a cached property is no place for an array's cells."""
+    kind = type(target)
+    if not kind.__dictoffset__ or not all(map(reach.is_jobs, kind.__mro__[:-1])):
+        return target
+    return {
+        name: it
+        for name, it in derived.attributes_of(target).items()
+        if type(it) not in (bool, float, int, str, type(None))
+        and not isinstance(getattr(kind, name, None), functools.cached_property)
+    }
 
 
 def _refuse_locked_writes(part: object) -> None:

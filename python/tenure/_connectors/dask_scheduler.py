@@ -58,9 +58,8 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
     receipts: set[_Receipt] = set()
     check_finished = functools.partial(_check_finished, unfinished, receipts)
     try:
-        with dask_operations.Markers() as markers:
-            outputs = _submit(nodes, wanted, variants_of(task), pool, markers, unfinished, check_finished)
-            check_finished(None)
+        outputs = _submit(nodes, wanted, variants_of(task), pool, unfinished, check_finished)
+        check_finished(None)
         values = writable(results.get(list(outputs.values())))
         if receipts == {(None, False)}:
             pool.leave_workers()
@@ -88,7 +87,7 @@ def _run(
     load: Callable[[], Any] | bytes,
     function: int,
     seed: bytes | None,
-    markers: list[str],
+    folders: dict[str, str | None],
     keys: list[Hashable],
     /,
     *inputs: Callable[[], object],
@@ -106,7 +105,8 @@ def _run(
             pool_worker.running(start, state, load_all, function) as (node, values),
             dask_operations.seeded(seed),
         ):
-            dask_operations.check_markers(markers)
+            for folder, identity in folders.items():
+                dask_operations.check_shared(folder, identity)
             value = node(dict(zip(keys, values, strict=True)))
         return guarded(value), (executor.node_if_unfinished(), pool_worker.has_job_modules())
     finally:
@@ -123,7 +123,6 @@ def _submit(
     wanted: set[Hashable],
     tasks: Variants,
     pool: Pool,
-    markers: dask_operations.Markers,
     unfinished: Completions,
     check_finished: Callable[[float], None],
 ) -> dict[Hashable, ObjectRef[Any]]:
@@ -141,12 +140,12 @@ def _submit(
         elif isinstance(node, DataNode):
             handles[key] = results.put(guarded(node.value))
         else:
-            reducer = dask_operations.Reducer(markers)
+            reducer = dask_operations.Reducer()
             handles[key], receipt = pool.pack(node, node, reducer, [handles[it] for it in inputs]).submit(
                 tasks,
                 key_split(key),
                 reducer.seed,
-                reducer.markers,
+                reducer.folders,
                 inputs,
                 *(handles[read] for read in inputs),
             )

@@ -224,6 +224,13 @@ def _parts_of_thread_local(local: threading.local) -> list[object]:
     return list(itertools.chain.from_iterable(local.__dict__.copy().items()))
 
 
+def _parts_of_bit_generator(bits: Any) -> list[object]:
+    """It leaves out a spare number that is not in use, since a worker marks that (`seeds`)."""
+    state = bits.state
+    return [pickle.dumps(state | {"uinteger": state["has_uint32"] and state["uinteger"]}), bits._seed_seq]
+
+
+_BIT_GENERATORS = "_pcg64.PCG64", "_pcg64.PCG64DXSM", "_philox.Philox", "_sfc64.SFC64"
 _READERS: dict[str, Callable[[Any], list[object]]] = {
     "_contextvars.ContextVar": _parts_of_context_variable,
     "_ctypes.CThunkObject": gc.get_referents,
@@ -235,6 +242,7 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "numpy.ma.core.MaskedArray": _parts_of_masked_array,
     "numpy.memmap": _parts_of_mapped_array,
     "numpy.ndarray": parts_of_array,
+    **{f"numpy.random.{it}": _parts_of_bit_generator for it in _BIT_GENERATORS},
     # It never uses its seed sequence, which a worker replaces (`seeds`).
     "numpy.random.mtrand.RandomState": lambda it: [pickle.dumps(it.get_state(legacy=False))],
 }

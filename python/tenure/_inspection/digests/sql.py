@@ -18,7 +18,7 @@ from tenure._inspection.digests.scope import namespace_of, peek
 Attributes = Iterable[tuple[Any, object]]
 
 _CACHES = {
-    "object": "dispatch logger _creation_order _memoized_keys",
+    "object": "dispatch echo logger _creation_order _echo _memoized_keys",
     "AliasedReturnsRows": "_columns primary_key foreign_keys",
     "Annotated": "_hash",
     "BinaryExpression": "_orig",
@@ -27,6 +27,7 @@ _CACHES = {
     "Connection": "_dbapi_connection _transaction _nested_transaction _Connection__savepoint_seq",
     "Engine": "_compiled_cache",
     "Executable": "_compile_options",
+    "Inspector": "info_cache",
     "Join": "_columns primary_key foreign_keys",
     "Pool": "_all_conns _conn _fairy _invalidate_time _invoke_creator _overflow _pool",
     "Session": "hash_key identity_map _transaction _nested_transaction _trans_context_manager",

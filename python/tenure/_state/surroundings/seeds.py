@@ -6,11 +6,10 @@ one process would give it. Any other would repeat them, or go on from whichever 
 
 import contextlib
 import functools
-import pickle
 import random
 import sys
 from collections.abc import Iterator
-from types import FunctionType, SimpleNamespace
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any
 
 from tenure._code import questions
@@ -18,18 +17,18 @@ from tenure._code.unsent import places
 from tenure._inspection import declarations, modules, reach, refusal
 from tenure._inspection.digests.definitions import is_definition
 from tenure._inspection.digests.scope import module_of
-from tenure._native import checksum
-from tenure._state.surroundings import generators
+from tenure._state.surroundings import streams
+from tenure._state.surroundings.streams import Stream
 from tenure._values import classes
 
-_SEEDING_METHODS = random.Random.seed, random.Random.setstate
+_CONTAINERS = dict, list, tuple, functools.partial, BuiltinMethodType, CellType, MethodType, SimpleNamespace
 
 
 class FirstDraws:
     """The driver's record of which task has drawn from each."""
 
     def __init__(self) -> None:
-        self._first: dict[tuple[str, int], tuple[str, int, _Generator | None]] = {}
+        self._first: dict[tuple[str, int], tuple[str, int, Stream | None]] = {}
 
     def answer(self, name: str, group: int, state: str, task: int, is_workers_first: bool) -> str:
         """If the driver has seeded its own again, it means another task to have the same numbers."""
@@ -38,31 +37,15 @@ class FirstDraws:
             return "unlike"
         if not is_workers_first or (task != first_task and not (own and own.is_seeded_again())):
             return "repeated"
-        _count_seeds()
+        streams.count_seeds()
         generator = (dict(_in_modules()) | _globals()).get(name)
-        self._first[name, group] = state, task, None if generator is None else _Generator(generator)
+        self._first[name, group] = state, task, None if generator is None else Stream(generator)
         return "first"
 
 
-class _Generator:
-    def __init__(self, generator: Any) -> None:
-        self._generator = generator
-        self.state, self._stream = self._state(), _marked_stream(generator)
+# The worker's side
 
-    def _state(self) -> str:
-        it = self._generator
-        if isinstance(it, random.Random):
-            return str(hash(random.Random.getstate(it)[1]))
-        return checksum(pickle.dumps(getattr(it, "_bit_generator", it).state))
-
-    def has_moved(self) -> bool:
-        return self._state() != self.state
-
-    def is_seeded_again(self) -> bool:
-        return _stream_of(self._generator) != self._stream
-
-
-watched: dict[str, _Generator] = {}
+watched: dict[str, Stream] = {}
 """By the name of the variable, followed by a number if that has several."""
 _drawn: dict[str, bool] = {}
 """Those that the running task has drawn from, and whether it was this worker's first to do so."""
@@ -72,54 +55,11 @@ _first_states: dict[str, str] = {}
 """As they were before this worker's first draws."""
 _of_tasks = set[str]()
 """Those that a task has seeded, or that differ between workers."""
-_global_streams: dict[str, object] = {}
-_seed_counts: dict[int, int] = {}
-"""By the `id` of each of Python's generators that is watched."""
+_global_streams: dict[str, Stream] = {}
 _group: int | None = None
 _is_loading = False
 is_only_worker = False
 """Such a worker runs all of a pool's calls in their order, as one process would."""
-
-
-@functools.cache
-def _count_seeds() -> None:
-    for method in _SEEDING_METHODS:
-        _count_calls_of(method)
-
-
-def _count_calls_of(method: Any) -> None:
-    """It replaces the method's code, so that `from random import seed` is covered, and keeps its digest."""
-    code = method.__code__
-    original = FunctionType(code, method.__globals__, None, method.__defaults__, method.__closure__)
-
-    def counting(self: object, *args: Any, _original: Any, _counts: dict[int, int], **kwargs: Any) -> object:
-        if id(self) in _counts:
-            _counts[id(self)] += 1
-        return _original(self, *args, **kwargs)
-
-    method.__code__ = counting.__code__.replace(
-        co_name=code.co_name, co_qualname=code.co_qualname, co_freevars=code.co_freevars
-    )
-    method.__defaults__, method.__kwdefaults__ = None, {"_original": original, "_counts": _seed_counts}
-
-
-def _stream_of(generator: Any) -> object:
-    """A new seed changes it, and a draw does not."""
-    if isinstance(generator, random.Random):
-        return _seed_counts.setdefault(id(generator), 0)
-    if (bits := getattr(generator, "_bit_generator", None)) is None:
-        return None
-    inner = bits.state["state"]
-    return bits, bits.seed_seq, inner.get("inc"), [*inner["key"]] if "counter" in inner else None
-
-
-def _marked_stream(generator: Any) -> object:
-    """`RandomState.seed` discards the seed sequence, so it is given one to discard."""
-    if (bits := getattr(generator, "_bit_generator", None)) is not None and bits.seed_seq is None:
-        with bits.lock:
-            mark = sys.modules["numpy.random"].SeedSequence(generators.MARK)
-            bits.__setstate__((bits.state, mark))
-    return _stream_of(generator)
 
 
 def _numpy() -> Any:
@@ -136,7 +76,7 @@ def _globals() -> dict[str, Any]:
 class _Holders(reach.OpenClasses):
     def __missing__(self, kind: type) -> bool:
         """It calls no hook of a metaclass."""
-        is_container = issubclass(kind, dict | list | tuple | SimpleNamespace)
+        is_container = issubclass(kind, _CONTAINERS) or module_of(kind).startswith("scipy.stats")
         return self.setdefault(
             kind, is_container or (modules.is_job(module_of(kind)) and not is_definition(kind))
         )
@@ -147,7 +87,7 @@ def _in_modules() -> Iterator[tuple[str, Any]]:
     kinds = random.Random, *(getattr(numpy, it, ()) for it in ("Generator", "RandomState", "SeedSequence"))
     seen |= {id(it): it for it in _globals().values()}
     variables = {
-        f"{name}.{path}": value
+        f"{name}.{path}": reach.kept_by(value) if type(value) is FunctionType else value
         for name, module in modules.job_modules().items()
         for path, value in modules.variables_of(module)
     }
@@ -171,9 +111,9 @@ def before_loading() -> None:
     """Imports or set-ups are about to run. What they draw or seed is no task's doing."""
     global _is_loading
     if not _is_loading:
-        _count_seeds()
+        streams.count_seeds()
         _note_draws()
-        _global_streams.update((name, _marked_stream(it)) for name, it in _globals().items())
+        _global_streams.update((name, Stream(it)) for name, it in _globals().items())
         _is_loading = True
 
 
@@ -183,16 +123,11 @@ def after_loading(group: int | None = None) -> None:
     _group = _group if group is None else group
     if _is_loading and not is_only_worker:
         for name, it in _globals().items():
-            is_seeded = (
-                it._bit_generator.seed_seq is None
-                if name != "random"
-                else _stream_of(it) != _global_streams[name]
-            )
+            known = _global_streams.get(name)
+            is_seeded = known.is_seeded_again() if known else it._bit_generator.seed_seq is None
             if (is_seeded or name in watched) and not _is_declared(name):
-                watched[name] = _Generator(it)
-        watched.update(
-            (name, _Generator(it)) for name, it in _found(_group, len(modules.job_modules())).items()
-        )
+                watched[name] = Stream(it)
+        watched.update((name, Stream(it)) for name, it in _found(_group, len(modules.job_modules())).items())
     _is_loading = False
 
 
@@ -211,11 +146,11 @@ def _release(name: str) -> None:
 def _note_draws() -> None:
     for name, generator in list(watched.items()):
         if name not in _granted and generator.has_moved():
-            if generator.is_seeded_again():
+            if generator.has_left():
                 _release(name)
             else:
                 _drawn.setdefault(name, name not in _first_states)
-                watched[name] = _Generator(generator._generator)
+                watched[name] = Stream(generator.generator)
                 _first_states.setdefault(name, generator.state)
 
 
