@@ -1,0 +1,20 @@
+# outcome-3: A file that a failing script has deleted stays among its files (open)
+
+A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "wrong answer" (model-labelled). It is a regression: the case
+passes on 0.2.0.
+
+**What it takes.** A submitted script begins a report, meets an error over a second later, deletes the half-written report, and exits with a status of
+its own.
+
+**How it showed.** The half-written `report.csv` is in `files/1/` under its final name, and pruning leaves it. So would a file of credentials that the
+script had removed.
+
+**The promise.** No sentence forbids it, but the saved files are silently not those that the script left.
+
+**The cause**, from reading the code. `Launch._run_script` passes `is_whole=status == 0`, so only a success drops the copies of files that have gone.
+
+**A way round it.** Write unfinished files outside the script's folder.
+
+**A proposed fix.** Drop them whenever the script has ended by itself and its folder is still there.
+
+**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k has_deleted`.
