@@ -1,4 +1,4 @@
-# relaunch-1: a name outlives a source that it finds in a growing dict (open)
+# relaunch-1: a name outlives a source that it finds in a growing dict
 
 Found by a tester of version 2 of saved runs. It is a wrong answer (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A script kept its checkpoints' handles in a dict. One drew from a generator with
 
 `Readings.of` keeps the first reading of the dict, so the later handles are not among the name's sources. That did no harm while a saved name was never computed again.
 
-## Proposed fix
+## Fix
 
-Once a name is set aside, set aside each name that was saved with it or later, unless it is known to be apart.
+Once an earlier result is unsaved or has been computed again, a name whose variable has changed in place is computed again too.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relaunch-10: a frame from a file has another digest than in version 1 (open)
+# relaunch-10: a frame from a file has another digest than in version 1
 
 Found by a tester of version 2 of saved runs. It is lost data (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A name that the release saved with a frame from `read_csv` was computed again. T
 
 `Digester._reduction` reads a copy, whose blocks are joined.
 
-## Proposed fix
+## Fix
 
-For an entry of version 1, also accept the digest of the frame as it is.
+A value with a frame also gets the digest that format 1 gave it. That reads the value twice.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relaunch-12: a launch with the wrong date behind a handle spoils the run (open)
+# relaunch-12: a launch with the wrong date behind a handle spoils the run
 
 Found by a tester of version 2 of saved runs. It is lost data (model-labelled). The release has it for single names, but not for a batch.
 
@@ -10,9 +10,9 @@ A half-saved run was launched with another date, which was behind a handle, and 
 
 `Checkpoints._complete` sets the batch aside before the verdict on its handles is known. A launch is recorded as refused only if `checkpoint` itself raises.
 
-## Proposed fix
+## Fix
 
-Wait for the verdict before setting a batch aside, and record a verdict that fails as a refusal.
+A half-saved batch waits for the comparison of its handles, and a refusal by a task is recorded too.
 
 ## Test
 

@@ -17,3 +17,7 @@ That of relaunch-1.
 ## Test
 
 See `has_rewritten_its_file` in `tests/resuming/test_sound_relaunches.py`.
+
+## Outcome
+
+The fix that caused it is kept, since it closed many more wrong answers. Left to try: note which set-aside values the driver reads, and compute again every name that comes up after such a read.

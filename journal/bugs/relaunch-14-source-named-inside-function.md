@@ -1,4 +1,4 @@
-# relaunch-14: a name outlives a source that its own function names (open)
+# relaunch-14: a name outlives a source that its own function names
 
 Found by a tester of version 2 of saved runs. It is a wrong answer (model-labelled). The release has it too.
 
@@ -10,9 +10,9 @@ A random scenario that cannot be saved was checkpointed on first use, inside the
 
 A name's sources are only the handles that can be reached before its call.
 
-## Proposed fix
+## Fix
 
-Record the checkpoints that a call makes, and treat later names as in relaunch-1.
+The index says that an unsaved name was nested. Every name that was saved with or after it is computed again.
 
 ## Test
 

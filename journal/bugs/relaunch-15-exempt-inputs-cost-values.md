@@ -1,4 +1,4 @@
-# relaunch-15: an input in `resume_despite` still has a name computed again (open)
+# relaunch-15: an input in `resume_despite` still has a name computed again
 
 Found by a tester of version 2 of saved runs. It is lost data (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A half-saved batch ran again in full, for an exempt variable that its task menti
 
 `with_variables` folds every variable into `the items`. One `Digester` reads all arguments, and what it has not read sticks to the later ones.
 
-## Proposed fix
+## Fix
 
-Leave exempt variables out of the items, and keep what is unread with the values that have it.
+Each argument has its own flags, and the fix of relaunch-6 leaves exempt variables out of a map's digest. A `local` variable that is passed to the map still counts.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relaunch-17: a function that mentions SQLite's `connect` is never resumed (open)
+# relaunch-17: a function that mentions SQLite's `connect` is never resumed
 
 Found by a tester of version 2 of saved runs. It is lost data (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ With `per_worker(sqlite3.connect, path)` in a variable, the name was computed ag
 
 That is tenure's own stand-in, which `Digester._parts_of_tenures` leaves unread.
 
-## Proposed fix
+## Fix
 
-Read a stand-in as the function that it wraps.
+The digest looks through tenure's stand-ins.
 
 ## Test
 

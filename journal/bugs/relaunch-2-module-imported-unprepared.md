@@ -1,4 +1,4 @@
-# relaunch-2: a module is imported before the function has prepared it (open)
+# relaunch-2: a module is imported before the function has prepared it
 
 Found by a tester of version 2 of saved runs. It is a wrong answer (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A function loaded some settings and then imported a module that reads them. The 
 
 `Checkpoints.load_or_call` imports the modules that the saved call imported, without the code that came before the import. The wrong module then stays for all later calls.
 
-## Proposed fix
+## Fix
 
-Import nothing for a skipped call, or call the function again if it was the first to import a module.
+A skipped call's imports are no longer repeated. The variables of such a module are left out until it is imported, if the manifest has compared its file. Otherwise the name is computed again.
 
 ## Test
 

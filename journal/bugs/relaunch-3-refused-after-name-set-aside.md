@@ -1,4 +1,4 @@
-# relaunch-3: a run is refused after a launch that computed a name again and died (open)
+# relaunch-3: a run is refused after a launch that computed a name again and died
 
 Found by a tester of version 2 of saved runs. It is a crash (model-labelled). The release resumes that sequence, but with a stale total (resume-7).
 
@@ -10,9 +10,9 @@ A download failed in the first launch. The second computed a total again, and di
 
 `Comparer.has_set_aside` knows only of the present launch.
 
-## Proposed fix
+## Fix
 
-Do not refuse for an entry that is older than a rise of any name's generation.
+The index says which launches have replaced values, so a name that was saved before such a launch is computed again and not refused.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relaunch-4: a counter on a function has the launch refused (open)
+# relaunch-4: a counter on a function has the launch refused
 
 Found by a tester of version 2 of saved runs. It is a crash (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A decorator counted calls with `wrapper.calls += 1`. The unchanged program got `
 
 `Variables._visit_function` reads a function's attributes as plain inputs, and only globals and cells count as assigned by a call.
 
-## Proposed fix
+## Fix
 
-Treat attributes that the code assigns as it treats such globals.
+A function's attributes count as variables that calls may assign.
 
 ## Test
 

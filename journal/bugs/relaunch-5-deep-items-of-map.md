@@ -1,4 +1,4 @@
-# relaunch-5: a map over deep items raises inside a checkpoint (open)
+# relaunch-5: a map over deep items raises inside a checkpoint
 
 Found by a tester of version 2 of saved runs. It is a crash (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ The function mapped over a chain of 200 objects that it had made. The first laun
 
 `Maps.note` gives the items to `Digester`, which uses several frames for each level.
 
-## Proposed fix
+## Fix
 
-Read without recursion, or count such a value as unread.
+A value that is too deep counts as unread.
 
 ## Test
 

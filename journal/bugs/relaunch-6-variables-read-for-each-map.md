@@ -1,4 +1,4 @@
-# relaunch-6: each map reads its task's variables again (open)
+# relaunch-6: each map reads its task's variables again
 
 Found by a tester of version 2 of saved runs. It is another promise (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ Thirty checkpoints each mapped a task that mentions one table of 200,000 rows. T
 
 `Maps.note` calls `with_variables`, which starts new readings for each map.
 
-## Proposed fix
+## Fix
 
-Share the launch's readings.
+A map's digest leaves out the variables that are among the call's inputs already.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relaunch-8: a batch of version 1 over a set gives each item another's result (open)
+# relaunch-8: a batch of version 1 over a set gives each item another's result
 
 Found by a tester of version 2 of saved runs. It is a wrong answer (model-labelled). The release has it too (resume-3).
 
@@ -10,9 +10,9 @@ The release saved a batch over a set of desks. A launch with another order of th
 
 `Comparer.compare` ignores the order for version 1, whose digests do not have it.
 
-## Proposed fix
+## Fix
 
-Compute such a batch again, since its digest did not cover the order.
+A batch of format 1 whose inputs have a set is computed again.
 
 ## Test
 

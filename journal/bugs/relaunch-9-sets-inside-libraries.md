@@ -1,4 +1,4 @@
-# relaunch-9: a library's own set has a name computed again (open)
+# relaunch-9: a library's own set has a name computed again
 
 Found by a tester of version 2 of saved runs. It is lost data (model-labelled). The release does not have it.
 
@@ -10,9 +10,9 @@ A name whose value has a list was computed again if it mentioned a pydantic mode
 
 The order of `__pydantic_fields_set__` and of `__required_keys__` counts as an input.
 
-## Proposed fix
+## Fix
 
-Leave out the order of those sets.
+The order of the sets that pydantic and `TypedDict` keep for themselves does not count.
 
 ## Test
 

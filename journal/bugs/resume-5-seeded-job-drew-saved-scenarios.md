@@ -12,7 +12,7 @@ Global generators counted only if the code had the word `random`. Local ones, an
 
 ## Fix
 
-Global generators are always watched, local variables are searched too, and a skipped call's imports are repeated. `SeedSequence.spawn` is still open, with user-6. It needs a record of what each call changes in place, and not a longer list of classes.
+Global generators are always watched, local variables are searched too, and a call whose import makes a generator is run again. Repeating a skipped call's imports was tried first, and caused relaunch-2. `SeedSequence.spawn` is still open, with user-6. It needs a record of what each call changes in place, and not a longer list of classes.
 
 [Version 2 of saved runs](../saved-runs-2.md) has the design and its costs.
 

@@ -308,23 +308,7 @@ def test_format_1_is_used_for_a_frame(tmp_path, frame):
 
 
 OPEN_CASES = {
-    "test_a_name_follows_a_source_that_it_finds_in_a_growing_dict[in_the_dict]": "relaunch-1",
-    "test_a_module_that_the_function_prepares_is_not_imported_unprepared[in_the_function]": "relaunch-2",
-    "test_a_run_resumes_after_a_launch_that_computed_a_name_again_and_died[dies]": "relaunch-3",
-    "test_an_unchanged_program_loads_its_names[counter_on_a_function]": "relaunch-4",
-    "test_a_map_over_deep_items_runs_inside_a_checkpoint[inside]": "relaunch-5",
-    "test_a_variable_is_read_once_for_all_maps[maps]": "relaunch-6",
     "test_sources_that_cannot_be_saved_still_run_side_by_side[in_one_loop]": "relaunch-7",
-    "test_a_batch_over_a_set_in_format_1_keeps_each_result_with_its_item[another_order]": "relaunch-8",
-    "test_an_unchanged_program_loads_its_names[pydantic_model]": "relaunch-9",
-    "test_an_unchanged_program_loads_its_names[typed_dict]": "relaunch-9",
-    "test_format_1_is_used_for_a_frame[from_a_file]": "relaunch-10",
-    "test_a_launch_with_the_wrong_date_behind_a_handle_leaves_the_run_as_it_was[batch-wrong_day]": "relaunch-12",
-    "test_a_launch_with_the_wrong_date_behind_a_handle_leaves_the_run_as_it_was[names-wrong_day]": "relaunch-12",
     "test_a_name_follows_a_source_that_has_rewritten_its_file[by_value]": "relaunch-13",
-    "test_a_name_follows_a_source_that_its_function_names[cannot_be_saved]": "relaunch-14",
-    "test_an_input_that_is_exempt_costs_no_saved_value_of_a_batch[differs]": "relaunch-15",
-    "test_an_input_that_is_exempt_costs_no_saved_value_as_an_argument[first]": "relaunch-15",
-    "test_a_name_with_a_connection_for_each_worker_is_loaded[connect]": "relaunch-17",
     "test_names_that_seed_for_themselves_are_loaded_in_any_order[another_order]": "relaunch-18",
 }

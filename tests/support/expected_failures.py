@@ -54,7 +54,8 @@ def pytest_collection_modifyitems(items):
         if expected := listed_expectation(item) or inline_expectation(item):
             texts = getattr(item.module, "EXPECTED_ERRORS", {})
             text = texts.get(item.name) or texts.get(item.name.partition("[")[0], "")
-            item.stash[EXPECTATION] = expected._replace(text=text)
+            raises = Exception if text and expected.raises is AssertionError else expected.raises
+            item.stash[EXPECTATION] = expected._replace(text=text, raises=raises)
             narrow = pytest.mark.xfail(reason=expected.bug, raises=BugShown, strict=expected.strict)
             item.add_marker(narrow, append=False)  # Only a case's first mark counts.
 

@@ -1,7 +1,6 @@
 """What `checkpoint` does with a name: it loads the saved value, calls the function, or does both."""
 
 import functools
-import importlib
 import sys
 from collections.abc import Callable, Container, Mapping
 from typing import Any, NamedTuple
@@ -26,8 +25,6 @@ class _Request(NamedTuple):
     name: str
     call: Callable[[], object]
     read: Callable[[], Reach]
-    imported: list[str]
-    """The modules that its call imported in an earlier launch, and that have now been imported for it."""
 
 
 class _Called(NamedTuple):
@@ -53,6 +50,8 @@ class Checkpoints:
         self._stems = Stems(index, marks, comparer.is_same)
         self._sequences = draws.Sequences(index.draw_starts)
         self.puts = set[int]()
+        self._changed_by_calls = set[str]()
+        """Variables such as a list of the calls made, which differ once calls are skipped."""
         self._outdated = Reasons("is computed again")
 
     def load_or_call(
@@ -60,24 +59,23 @@ class Checkpoints:
     ) -> Handle:
         saved = self._index.latest(name)
         read = functools.partial(self._reader.read, function, args, kwargs)
-        imported = [it for it in saved[0].entry.imports if _can_import(it)] if saved else []
-        request = _Request(name, functools.partial(function, *args, **kwargs), read, imported)
+        request = _Request(name, functools.partial(function, *args, **kwargs), read)
         states = self._sequences.look_at((reach := read()).generators)
         if saved:
             try:
-                agreement = self._check(request, saved, reach, states)
+                agreement = self._check(saved, reach, states)
             except OutdatedError as error:
-                self._set_aside(name, str(error))
+                self._outdated.warn(name, str(error))
             else:
                 return self._use(request, saved, reach, states, agreement)
-        return self._keep(name, self._call(request, reach), sets_aside=bool(saved))
+        return self._keep(name, self._call(request, reach, bool(saved)), sets_aside=bool(saved))
 
-    def _check(
-        self, request: _Request, saved: list[Found], reach: Reach, states: Mapping[str, str]
-    ) -> Agreement:
-        entry, agreement = saved[0].entry, self._comparer.compare(saved[0], reach)
-        if len(request.imported) < len(entry.imports):
-            raise OutdatedError("its function has imported a module that cannot be imported without it")
+    def _check(self, saved: list[Found], reach: Reach, states: Mapping[str, str]) -> Agreement:
+        entry, stamp = saved[0].entry, saved[-1].stamp
+        waits = entry.kind == "put" or (entry.items is not None and _items_in(saved) < entry.items[2])
+        agreement = self._comparer.compare(
+            saved[0], reach, not self._stems.follows_a_replaced_value(stamp), waits
+        )
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
         if entry.draws and not self._sequences.are_in_step(entry.draws, states):
@@ -88,15 +86,14 @@ class Checkpoints:
                 "set PYTHONHASHSEED"
             )
         self._check_sources(reach.sources, saved)
+        if self._stems.may_follow_a_change(stamp):
+            for variable in sorted(self._reader.changed_in_place(reach) - self._changed_by_calls):
+                raise OutdatedError(f"{variable} has been changed in place, perhaps by a new result")
         return agreement
 
     def _check_sources(self, sources: list[frozenset[str]], saved: list[Found]) -> None:
-        if sources and (source := self._stems.changed(sources, {it.stamp for it in saved})) is not None:
+        if (source := self._stems.changed(sources, {it.stamp for it in saved})) is not None:
             raise OutdatedError(f"it stems from {source!r}, which may have another value now")
-
-    def _set_aside(self, name: str, reason: str) -> None:
-        self._comparer.has_set_aside = True
-        self._outdated.warn(name, reason)
 
     def _use(
         self,
@@ -136,14 +133,19 @@ class Checkpoints:
                 raise OutdatedError("its maps are not known to have the same items and arguments as before")
             self._check_sources([called.items.sources], saved)
         except OutdatedError as error:
-            self._set_aside(name, str(error))
+            self._outdated.warn(name, str(error))
             return self._keep(name, called, sets_aside=True)
         parts = self._parts(saved, agreed)
         called = called._replace(result=completing.completed(batch, parts))
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
-    def _call(self, request: _Request, reach: Reach) -> _Called:
-        before, maps, known_modules = draws.states_of(reach.generators), Maps(self._marks), len(sys.modules)
+    def _call(self, request: _Request, reach: Reach, sets_aside: bool = False) -> _Called:
+        changed = self._reader.changed_in_place(reach) if sets_aside or self._stems.has_changes else None
+        before, maps, known_modules = (
+            draws.states_of(reach.generators),
+            Maps(self._marks, reach.variables),
+            len(sys.modules),
+        )
         token = completing.on_map.set(maps.note)
         try:
             result = request.call()
@@ -156,10 +158,12 @@ class Checkpoints:
                 f"not {kind}."
             )
         new = [*sys.modules][known_modules:] if len(sys.modules) > known_modules else []
-        imports = request.imported + [it for it in new if modules.is_job(it)]
+        imports = [it for it in new if modules.is_job(it)]
+        if changed is not None:
+            self._changed_by_calls |= self._reader.changed_in_place(reach) - changed
         self._reader.note_call(reach, imports)
         inputs = reach.inputs
-        if len(imports) > len(request.imported):
+        if imports:
             inputs = inputs.with_those_of_imports(request.read().inputs)
         items = maps.mark(result) if isinstance(result, Batch) else None
         if items is not None and isinstance(items.mark, Digest):
@@ -185,10 +189,21 @@ class Checkpoints:
             results = {None: result}
         generation = self._index.generations.get(name, 0) + sets_aside
         self._comparer.warn_of_unread(name, called.inputs.common | called.inputs.own)
+        is_nested = completing.on_map.get() is not None
         for items, it in results.items():
             is_put = hash(it) in self.puts
             self._saver.add(
-                Named(name, it, called.inputs, called.draws, generation, called.imports, is_put, items)
+                Named(
+                    name,
+                    it,
+                    called.inputs,
+                    called.draws,
+                    generation,
+                    called.imports,
+                    is_put,
+                    items,
+                    is_nested,
+                )
             )
         self._stems.note_call(name, results, sets_aside)
         self._marks.name(result, name, verdict)
@@ -197,11 +212,3 @@ class Checkpoints:
 
 def _items_in(parts: list[Found]) -> int:
     return sum(items[1] - items[0] for it in parts if (items := it.entry.items))
-
-
-def _can_import(module: str) -> bool:
-    try:
-        importlib.import_module(module)
-    except Exception:  # The function may prepare the import, as by adding a folder to the search path.
-        return False
-    return True

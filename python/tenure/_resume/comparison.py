@@ -5,7 +5,9 @@ and neither mixes two launches. A plain difference refuses the launch, since it 
 restart after midnight is. For any other, the name is computed again.
 """
 
+import sys
 import time
+from collections import deque
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -36,44 +38,57 @@ class Agreement(NamedTuple):
 
 class Comparer:
     def __init__(
-        self, client: Client, run: Run, index: Index, despite: Container[str], allows_other_code: bool
+        self, client: Client, run: Run, index: Index, despite: Container[str], code: manifest.Manifest
     ) -> None:
         self.run, self._client, self._index, self._despite = run, client, index, despite
-        self._compares_code = not allows_other_code
+        self._manifest, self._compares_code = code, not code.allows_other_code()
         self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
         """For how much longer this launch waits for digests. In that time it could compute all again."""
-        self.has_set_aside = False
-        """Whether it has computed a saved name again. Later inputs may then differ through no mistake."""
+        self._new_verdicts = deque[ObjectRef[Digest]]()
+        self._verdicts = client.completions(fetch=True)
         self._common: dict[str, Digests] = {}
         self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
 
-    def compare(self, found: Found, reach: Reach) -> Agreement:
-        """Raises `OutdatedError` or `ResumeError` if they differ."""
+    def compare(self, found: Found, reach: Reach, may_refuse: bool, waits: bool) -> Agreement:
+        """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once."""
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
         then.pop(ITEMS, None)
+        if skipped := tuple(f"{it}." for it in self._index.imports if self._is_skipped(it)):
+            then = {name: it for name, it in then.items() if it.unread or not name.startswith(skipped)}
         if is_format_1 := found.stamp.is_format_1:
             then |= format_1.implied_inputs(entry, reach)
         compares_code = self._compares_code and not is_format_1
-        may_refuse = not (
-            is_format_1 or self.has_set_aside or found.stamp.launch in self._index.refused_launches
-        )
+        may_refuse &= not is_format_1 and found.stamp.launch not in self._index.refused_launches
         pending = {name: it for name, it in inputs.pending.items() if not self._is_exempt(name)}
         now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
         self._check(entry.name, then, now, compares_code, may_refuse)
         reordered = next((name for name, it in now.items() if then.get(name, it).order != it.order), None)
-        reordered = None if is_format_1 or reordered in self._despite else reordered
+        reordered = None if (is_format_1 and entry.items is None) or reordered in self._despite else reordered
         if not pending:
             return Agreement(None, reordered)
-        if may_refuse and entry.kind != "put" and not any(then[it].is_unstable for it in pending):
+        if may_refuse and not waits and not any(then[it].is_unstable for it in pending):
             expected = [(then[it], str(self._refusal(entry.name, [it]))) for it in pending]
-            return Agreement(
-                handles.compare(entry.name, expected, [*pending.values()], compares_code), reordered
+            self._new_verdicts.append(
+                verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
             )
+            return Agreement(verdict, reordered)
         now |= {name: self._awaited(it) for name, it in pending.items()}
         if is_format_1 and any(now[it].has_functions for it in pending):
             raise OutdatedError("the release that saved it did not read the functions behind its handles")
         self._check(entry.name, then, now, compares_code, may_refuse)
         return Agreement(None, reordered)
+
+    def has_a_task_refused(self) -> bool:
+        """Since this was last asked. Only one thread may ask, since completions are not for several."""
+        while self._new_verdicts:
+            self._verdicts.add(self._new_verdicts.popleft())
+        while (verdict := self._verdicts.take(0)) is not None:
+            try:
+                self._client.get([verdict], 0)
+            except TenureError as error:
+                if isinstance(error, ResumeError):
+                    return True
+        return False
 
     def has_same_items(self, found: Found, mark: Mark) -> bool:
         then = self._saved_inputs(found).get(ITEMS)
@@ -86,6 +101,10 @@ class Comparer:
         for input_, digest in digests.items():
             if digest.unread and input_ != ITEMS and not self._is_exempt(input_):
                 self._unread.warn(name, _cannot_compare(input_, digest.unread))
+
+    def _is_skipped(self, module: str) -> bool:
+        """What a call's own import computes is what it reads for itself, if the file is the same."""
+        return module not in sys.modules and self._manifest.has_compared(module.partition(".")[0])
 
     def _saved_inputs(self, found: Found) -> Digests:
         entry = found.entry

@@ -15,7 +15,7 @@ import pickle
 import random
 import sys
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from itertools import chain
 from pathlib import PurePath
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType
@@ -25,6 +25,7 @@ from tenure._actors.classes import ActorClass
 from tenure._api.remote import TaskFunction
 from tenure._api.results import get
 from tenure._batches.batch import Batch
+from tenure._code.stand_ins import StandIn
 from tenure._inspection import modules
 from tenure._native import ObjectRef, checksum
 from tenure._per_worker.recipe import Recipe
@@ -42,6 +43,8 @@ class Digest(NamedTuple):
     is_unstable: bool = False
     """Whether it can differ between two launches of a sound job. A difference is then no reason to refuse."""
     has_functions: bool = False
+    in_format_1: str = ""
+    """What format 1 has as the first field, if it read all the same things in another way."""
 
     @classmethod
     def from_json(cls, stored: str | list[Any]) -> "Digest":
@@ -52,7 +55,8 @@ class Digest(NamedTuple):
 
     def equals(self, other: "Digest", compares_code: bool = True) -> bool:
         is_read = not self.unread and not other.unread
-        return is_read and self.value == other.value and (self.code == other.code or not compares_code)
+        is_same = self.value == other.value or (self.value == other.in_format_1 != "")
+        return is_read and is_same and (self.code == other.code or not compares_code)
 
 
 Digests = dict[str, Digest]
@@ -98,15 +102,19 @@ def global_generators() -> dict[str, Any]:
 
 
 def combine(*parts: Digest | Mapping[str, Digest]) -> Digest:
-    values = (it.value if isinstance(it, Digest) else {k: v.value for k, v in it.items()} for it in parts)
+    def hashed(of: Callable[[Digest], str]) -> str:
+        values = (of(it) if isinstance(it, Digest) else {k: of(v) for k, v in it.items()} for it in parts)
+        return Digester("").digest(tuple(values)).value
+
     each = [digest for it in parts for digest in ([it] if isinstance(it, Digest) else it.values())]
     return Digest(
-        Digester("").digest(tuple(values)).value,
+        hashed(lambda it: it.value),
         joined([it.code for it in each]),
         joined([it.order for it in each]),
         max((it.unread for it in each), default=""),
         any(it.is_unstable for it in each),
         any(it.has_functions for it in parts if isinstance(it, Digest)),
+        hashed(lambda it: it.in_format_1 or it.value) if any(it.in_format_1 for it in each) else "",
     )
 
 
@@ -128,7 +136,7 @@ def _is_generator(kind: type) -> bool:
 class Digester:
     """Reads one value, or several that may share parts."""
 
-    def __init__(self, root: str, reads_generators: bool = True) -> None:
+    def __init__(self, root: str, reads_generators: bool = True, joins_blocks: bool = True) -> None:
         """`root` is the script's folder. Paths count as relative to it, since it may differ by launch."""
         self.definitions: list[Any] = []
         """The job's own functions, classes and modules that it has met. They count only by their names."""
@@ -144,15 +152,25 @@ class Digester:
         """By name, the code of each function that it has met. Lambdas share a name."""
         self._orders: list[str] = []
         self._unread = ""
-        self._is_unstable = False
+        self._is_unstable = self._has_frames = False
+        self._joins_blocks = joins_blocks
 
     def digest(self, value: object) -> Digest:
-        """All but the first field also cover the earlier values, with which this one may share parts."""
-        digest = self._hash([value])
-        if not (self._functions or self._orders or self._unread or self._is_unstable):
+        self._orders, self._unread, self._is_unstable = [], "", False
+        try:
+            digest = self._hash([value])
+        except RecursionError:
+            self._known.clear()
+            return Digest("", unread="objects that are nested too deeply")
+        if not (self._functions or self._orders or self._unread or self._is_unstable or self._has_frames):
             return Digest(digest)
         code = joined([it for _, each in sorted(self._functions.items()) for it in each])
-        return Digest(digest, code, joined(self._orders), self._unread, self._is_unstable, bool(code))
+        old = (
+            Digester(self._root, self._reads_generators, False).digest(value).value
+            if self._has_frames
+            else ""
+        )
+        return Digest(digest, code, joined(self._orders), self._unread, self._is_unstable, bool(code), old)
 
     def _hash(self, parts: Iterable[object]) -> str:
         tokens = [it if type(type(it)) is type and type(it) in ATOMS else self._token(it) for it in parts]
@@ -219,6 +237,8 @@ class Digester:
         return self._reduction(value)
 
     def _parts_of_tenures(self, value: Any) -> list[object]:
+        if isinstance(value, StandIn):
+            return list(self._parts(value.__wrapped__))
         if isinstance(value, TaskFunction | ActorClass):
             self.definitions.append(OnlyInWorkers(value._function.function))
         if isinstance(value, TaskFunction):
@@ -270,8 +290,13 @@ class Digester:
                 value.targetoptions,
                 value.locals,
             ]  # Its pickle has a random id.
-        if kind is getattr(sys.modules.get("pandas"), "DataFrame", None):
+        if self._joins_blocks and kind is getattr(sys.modules.get("pandas"), "DataFrame", None):
+            self._has_frames = True
             value = value.copy()  # The copy's blocks do not depend on when each column was added.
+        if hasattr(kind, "__pydantic_fields_set__"):  # The order of pydantic's own set reaches no value.
+            orders = self._orders.copy()
+            self._hash([getattr(value, "__pydantic_fields_set__", None)])
+            self._orders = orders
         if id(kind) not in self._known:
             self._is_unstable |= _has_cached_property(kind)
         with contextlib.suppress(Exception):

@@ -14,7 +14,8 @@ def implied_inputs(entry: Entry, reach: Reach) -> Digests:
     """Those of the later format that the entry vouches for. With any other it is computed again."""
     states = {GENERATOR + name: Digest(before) for name, (before, _) in (entry.draws or {}).items()}
     implied = {name: it for name, it in states.items() if name in reach.inputs.own}
-    return implied | ({CODE: Digest("")} if all(map(_is_told_by_its_name, reach.functions)) else {})
+    code = {name: Digest("") for name in reach.inputs.common if name.endswith(CODE)}
+    return implied | (code if all(map(_is_told_by_its_name, reach.functions)) else {})
 
 
 def _is_told_by_its_name(function: FunctionType) -> bool:

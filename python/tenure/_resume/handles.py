@@ -89,17 +89,17 @@ def after(verdict: ObjectRef[Digest] | None, loaded: ObjectRef[Any]) -> ObjectRe
     return loaded if verdict is None else _delivering.remote(verdict, loaded)
 
 
-def with_variables(root: str, value: object, mark: Marker) -> Digest:
+def with_variables(root: str, value: object, mark: Marker, apart_from: Variables | None = None) -> Digest:
     """It also covers the script's variables that a function in the value mentions, as a builder may.
 
     `mark` must give digests, and not handles on them.
     """
     readings = Readings(root, mark, reads_generators=True)
-    digest, definitions, _, marked = readings.of("", value)
-    variables = Variables(definitions, readings)
+    digest, definitions, _, marked, _ = readings.of("", value)
+    variables = Variables(definitions, readings, apart_from)
     marks = {name: cast(Digest, it.mark) for name, it in variables.marks.items()}
     whole = combine(digest, cast(Digest, (marked or mark([])).mark), variables.of_script(), marks)
-    return whole._replace(code=joined([whole.code, variables.code().code]), order="")
+    return whole._replace(code=joined([whole.code, combine(variables.code()).code]), order="")
 
 
 def outcome_of(root: str, is_part: bool, value: Any, deadline: float | None = None) -> Digest:

@@ -37,6 +37,9 @@ class Stamp(NamedTuple):
     """That launch's folder."""
     is_format_1: bool
 
+    def is_before(self, launch: str) -> bool:
+        return int(self.launch.partition("-")[0]) < int(launch.partition("-")[0])
+
 
 class Entry(NamedTuple):
     name: str
@@ -76,6 +79,8 @@ class Unsaved(NamedTuple):
     items: Items | None
     outcome: Any
     """The digest of its value or its error, as JSON has it."""
+    is_nested: bool = False
+    """Whether another checkpoint's function named it."""
 
 
 class Found(NamedTuple):
@@ -132,6 +137,9 @@ class Index:
         self.draw_starts: dict[str, set[str]] = {}
         self.refused_launches = set[str]()
         self.longest_launch_s = 0.0
+        self.imports = set[str]()
+        self.replacements: dict[str, Stamp] = {}
+        """By launch, the earliest place that has a value which it computed again."""
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
         self.damage: str | None = None
@@ -172,21 +180,24 @@ class Index:
     def _enter(self, segment: Segment, stamp: Stamp) -> None:
         for file in segment.files:
             for position, entry in enumerate(file.entries):
-                self._note_generation(entry)
+                self._note_generation(entry, stamp)
+                self.imports.update(entry.imports)
                 self.entries.setdefault(entry.name, []).append(Found(file, position, stamp))
                 self.count += 1
                 for generator, (before, _) in entry.draws.items() if entry.draws else ():
                     self.draw_starts.setdefault(generator, set()).add(before)
         for unsaved in segment.unsaved:
-            self._note_generation(unsaved)
+            self._note_generation(unsaved, stamp)
             self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
         self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
         self.longest_launch_s = max(self.longest_launch_s, segment.age_s)
 
-    def _note_generation(self, record: Entry | Unsaved) -> None:
+    def _note_generation(self, record: Entry | Unsaved, stamp: Stamp) -> None:
         if record.generation > self.generations.get(record.name, 0):
-            self.count -= len(self.latest(record.name))
+            self.count -= len(replaced := self.latest(record.name))
+            earliest = self.replacements.get(stamp.launch, stamp)
+            self.replacements[stamp.launch] = min([earliest, *(it.stamp for it in replaced)])
             self.generations[record.name] = record.generation
 
     def _segment(self, place: tuple[str, int]) -> tuple[Segment, bool]:

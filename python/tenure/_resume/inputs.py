@@ -23,8 +23,8 @@ from tenure._state.surroundings import library_values
 
 STATE = "="
 """Starts the digest of a set-up, a sent value or a setting."""
-ARGUMENT, GENERATOR, CODE, HANDLES = "argument ", "state of ", "the code", "handles in "
-"""The names of inputs that are no variables, or how those start."""
+ARGUMENT, GENERATOR, CODE, HANDLES = "argument ", "state of ", ".<code>", "handles in "
+"""The names of inputs that are no variables, or how those start or end."""
 
 _MOST_OWN = 4
 """With more variables that differ from the common ones, a name starts a new set of those."""
@@ -46,7 +46,8 @@ class Inputs(NamedTuple):
             name: it for name, it in later.items() if name not in self.common and name not in self.pending
         }
         pending = {name: it for name, it in after.pending.items() if name not in self.own}
-        return self._replace(own=added | self.own | {CODE: later[CODE]}, pending={**pending, **self.pending})
+        code = {name: it for name, it in later.items() if name.endswith(CODE)}
+        return self._replace(own=added | self.own | code, pending={**pending, **self.pending})
 
 
 class Reach(NamedTuple):
@@ -122,11 +123,18 @@ class InputReader:
         if not imported and not before.variables.assigned:
             return
         with self._lock:
-            for name, digest in before.variables.assigned_since().items():
+            for name, value in before.variables.reassigned().items():
+                if name not in before.variables.assigned:
+                    continue
+                digest = self._readings.of(name, value).digest
                 self._assigned[name] = digest, self._before_calls(name, before.variables.digests.get(name))
             if prefixes := tuple(f"{it}." for it in imported):
                 self._late_modules, self._last = self._late_modules + prefixes, None
                 self._readings.forget(prefixes)
+
+    def changed_in_place(self, reach: Reach) -> set[str]:
+        with self._lock:
+            return reach.variables.changed_in_place()
 
     def _before_calls(self, name: str, now: Digest | None) -> Digest | None:
         assigned, before = self._assigned.get(name, (now, now))
@@ -154,7 +162,8 @@ class InputReader:
         unseen = [*global_generators().values(), *variables.local_generators]
         compared = {name: it for name, it in generators.items() if it not in unseen}
         called = of_function.digest._replace(value=of_function.digest.value + method.digest.value)
-        digests = {"function": called, CODE: variables.code()} | self._of_variables(variables) | state.digests
+        digests = {"function": called} | self._of_variables(variables) | state.digests
+        digests |= {module + CODE: it for module, it in variables.code().items()}
         marks = state.marks | ({} if of_function.marked is None else {"the function": of_function.marked})
         marks |= {name: it for name, it in variables.marks.items() if name not in self._assigned}
         inputs = self._divide(digests)

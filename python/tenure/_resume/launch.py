@@ -44,7 +44,7 @@ class Launch:
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
         marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
         self._reader = InputReader(root, marks.of)
-        comparer = Comparer(client, self._run, self._index, self._despite, self._manifest.allows_other_code())
+        self._comparer = comparer = Comparer(client, self._run, self._index, self._despite, self._manifest)
         self._lease = LeaseKeeper(
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
         )
@@ -145,6 +145,8 @@ class Launch:
     def _review(self) -> None:
         """The saver's thread calls it between its rounds."""
         self._reader.let_go()
+        if self._comparer.has_a_task_refused():
+            self._lease.append(Segment(is_refused=True))
         try:
             self._manifest.note_sent_modules()
         except ResumeError as error:

@@ -6,14 +6,16 @@ from typing import Any
 from tenure._batches.batch import Batch
 from tenure._resume import handles
 from tenure._resume.digests import Digest, Handle, Marked
+from tenure._resume.variables import Variables
 
 ITEMS = "the items"
 """The input of a batch's parts that stands for this. It is known only once the function has been called."""
 
 
 class Maps:
-    def __init__(self, marks: handles.Marks) -> None:
-        self._marks = marks
+    def __init__(self, marks: handles.Marks, compared: Variables) -> None:
+        """The variables that the call itself mentions are among its inputs already."""
+        self._marks, self._compared = marks, compared
         self._given: dict[Batch[Any], tuple[Digest, list[Handle | str]]] = {}
 
     def note(self, batch: Batch[Any], given: object) -> None:
@@ -24,7 +26,10 @@ class Maps:
             found.extend(more)
             return Marked(Digest(str(len(more))))
 
-        self._given[batch] = handles.with_variables(self._marks.root, given, collect), found
+        digest = handles.with_variables(
+            self._marks.root, (given, self._compared.reassigned()), collect, self._compared
+        )
+        self._given[batch] = digest, found
 
     def mark(self, result: Batch[Any]) -> Marked:
         """A map that it reads counts by what that was given in turn, so none of them has to run."""

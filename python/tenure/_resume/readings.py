@@ -5,6 +5,7 @@ because earlier calls were skipped.
 """
 
 import sys
+import time
 import weakref
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -14,6 +15,9 @@ from typing import Any, NamedTuple
 from tenure._decorator import RemoteFunction
 from tenure._inspection.modules import ABSENT
 from tenure._resume.digests import Digest, Digester, Handle, Marked
+from tenure._values.watch import Watch
+
+_WATCH_S = 5.0
 
 Marker = Callable[[Sequence[Handle | str]], Marked]
 
@@ -23,6 +27,8 @@ class Reading(NamedTuple):
     definitions: list[Any]
     generators: list[Any]
     marked: Marked | None
+    contents: int
+    """Differs once the value has been changed in place, if only by having other handles."""
 
 
 class Readings:
@@ -32,29 +38,54 @@ class Readings:
         self._root, self._mark, self._reads_generators = root, mark, reads_generators
         self._latest: dict[str, tuple[object, Reading]] = {}
         """Each with its value, or a weak reference to that if it can have one."""
+        self._changed = set[str]()
+        self._watches: dict[str, tuple[Watch, float]] = {}
+        """Each with the time of its last use."""
 
     def of(self, name: str, value: object, is_compared: bool = True) -> Reading:
         if (known := self._latest.get(name)) is not None and _referent(known[0]) is value:
             return known[1]
+        self._changed.discard(name)
+        self._watches.pop(name, None)
         digester = Digester(self._root, self._reads_generators)
         digest = digester.digest(value)
         mark = self._mark(digester.handles) if digester.handles and is_compared else None
-        reading = Reading(digest, digester.definitions, digester.generators, mark)
+        reading = Reading(
+            digest, digester.definitions, digester.generators, mark, _contents(digest, digester)
+        )
         if type(value) not in (FunctionType, RemoteFunction):  # Their readings would keep them alive.
             self._latest[name] = _Weak(value) if type(value).__weakrefoffset__ else value, reading
         return reading
+
+    def has_changed_in_place(self, name: str, value: object) -> bool:
+        """Since it was read. A watch saves reading it again."""
+        if name not in self._changed and name in self._latest:
+            if (watch := self._watches.get(name, (None,))[0]) is None or watch.has_changed():
+                (watch := Watch()).begin(value)
+                digester = Digester(self._root, self._reads_generators)
+                if _contents(digester.digest(value), digester) != self.of(name, value).contents:
+                    self._changed.add(name)
+            self._watches[name] = watch, time.monotonic()
+        return name in self._changed
 
     def forget(self, prefixes: tuple[str, ...]) -> None:
         self._latest = {name: it for name, it in self._latest.items() if not name.startswith(prefixes)}
 
     def drop_unused(self) -> None:
         """A value that the program has dropped may have handles, whose results must be freed."""
+        self._watches = {
+            name: it for name, it in self._watches.items() if time.monotonic() < it[1] + _WATCH_S
+        }
         holders = Counter(id(it[0]) for it in self._latest.values())
         for name, it in list(self._latest.items()):
             if _referent(it[0]) is ABSENT or (
                 type(it[0]) is not _Weak and sys.getrefcount(it[0]) <= holders[id(it[0])] + 1
             ):
                 del self._latest[name]
+
+
+def _contents(digest: Digest, digester: Digester) -> int:
+    return hash((digest.value, *digester.handles))
 
 
 class _Weak(weakref.ref[Any]):

@@ -46,6 +46,7 @@ class Named(NamedTuple):
     imports: Sequence[str]
     is_put: bool = False
     items: Items | None = None
+    is_nested: bool = False
 
 
 class _StopSavingError(Exception):
@@ -276,7 +277,9 @@ class Saver:
         segment.files += [File(saved.path, sorted(classes), entries)] if entries else []
 
     def _enter_unsaved(self, named: Named, why: values.Unsavable, segment: Segment) -> None:
-        segment.unsaved.append(Unsaved(named.name, named.generation, named.items, why.outcome.to_json()))
+        segment.unsaved.append(
+            Unsaved(named.name, named.generation, named.items, why.outcome.to_json(), named.is_nested)
+        )
         if why.reason is not None:
             self._unsavable.warn(named.name, why.reason)
 

@@ -22,10 +22,31 @@ class Stems:
         self._called = set[str]()
         self._suspects: dict[frozenset[str], list[str]] = {}
         self._known: dict[tuple[str, Stamp], bool] = {}
+        unsaved = [it for each in index.unsaved.values() for it in each]
+        self._first_unsaved = min((at for _, at in unsaved), default=None)
+        self._nested = sorted((at, it.name) for it, at in unsaved if it.is_nested)[:1]
+        self._first_set_aside: Stamp | None = None
+
+    def follows_a_replaced_value(self, stamp: Stamp) -> bool:
+        """Whether a value that was saved up to there has since been computed again."""
+        if self._first_set_aside is not None and self._first_set_aside <= stamp:
+            return True
+        return any(it <= stamp and stamp.is_before(by) for by, it in self._index.replacements.items())
+
+    def may_follow_a_change(self, stamp: Stamp) -> bool:
+        follows_unsaved = self._first_unsaved is not None and self._first_unsaved <= stamp
+        return follows_unsaved or self.follows_a_replaced_value(stamp)
+
+    @property
+    def has_changes(self) -> bool:
+        return bool(self._first_unsaved or self._first_set_aside or self._index.replacements)
 
     def note_call(self, name: str, results: Mapping[Items | None, ObjectRef[Any]], sets_aside: bool) -> None:
         self._called.update([name] if self._index.entries else [])
-        self._set_aside.update([name] if sets_aside else [])
+        if sets_aside:
+            self._set_aside.add(name)
+            stamp = self._index.latest(name)[0].stamp
+            self._first_set_aside = min(stamp, self._first_set_aside or stamp)
         if unsaved := self._index.unsaved.get(name):
             wanted = {tuple(it.items or ()) for it, _ in unsaved if not Digest.from_json(it.outcome).unread}
             for items, handle in results.items():
@@ -34,6 +55,9 @@ class Stems:
 
     def changed(self, sources: Iterable[frozenset[str]], stamps: Iterable[Stamp]) -> str | None:
         """One of these names that does not have the value which it had at each of those places."""
+        for at, name in self._nested:  # It is among no inputs, and any later function may have used it.
+            if any(at <= it for it in stamps):
+                return name
         for names in sources:
             for stamp in stamps:
                 for name in sorted(names) if stamp.is_format_1 else self._suspects_among(names):

@@ -4,7 +4,7 @@ import dataclasses
 import enum
 import functools
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from types import CellType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -61,7 +61,9 @@ class _Variable(NamedTuple):
 class Variables:
     """Those that some definitions lead to, at one moment."""
 
-    def __init__(self, definitions: Iterable[Any], readings: Readings) -> None:
+    def __init__(
+        self, definitions: Iterable[Any], readings: Readings, apart_from: "Variables | None" = None
+    ) -> None:
         self.digests: Digests = {}
         self.generators: dict[str, Any] = {}
         self.local_generators: list[Any] = []
@@ -70,10 +72,10 @@ class Variables:
         self.assigned = set[str]()
         """Those that this very code may assign, as it does a counter or a cache."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
-        self._is_in_workers = False
+        self._is_in_workers, self._known = False, apart_from._variables if apart_from else {}
         self._variables: dict[str, _Variable] = {}
         self._modules: dict[str, dict[str, Any]] = {}
-        self._attributes, self._closures, self._code = set[str](), Counter[str](), list[str]()
+        self._attributes, self._closures = set[str](), Counter[str]()
         self._labels: dict[int, str] = {}
         self._holders: dict[str, list[Any]] = {}
         self._follow(list(definitions))
@@ -91,24 +93,30 @@ class Variables:
         """Closures travel with their functions as the script's variables do, whichever module made them."""
         return {name: it for name, it in self.digests.items() if name.startswith("__main__.") or "<" in name}
 
-    def code(self) -> Digest:
-        """That of all the functions, and which of them each variable has."""
-        held = [
-            f"{name} {self._labels[id(it)]}"
-            for name, definitions in self._holders.items()
-            for it in definitions
-            if id(it) in self._labels
-        ]
-        return Digest("", joined(sorted(self._code + held)))
+    def code(self) -> Digests:
+        """By module, that of all the functions, and which variables have each."""
+        holders, lines = defaultdict[int, list[str]](list), defaultdict[str, list[str]](list)
+        for name, definitions in self._holders.items():
+            for it in definitions:
+                holders[id(it)].append(name)
+        for it in self.functions:
+            line = f"{self._labels[id(it)]} {digest_of_code(it.__code__)} {sorted(holders[id(it)])}"
+            lines[str(it.__globals__.get("__name__"))].append(line)
+        return {module: Digest("", joined(sorted(it))) for module, it in sorted(lines.items())}
+
+    def changed_in_place(self) -> set[str]:
+        return {
+            it for it in self.digests if self._readings.has_changed_in_place(it, self._variables[it].value)
+        }
 
     def are_unchanged(self) -> bool:
         return all(read() is value for read, value in self._variables.values())
 
-    def assigned_since(self) -> Digests:
-        found = {name: self._variables[name] for name in self.assigned & self._variables.keys()}
+    def reassigned(self) -> dict[str, object]:
+        """The new values of those that have been assigned since."""
         return {
-            name: self._readings.of(name, now).digest
-            for name, (read, then) in found.items()
+            name: now
+            for name, (read, then) in sorted(self._variables.items())
             if (now := read()) is not then and now is not ABSENT and not declarations.is_local(name)
         }
 
@@ -137,7 +145,6 @@ class Variables:
         namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
         module = namespace.get("__name__")
         self.functions.append(function)
-        self._code.append(f"{own} {digest_of_code(function.__code__)}")
         self._attributes |= uses.names
         self.assigned |= {f"{module}.{it}" for it in uses.assigned_globals}
         self.assigned |= {f"{own}.{it}" for it in uses.assigned_cells}
@@ -150,6 +157,7 @@ class Variables:
         for name in (it for it in ("__defaults__", "__kwdefaults__") if getattr(function, it)):
             self._add(f"{own}.{name}", functools.partial(getattr, function, name))
         for name in (it for it in list(vars(function)) if not it.startswith("__")):
+            self.assigned.add(f"{own}.__dict__.{name}")  # A decorator may count calls there.
             self._add(f"{own}.__dict__.{name}", functools.partial(vars(function).get, name, ABSENT))
         passed = [modules.namespace_of(namespace.get(it)) for it in uses.passed_globals]
         for whole in passed + [namespace] * ("globals" in uses.read_globals):
@@ -213,16 +221,17 @@ class Variables:
         if name in self._variables:
             return
         self._variables[name] = _Variable(read, value := read())
-        if value is ABSENT:
+        if value is ABSENT or (name in self._known and self._known[name].value is value):
             return
         is_local = declarations.is_local(name)
-        digest, definitions, generators, marked = self._readings.of(name, value, is_compared=not is_local)
+        digest, definitions, generators, marked, _ = self._readings.of(name, value, is_compared=not is_local)
         self.generators |= {f"{name} {at}": it for at, it in enumerate(generators)}
         if is_local:
             self.local_generators += generators
             return
-        if is_unstable or self._is_in_workers:  # A worker's copy of a set has an order of its own.
-            order = "" if self._is_in_workers else digest.order
+        if is_unstable or self._is_in_workers:
+            # A worker's copy of a set has its own order, and that of a `TypedDict`'s keys reaches no value.
+            order = "" if self._is_in_workers or name.endswith("_keys__") else digest.order
             digest = digest._replace(order=order, is_unstable=is_unstable or digest.is_unstable)
         self.digests[name], self._holders[name] = digest, definitions
         if marked is not None:
