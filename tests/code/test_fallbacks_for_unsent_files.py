@@ -82,12 +82,7 @@ def test_a_library_does_not_take_the_drivers_data_for_none(site, library):
     assert driver.read() in ([1, 1], [1, "error"])
 
 
-EXPECTED_ERRORS = {"test_a_fallback_that_was_refused_is_not_kept_for_the_next_task": "has used the fallback"}
-
 OPEN_CASES = {
-    "test_a_fallback_that_was_refused_is_not_kept_for_the_next_task[cache]": "callers-7",
-    "test_a_fallback_that_was_refused_is_not_kept_for_the_next_task[builder]": "callers-7",
-    "test_a_call_does_not_fail_for_a_file_that_another_function_missed[rates.load]": "callers-18",
     **{
         f"test_a_library_does_not_take_the_drivers_data_for_none[{it}]": "callers-8"
         for it in ("pandas", "arrow", "polars", "sqlite")

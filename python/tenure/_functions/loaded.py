@@ -17,7 +17,7 @@ from tenure import _state
 from tenure._code import unsent
 from tenure._code.unsent import missing, placeholders
 from tenure._code.unsent.places import UnsentDataError
-from tenure._inspection import callees
+from tenure._inspection import callees, refusal
 from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
@@ -146,7 +146,12 @@ class Loaded:
             placeholders.check_native_code()
         if missing.missed or self._missed:
             self._missed.update(missing.missed)
-            missing.check_missed(self._missed)
+            try:
+                missing.check_missed(self._missed)
+            except UnsentDataError:  # A module or a per-worker object may keep what the task used instead.
+                if classes.running is not None and not classes.running.is_serving:
+                    refusal.spoil_if_replaceable()
+                raise
 
     def leave(self) -> None:
         """The function's later tasks see what this one did to its classes, as they do with its globals."""

@@ -86,6 +86,11 @@ def spoil() -> None:
     take_no_more_tasks()
 
 
+def spoil_if_replaceable() -> None:
+    if not _must_report:
+        spoil()
+
+
 def raise_if_refused() -> None:
     if _findings or _others:
         raise _error()
