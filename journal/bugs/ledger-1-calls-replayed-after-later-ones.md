@@ -1,4 +1,4 @@
-# ledger-1: A paused caller's calls run again after its later ones (open)
+# ledger-1: A paused caller's calls run again after its later ones
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled).
 
@@ -8,10 +8,8 @@ The actor never dies, but the calls that were unanswered run a second time in th
 **The promise.** One process's calls start in the order in which they were made, retries included. A pause "costs time, never a right answer".
 
 **The cause.** At its own verdict, `part_calls_from` in `node/actors.rs` ends each call with no outcome. `on_unfinished` in `owner/actors/answers.rs` then retries it, though the epoch is the same. `fetch_again` in that file refuses just this, because "a second run would come after later calls".
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Give no retries to calls on another job's actor.
-
-**A proposed fix.** Send a call that may have run only to a later epoch, and otherwise fail it. Or have the host keep its outcome for a driver that may return.
+**The fix.** A line remembers its latest call that was sent and will not be sent again. An earlier call that may have run is not sent to that epoch again, and fails with `ActorUnavailableError`.
+Unanswered calls still run again together, in their order, if no later call has been answered. Their retries allow that, and the last write is still the last.
 
 **The test.** See `test_a_call_does_not_run_again_after_a_later_one_in_the_same_process` in `tests/ray_core/test_actors_among_tasks.py`.

@@ -1,4 +1,4 @@
-# ledger-3: A retired actor's tasks never run, and its held results are lost (open)
+# ledger-3: A retired actor's tasks never run, and its held results are lost
 
 A tester of the core found it. Its kind is "lost data" (model-labelled).
 
@@ -8,10 +8,7 @@ None of ten submitted tasks finishes, and no call raises. A `put` that the drive
 **The promise.** A task runs even if its handle is dropped. A worker's results stay readable if its own node kills or retires it.
 
 **The cause.** `kill` in `node/failures.rs` dispossesses an actor whatever the cause, and `leaves_its_table` in `runner/lives.rs` is false for one. `on_released` in `owner/actors/lives.rs` retires it without asking what it owns.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Keep the actor's handle until its tasks have ended and its results have been read.
-
-**A proposed fix.** Let the node inherit the table of an actor that it retires, as it does for any other worker.
+**The fix.** When an actor ends because no handle is left, its node inherits its table, as it does a retired worker's. Any other end of an actor is still an owner's death.
 
 **The test.** See `test_tasks_run_though_their_submitter_is_retired` and `test_a_held_put_is_readable_though_its_owner_is_retired` in `tests/ray_core/test_actors_among_tasks.py`.

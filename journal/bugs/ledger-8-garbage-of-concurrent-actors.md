@@ -1,4 +1,4 @@
-# ledger-8: Handles in the garbage of an async or threaded actor stay held (open)
+# ledger-8: Handles in the garbage of an async or threaded actor stay held
 
 A tester of the core found it. Its kind is "other promise" (model-labelled).
 
@@ -8,10 +8,7 @@ The handle is still held 35 s later, so its result or actor stays. An actor that
 **The promise.** Memory and actors are reclaimed within 30 s of the last live reference.
 
 **The cause.** `ActorServer::next` in `crates/python/src/actors/serving.rs` plans one collection when a call arrives, and none when it ends. It also counts those 5 s from before its wait for the call, so after a quiet spell it collects before the call has run.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Call the actor again, or keep handles out of cycles.
-
-**A proposed fix.** Plan a collection whenever a call ends, and wake the receiving thread for it.
+**The fix.** An actor plans another collection whenever one finds a call running, and counts the 5 s from a call's arrival.
 
 **The test.** See `test_a_handle_in_the_garbage_of_a_quiet_actor_is_let_go` in `tests/ray_core/test_actors_among_tasks.py`.

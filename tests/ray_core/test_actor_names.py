@@ -103,12 +103,3 @@ def test_get_if_exists_gives_a_live_actor_while_others_drop_their_handles():
 
 def test_control_get_if_exists_gives_a_live_actor_while_the_driver_holds_it():
     share_by_name(is_held=True)
-
-
-OPEN_CASES = {
-    "test_a_name_waits_for_the_old_actor_if_its_job_ends_during_a_cut": "actors-12",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_name_waits_for_the_old_actor_if_its_job_ends_during_a_cut": "The old actor answered",
-}

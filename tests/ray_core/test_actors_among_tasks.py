@@ -351,18 +351,10 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
 
 
 OPEN_CASES = {
-    "test_a_call_does_not_run_again_after_a_later_one_in_the_same_process[past_the_verdict]": "ledger-1",
     "test_a_shared_actor_outlives_the_task_that_created_it[is_cancelled]": "ledger-2",
     "test_a_shared_actor_outlives_a_node_that_has_neither_it_nor_its_creator[is_running]": "ledger-2",
-    "test_tasks_run_though_their_submitter_is_retired[actor]": "ledger-3",
-    "test_a_held_put_is_readable_though_its_owner_is_retired[actor]": "ledger-3",
     "test_a_call_does_not_wait_behind_one_of_its_workers_last_task[same_worker]": "ledger-4",
     "test_a_driver_that_returns_finds_its_actor_restarted[task]": "ledger-5",
     "test_a_task_cannot_turn_an_unavailable_actor_into_a_value[15]": "ledger-6",
-    "test_a_call_with_retries_waits_out_a_pause_of_its_actors_creator[15]": "ledger-7",
-    "test_a_handle_in_the_garbage_of_a_quiet_actor_is_let_go[threaded]": "ledger-8",
-    "test_a_handle_in_the_garbage_of_a_quiet_actor_is_let_go[async]": "ledger-8",
     "test_finished_results_do_not_hold_the_handles_among_their_arguments[map]": "ledger-9",
-    "test_a_kill_that_allows_a_restart_ends_a_hung_actor[constructor]": "ledger-10",
-    "test_a_constructor_cannot_turn_its_drivers_pause_into_state[15]": "ledger-11",
 }

@@ -181,6 +181,53 @@ def test_control_an_arguments_methods_have_the_globals_of_its_own_call(script, c
     script(MODELS.replace("CASE", case)).succeed()
 
 
+UNCHANGED = """
+    import abc, dataclasses, enum, time, typing
+    import numpy as np, tenure
+
+    CURVE, NAMES = np.ones(1000), {"a", "b", "c"}
+
+    class Side(enum.Enum):
+        BUY = 1
+
+    class Key(typing.NamedTuple):
+        side: Side
+
+    class Priced(abc.ABC):
+        @abc.abstractmethod
+        def price(self): ...
+
+    @dataclasses.dataclass(frozen=True)
+    class Trade(Priced):
+        key: Key
+        made: typing.ClassVar[int] = 0
+
+        def __post_init__(self):
+            Trade.made += 1
+
+        def price(self):
+            return CURVE[0] + len(NAMES) + SPREADS[self]
+
+    SPREADS = {Trade(Key(Side.BUY)): 1}
+
+    @tenure.remote(max_concurrency=4)
+    class Desk:
+        def ask(self, trade):
+            time.sleep(0.1)
+            return trade.price()
+
+    tenure.init(num_cpus=2)
+    desk = Desk.remote()
+    relay = tenure.remote(lambda desk: tenure.get(desk.ask.remote(Trade(Key(Side.BUY)))))
+    refs = [desk.ask.remote(Trade(Key(Side.BUY))) for _ in range(40)] + [relay.remote(desk) for _ in range(8)]
+    assert tenure.get(refs) == [5] * 48
+"""
+
+
+def test_calls_that_overlap_share_the_classes_that_have_not_changed(script):
+    script(UNCHANGED).succeed()
+
+
 ORDERS = """
     import tenure
 
@@ -294,11 +341,4 @@ def test_control_a_method_reads_a_class_attribute_by_self(script):
 OPEN_CASES = {
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[class]": "actors-19",
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[per_worker]": "actors-19",
-    "test_an_actors_read_leaves_the_class_of_its_own_call_unchanged": "actors-4",
-    "test_an_arguments_methods_have_the_globals_of_its_own_call[async]": "actors-4",
-    "test_an_arguments_methods_have_the_globals_of_its_own_call[callers_are_tasks]": "actors-4",
-    "test_an_arguments_methods_have_the_globals_of_its_own_call[threaded]": "actors-4",
-    "test_an_assigned_value_stays_while_another_thread_imports_a_module[in_a_task]": "actors-3",
-    "test_an_assigned_value_stays_while_another_thread_imports_a_module[in_an_actor]": "actors-3",
-    "test_calls_that_import_a_module_at_once_all_see_its_assigned_value": "actors-3",
 }

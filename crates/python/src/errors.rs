@@ -162,7 +162,7 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
              resources that the task needs. Choose a live node from nodes(), or give the strategy soft=True."
         )),
         Cause::ActorDied(why) => actor_died(py, failure, why),
-        Cause::ActorUnavailable { may_have_run } => ActorUnavailableError::new_err(format!(
+        Cause::ActorUnavailable { may_have_run, .. } => ActorUnavailableError::new_err(format!(
             "{subject} got no answer, because its actor is restarting, or node {node} cannot be reached. The call {}. \
              The actor may answer later calls. To have calls wait for it and run again, set max_task_retries.",
             if *may_have_run { "may have run, or may yet run ahead of later ones" } else { "has not run" }

@@ -1,5 +1,6 @@
 """An actor has its creator's state as a task would have, and may find late that it lacks some of that."""
 
+from tenure._actors import call_classes
 from tenure._code.unsent import missing
 from tenure._functions import loaded
 from tenure._inspection import refusal
@@ -10,7 +11,7 @@ def begin_serving() -> None:
     """Raises if the constructor's work must not count."""
     loaded.running_function()[0].confirm_so_far()
     assert classes.running is not None
-    classes.running.is_serving = True
+    classes.running.is_serving, classes.running.may_set = True, call_classes.may_set
     classes.running.globals_for = None  # Code that arrives from now on keeps its sender's globals.
 
 

@@ -17,7 +17,7 @@ from queue import SimpleQueue
 from types import CoroutineType
 from typing import Any, NoReturn
 
-from tenure._actors import checks
+from tenure._actors import call_classes, checks
 from tenure._actors.handles import ActorHandle
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
@@ -47,7 +47,8 @@ _BUILT_IN: dict[str, Callable[..., object]] = {
 class Actor:
     """The one that this process runs."""
 
-    def __init__(self, description: bytes, name: str | None) -> None:
+    def __init__(self, description: bytes, name: str | None, concurrency: int) -> None:
+        self._may_overlap = concurrency > 1
         self.client = session.client()
         task = self.client.running_task()
         assert task is not None
@@ -66,10 +67,10 @@ class Actor:
     def was_restarted(self) -> bool:
         return ActorServer.was_restarted(self.client)
 
-    def start(self, call: IncomingCall) -> Any:
+    def start(self, call: IncomingCall, use: call_classes.Use) -> Any:
         if (name := call.name) in _BUILT_IN:
-            return call.start(functools.partial(_BUILT_IN[name], self.instance))
-        return call.start(getattr(self.instance, name))
+            return call.start(functools.partial(_BUILT_IN[name], self.instance), use.on_loaded)
+        return call.start(getattr(self.instance, name), use.on_loaded)
 
     async def serve(self, call: IncomingCall, wait: Wait) -> None:
         """Runs a call as often as it is to be tried, and ends it. Every kind of actor does so here."""
@@ -83,12 +84,12 @@ class Actor:
 
     async def _try(self, call: IncomingCall, wait: Wait) -> bool:
         """Returns whether the method is to be called again."""
-        turn = call.turn
+        turn, use = call.turn, call_classes.Use(self._may_overlap)
         try:
             if turn in self.cancelled:
                 call.abandon()
                 return False
-            value = self.start(call)
+            value = self.start(call, use)
             if wait is not wait_here and isinstance(value, CoroutineType):
                 value = await value
             if call.is_generator:
@@ -108,6 +109,8 @@ class Actor:
                 if call.wants_retry(error) and await wait(call.await_retry):
                     return True
                 call.fail(_without_own_frames(error))
+        finally:
+            use.end()
         return False
 
     def _confirm(self) -> None:
@@ -166,7 +169,7 @@ def live(
 ) -> NoReturn:
     """An exception that leaves here is the constructor's."""
     description, name, concurrency, is_async = settings
-    cluster.running_actor = actor = Actor(description, name)
+    cluster.running_actor = actor = Actor(description, name, concurrency)
 
     def build() -> ActorServer:
         actor.instance = cache.call(cls, args, kwargs)

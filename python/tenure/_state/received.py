@@ -67,6 +67,15 @@ class Receiver:
         if self._busy:
             self._time = outer
 
+    def show_in(self, module: str) -> None:
+        """Gives their last values to the variables of a module whose code has run, but which is not ready."""
+        if self._busy:  # A variable's value has asked for the import.
+            return
+        self._time = LAST + 1
+        for place in self._values:
+            if place[0] == module:
+                self._show(place, has_run=True)
+
     def copy_after_all(self, differing: Callable[[], Collection[str]]) -> bool:
         """An equal value may still share other objects than the caller's. Returns whether it copied any."""
         loaded, self._unproven = self._unproven, {}
@@ -103,9 +112,9 @@ class Receiver:
         """Whether the variable still has the object that it was given."""
         return place in self._variables and modules.read(place) is self._variables[place].value
 
-    def _show(self, place: Place) -> None:
+    def _show(self, place: Place, has_run: bool = False) -> None:
         module = sys.modules.get(place[0])
-        if module is None or place in self._busy or not modules.is_ready(module):
+        if module is None or place in self._busy or not (has_run or modules.is_ready(module)):
             return
         # Code that can run here too may have assigned a flag that says that a set-up has run.
         due = [it for it in self._values[place] if it.time < self._time and it.author not in sys.modules]

@@ -108,6 +108,8 @@ class Task:
         self.has_started = False
         self.is_serving = False
         """It is an actor, so each of its calls may bring newer classes."""
+        self.may_set: Callable[[type, Attributes, float], bool] | None = None
+        """Decides that for an actor, given how much newer the attributes are than its present ones."""
         self.time = 0
         """Later than that of any class that it has loaded."""
 
@@ -124,7 +126,8 @@ class Task:
 running: Task | None = None
 
 # A task's time stays between that of what it was sent and that of the next thing that its driver sends.
-_times = itertools.count(1 << 24, 1 << 24)
+_TIME_STEP = 1 << 24
+_times = itertools.count(_TIME_STEP, _TIME_STEP)
 
 
 def now() -> int:
@@ -231,6 +234,8 @@ def add_origin(cls: type, extras: dict[str, Any]) -> None:
     """What a task sends on stems from what it was sent, whatever it has changed."""
     if running is not None and cls in running.origins:
         extras["origin"] = running.origins[cls]
+        if running.is_serving and cls in running.settled:  # What comes back is no newer than the actor's own.
+            running.settled[cls] = max(running.settled[cls], running.time | (_TIME_STEP - 1))
 
 
 def _whole_body(cls: type, body: Attributes) -> Attributes:
@@ -540,8 +545,9 @@ def set_state(cls: type, state: tuple[Any, ...], outcome: Attributes | None = No
     origin = "" if task is None else extras.get("origin") or settings_of(body)
     if task is not None and not task.has_started and cls not in _of_modules and cls not in _kept:
         task.bodies.append((cls, body))
+    may_replace = task is not None and _may_replace(task, cls, body, time, origin)
     if cls not in _empty:
-        if task is None or not _may_replace(task, cls, time, origin):
+        if not may_replace:
             return False
         if outcome is None:
             _delete_all_but(cls, body)
@@ -643,13 +649,15 @@ def settings_of(attributes: Attributes) -> str:
     return _native.checksum(marshal.dumps(plain, 2))
 
 
-def _may_replace(task: Task, cls: type, time: int, origin: str) -> bool:
+def _may_replace(task: Task, cls: type, body: Attributes, time: int, origin: str) -> bool:
     if cls in _of_modules or cls in _kept:
         return False
     if task.of_the_function.get(cls, origin) != origin:
         return False  # The caller has set those back since, for the function was checked at the call.
-    is_open = not task.has_started or (task.is_serving and cls not in task.of_the_function)
-    return cls not in task.settled or (is_open and time > task.settled[cls])
+    settled = task.settled.get(cls, -1)
+    if task.may_set is not None and cls not in task.of_the_function and settled < math.inf:
+        return task.may_set(cls, body, time - settled)
+    return cls not in task.settled or (time > settled and not task.has_started)
 
 
 def _delete_all_but(cls: type, sent: Attributes) -> None:

@@ -473,8 +473,8 @@ impl Node {
 
     pub(super) fn kill(&mut self, process: ProcessId, reason: KillReason) {
         let was_alive = self.runner.kill(process, reason, &mut self.services);
-        // An actor's end is an owner's death, whatever its cause.
-        if matches!(reason, KillReason::Unwanted | KillReason::DeclaredDead) || self.runner.is_actor(process)
+        if matches!(reason, KillReason::Unwanted | KillReason::DeclaredDead)
+            || self.runner.dies_as_actor(process)
         {
             return self.dispossess(process);
         }

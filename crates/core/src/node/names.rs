@@ -5,7 +5,8 @@
 //!
 //! Invariant: **a name is granted only if no register has it, and no other claim of it is open.** Of two claims, the later finds
 //! the earlier, since the later of two drivers to join knows the other, and its poll makes it known in turn. A register keeps
-//! a name until the actor's process has exited or its lease has ended.
+//! a name until the actor's process has exited or its lease has ended. A register ends with its job, so for a lease after that
+//! a claim asks every node whether it still runs a named actor of that job's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -17,7 +18,7 @@ use crate::owner::Departure;
 use crate::timing::{DRIVER_GRACE_PERIOD, LEASE_WITH_SLACK, VERDICT_AFTER};
 use crate::{
     ActorId, ActorMessage, ActorName, ActorReply, JobId, Killing, Member, Message, NameHolder, NameMessage,
-    NamedActor, NodeId, Reply, Time, Vitality, Wanter,
+    NamedActor, NodeId, Reply, Time, Verdict, Vitality, Wanter,
 };
 
 /// After this long a poll's answer is that nobody knows, and the process asks again.
@@ -32,6 +33,10 @@ pub(super) struct Names {
     checked: Option<ActorName>,
     /// A silent driver's register has gone with it, and its actors may have leases until then.
     unsettled_until: Time,
+    /// The jobs that have ended, each until its actors' last leases have.
+    ended: BTreeMap<JobId, Time>,
+    /// A node that was declared dead for its silence cannot be asked, and may run actors until then.
+    unreachable_until: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -72,6 +77,12 @@ impl Names {
         for entry in self.register.values_mut().filter(|it| it.holder.actor.owner.node == node) {
             entry.free_at.get_or_insert(now + LEASE_WITH_SLACK);
         }
+        if dead.verdict == Some(Verdict::Silent) {
+            self.unreachable_until = now + LEASE_WITH_SLACK;
+        } else if dead.profile.as_ref().is_none_or(|it| it.has_driver) {
+            self.ended.retain(|_, until| now < *until);
+            self.ended.insert(JobId::of_driver(node), now + LEASE_WITH_SLACK);
+        }
         if Departure::of(dead) != Departure::Final {
             let has_had_grace = dead.profile.as_ref().is_some_and(|it| it.is_only_driver());
             let silent_for = if has_had_grace { DRIVER_GRACE_PERIOD } else { VERDICT_AFTER };
@@ -108,16 +119,25 @@ impl Names {
 
     fn open(&mut self, asker: Option<Wanter>, name: ActorName, claim: Option<NamedActor>, cx: &mut Context) {
         let mut awaited = BTreeSet::from([cx.me.node]);
+        let is_shared_claim = name.namespace.is_some() && claim.is_some();
+        let ended = self.ended.iter().filter(|&(_, &until)| is_shared_claim && cx.now < until);
+        let ended: Vec<_> = ended.map(|(&job, _)| job).collect();
         if name.namespace.is_some() {
             let live = cx.roster.members().filter(|member| member.verdict.is_none());
-            let drivers = live.filter(|member| member.profile.as_ref().is_none_or(|it| it.has_driver));
+            let drivers = live
+                .filter(|member| member.profile.as_ref().is_none_or(|it| it.has_driver || !ended.is_empty()));
             awaited.extend(drivers.map(|member| member.peer.incarnation.node));
         }
         self.rounds += 1;
         for &driver in &awaited {
-            send(driver, NameMessage::Poll { round: self.rounds, name: name.clone() }, cx);
+            send(
+                driver,
+                NameMessage::Poll { round: self.rounds, name: name.clone(), ended: ended.clone() },
+                cx,
+            );
         }
-        let is_unsettled = name.namespace.is_some() && cx.now < self.unsettled_until;
+        let is_unsettled = (name.namespace.is_some() && cx.now < self.unsettled_until)
+            || (!ended.is_empty() && cx.now < self.unreachable_until);
         let ends = cx.now + POLL_LASTS;
         self.polls.insert(self.rounds, Poll { asker, name, claim, awaited, is_unsettled, ends });
     }
@@ -226,7 +246,10 @@ impl Node {
                 }
                 cx.reply(worker.process, Reply::Actor(ActorReply::Holder(request, holder)));
             }
-            NameMessage::Poll { round, name } => self.names.on_poll(from, round, &name, cx),
+            NameMessage::Poll { round, ended, .. } if self.runner.hosts_named_actor_of(&ended) => {
+                send(from, NameMessage::Polled { round, holder: NameHolder::Unsettled }, cx)
+            }
+            NameMessage::Poll { round, name, .. } => self.names.on_poll(from, round, &name, cx),
             NameMessage::Polled { round, holder } => self.names.on_polled(from, round, holder, cx),
             NameMessage::Check { name, actor, poll } => {
                 let owner = self.owners.get(actor.owner);

@@ -79,6 +79,8 @@ pub enum Cause {
     /// The actor was silent or restarting for too long, or its process ended under the call. It may answer later calls.
     ActorUnavailable {
         may_have_run: bool,
+        /// The caller gave up on a node that was only silent, so the actor may be well.
+        is_guess: bool,
     },
 }
 
@@ -290,6 +292,11 @@ impl Warning {
 }
 
 impl Failure {
+    /// Whether this caller has given up on an actor that may only be paused. Its task might then succeed if it ran again.
+    pub fn is_unanswered_call_of(&self, caller: OwnerId) -> bool {
+        matches!(self.cause, Cause::ActorUnavailable { is_guess: true, .. }) && self.result.owner == caller
+    }
+
     /// A failure that the result's own node is the place of, and no task the cause.
     pub fn of(result: ResultId, cause: Cause) -> Self {
         Self {

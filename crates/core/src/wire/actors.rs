@@ -165,6 +165,8 @@ pub enum NameMessage {
     Poll {
         round: u64,
         name: ActorName,
+        /// The jobs that have lately ended. A node that still runs a named actor of one answers `Unsettled`.
+        ended: Vec<JobId>,
     },
     Polled {
         round: u64,

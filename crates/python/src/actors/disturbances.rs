@@ -66,6 +66,10 @@ pub fn failure_of(turn: u64) -> Option<Arc<Failure>> {
     Some(CALLS.lock().running.get(&turn)?.last()?.failure.clone())
 }
 
+pub fn is_any_running() -> bool {
+    !CALLS.lock().running.is_empty()
+}
+
 pub fn end(turn: u64) -> Vec<Miss> {
     CALLS.lock().running.remove(&turn).unwrap_or_default()
 }

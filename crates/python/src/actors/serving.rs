@@ -70,8 +70,11 @@ impl ActorServer {
         loop {
             let now = Instant::now();
             // Handles in garbage cycles last until the collector runs, which in a quiet actor is never.
-            if self.collect_at.take_if(|due| *due <= now).is_some() && channel.has_leases() {
-                py.import("gc")?.call_method0("collect")?;
+            if self.collect_at.is_some_and(|due| due <= now) {
+                self.collect_at = disturbances::is_any_running().then(|| now + COLLECT_WITHIN);
+                if channel.has_leases() {
+                    py.import("gc")?.call_method0("collect")?;
+                }
             }
             let must_read = now - self.last_read >= READ_EVERY && channel.mailbox().has_orders();
             if must_read {
@@ -82,7 +85,7 @@ impl ActorServer {
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Actor(ActorReply::Call(invocation))) => {
                     self.last_turn = invocation.turn;
-                    self.collect_at.get_or_insert(now + COLLECT_WITHIN);
+                    self.collect_at.get_or_insert(Instant::now() + COLLECT_WITHIN);
                     let mut call = IncomingCall::new(py, self.client.clone_ref(py), invocation);
                     if !self.cancelled.remove(&call.turn) {
                         return call.into_bound_py_any(py).map(Some);
@@ -143,7 +146,12 @@ impl IncomingCall {
     }
 
     /// Loads the arguments, afresh for each try, and calls the function with them.
-    fn start<'py>(&mut self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    /// It calls `on_loaded` after the call's own arguments, and again after the values of its handles.
+    fn start<'py>(
+        &mut self,
+        function: &Bound<'py, PyAny>,
+        on_loaded: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
         disturbances::begin(function.py(), self.turn)?;
         let Some(inputs) = &mut self.inputs else {
             return Err(ObjectLostError::new_err(format!(
@@ -159,7 +167,10 @@ impl IncomingCall {
         };
         let session = &self.client.get().session;
         let Decoded { args, kwargs } =
-            arguments::decode(function.py(), session, &self.args, inputs, None, || Ok(()))?;
+            arguments::decode(function.py(), session, &self.args, inputs, None, || {
+                on_loaded.call0().map(drop)
+            })?;
+        on_loaded.call0()?;
         worker::call(function, &args, kwargs.as_ref())
     }
 

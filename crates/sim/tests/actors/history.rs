@@ -149,7 +149,7 @@ impl History {
                 assert!(!self.condemned.is_empty(), "{id:?} has found its actor dropped, though it held it");
             }
             Cause::ActorDied(_) => self.count("died"),
-            Cause::ActorUnavailable { may_have_run } => {
+            Cause::ActorUnavailable { may_have_run, .. } => {
                 let has_run = failure.result == id.first_output() && !self.calls[&id].runs.is_empty();
                 assert!(may_have_run || !has_run, "{id:?} is said not to have run");
                 self.count("unavailable");

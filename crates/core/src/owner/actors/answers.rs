@@ -82,6 +82,7 @@ fn on_finished(
     services: &mut Services,
 ) {
     let call = ended.task.seq;
+    calls::wake_line_of(state, call).conclude(call);
     services.cx.note_task(ended.task, Happening::ended(host, outcome));
     state.tasks.run(call).phase = Phase::Securing { runner: host, attempt: ended.id, pending: 0 };
     let (cause, exception) = match outcome {
@@ -135,7 +136,9 @@ pub(super) fn on_interrupted(state: &mut OwnerState, call: TaskSeq) {
 
 fn give_up(state: &mut OwnerState, call: TaskSeq) {
     state.tasks.run(call).phase = Phase::AwaitingActor;
-    calls::wake_line_of(state, call).failing.push(call);
+    let line = calls::wake_line_of(state, call);
+    line.conclude(call);
+    line.failing.push(call);
 }
 
 /// An output could not be fetched from its runner. Returns whether it is a call's, and so will be tried again.

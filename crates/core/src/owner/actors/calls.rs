@@ -15,7 +15,7 @@ use crate::owner::streams;
 use crate::owner::tasks::stalling::may_return;
 use crate::owner::tasks::{Phase, Tasks, starting};
 use crate::services::Services;
-use crate::timing::{OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
+use crate::timing::{DRIVER_GRACE_PERIOD, OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, Cause, Happening, JobId, Life, Message,
     MethodCall, NodeId, TaskSeq,
@@ -64,6 +64,7 @@ pub(super) fn on_run_ended(state: &mut OwnerState, call: TaskSeq, phase: Phase, 
     match (phase, line.sent_to) {
         (Phase::Securing { attempt, .. }, _) => _ = line.remove_sent(attempt),
         (Phase::Called(attempt), Some(ActorAddress { host, epoch, .. })) if line.remove_sent(attempt) => {
+            line.conclude(call);
             let life = Life { owner: line.actor.owner.node, epoch };
             cx.send(host, Message::Actor(ActorMessage::Cancel { life, caller, attempt }));
         }
@@ -115,7 +116,10 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
     let Some(address) = line.open_address(cx).filter(|_| phase == Some(Phase::AwaitingActor)) else {
         return false;
     };
-    if starting::has_inputs(state, call, services) {
+    if state.tasks.run(call).failures > 0 && line.is_overtaken(call, address.epoch) {
+        line.unsent.pop_front();
+        fail(state, actor, call, services);
+    } else if starting::has_inputs(state, call, services) {
         send(state, actor, call, address, services);
     } else {
         starting::restart(state, call, Reason::Requeued);
@@ -179,7 +183,10 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
         failure.clone()
     } else {
         let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
-        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent };
+        let is_guess = line.status != Some(ActorStatus::Restarting)
+            && is_silent(node, &services.cx)
+            && (!services.cx.roster.is_dead(node) || node == actor.owner.node);
+        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
         failing::failure(state, call, node, cause)
     };
     failing::fail(state, call, failure, services);
@@ -237,8 +244,10 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
         line.ask(cx);
     }
     if line.unavailable_for >= UNAVAILABLE_AFTER {
-        // A retry is of use only if the owner is there to restart the actor.
-        let may_retry = !is_owner_silent || owner.node == job.driver();
+        // A retry is of use only if the owner is there to restart the actor, or if only its address is lacking.
+        let lacks_address =
+            line.address().or(line.sent_to).is_none() && line.unavailable_for < DRIVER_GRACE_PERIOD;
+        let may_retry = !is_owner_silent || owner.node == job.driver() || lacks_address;
         let is_last_try =
             |&call: &TaskSeq| !may_retry || tasks.get(call).is_none_or(|it| rule::retries_left(it) == 0);
         line.failing.extend(line.sent.iter().map(|&(_, call)| call).filter(is_last_try));

@@ -36,6 +36,8 @@ pub(super) struct Line {
     pub ended: AttemptId,
     /// The first attempt that the host has handed back since a call was last sent. All later ones are on their way back too.
     pub handed_back: Option<AttemptId>,
+    /// The latest call that may have run and will not be sent again, after the epoch that it went to.
+    concluded: Option<(AttemptId, TaskSeq)>,
     pub ask_at: Time,
     /// For how long the actor has been silent or restarting.
     pub unavailable_for: Duration,
@@ -58,6 +60,7 @@ impl Line {
             has_started: false,
             ended,
             handed_back,
+            concluded: None,
             ask_at,
             unavailable_for,
             last_used,
@@ -107,6 +110,16 @@ impl Line {
     /// Returns whether it was there.
     pub fn remove_sent(&mut self, attempt: AttemptId) -> bool {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
+    }
+
+    /// This call was sent, and will not be sent again.
+    pub fn conclude(&mut self, call: TaskSeq) {
+        self.concluded = self.concluded.max(self.sent_to.map(|it| (it.epoch, call)));
+    }
+
+    /// Whether a second run of the call in this epoch would come after a later call's last run, and so might undo it.
+    pub fn is_overtaken(&self, call: TaskSeq, epoch: AttemptId) -> bool {
+        self.concluded > Some((epoch, call))
     }
 
     pub fn put_back(&mut self, call: TaskSeq) {

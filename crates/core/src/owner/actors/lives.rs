@@ -43,7 +43,7 @@ enum Stage {
     Unnamed,
     Starting,
     Up(ActorAddress),
-    /// It was up, and is being killed so that it restarts.
+    /// It is being killed so that it restarts.
     Stopping,
 }
 
@@ -66,7 +66,10 @@ pub(super) fn on_named(state: &mut OwnerState, seq: TaskSeq) {
 
 pub(super) fn on_up(state: &mut OwnerState, seq: TaskSeq, address: ActorAddress, cx: &mut Context) {
     let is_current = state.tasks.phase(seq) == Some(Phase::Placed(address.host, address.epoch));
-    let Some(life) = state.actors.lives.get_mut(&seq).filter(|_| is_current) else { return };
+    let Some(life) = state.actors.lives.get_mut(&seq).filter(|it| is_current && it.stage != Stage::Stopping)
+    else {
+        return;
+    };
     life.stage = Stage::Up(address);
     if life.retire_by.is_some() {
         cx.send(address.host, Message::Actor(ActorMessage::Retire(address.epoch)));
@@ -132,10 +135,10 @@ fn may_restart(state: &mut OwnerState, seq: TaskSeq) -> bool {
 }
 
 pub(super) fn kill(state: &mut OwnerState, seq: TaskSeq, how: Killing, services: &mut Services) {
-    let Some(&Life { stage, retire_by, .. }) = state.actors.lives.get(&seq) else { return };
+    let Some(&Life { retire_by, .. }) = state.actors.lives.get(&seq) else { return };
     match how {
         Killing::AllowingRestart if may_restart(state, seq) => {
-            if let Stage::Up(ActorAddress { host, epoch, .. }) = stage {
+            if let Some(Phase::Placed(host, epoch)) = state.tasks.phase(seq) {
                 state.actors.lives.entry(seq).and_modify(|life| life.stage = Stage::Stopping);
                 services.cx.send(host, Message::Stop { attempt: epoch, how: Stop::EvenIfRunning });
             }

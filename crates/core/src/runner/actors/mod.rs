@@ -15,8 +15,9 @@ use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::SUSPECT_AFTER;
 use crate::{
-    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, Life, Map, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId, ResultId, Sealed, TaskId, Time,
+    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map, Message,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId, ResultId, Role, Sealed, TaskId,
+    Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -120,6 +121,12 @@ impl Runner {
         self.pool.get(process).is_some_and(|worker| worker.is_actor)
     }
 
+    /// Whether the process's end is an owner's death. That goes for an actor, unless it is only no longer needed.
+    pub fn dies_as_actor(&self, process: ProcessId) -> bool {
+        let life = self.actor_of(process).and_then(|(life, _)| self.slots.get(life));
+        self.is_actor(process) && !life.is_some_and(|it| it.is_retiring)
+    }
+
     /// The actor whose life the worker is running.
     pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
         self.running_attempt(process).filter(|_| self.is_actor(process))
@@ -141,6 +148,7 @@ impl Runner {
 
     pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) {
         if let Some(inbox) = self.actors.inboxes.get(&life) {
+            self.slots.slot(life).is_retiring = true;
             cx.reply(inbox.process, Reply::Finish);
         }
     }
@@ -194,6 +202,14 @@ impl Runner {
     /// Whether it is an actor, and all its calls still have callers to cover the handles in their arguments.
     pub fn has_covered_calls(&self, process: ProcessId) -> bool {
         self.inbox_of(process).is_some_and(Inbox::has_all_callers)
+    }
+
+    /// Whether an actor that has a name, and is of one of these jobs, may still answer here.
+    pub fn hosts_named_actor_of(&self, jobs: &[JobId]) -> bool {
+        let mut lives = self.actors.inboxes.keys().filter_map(|&life| self.slots.get(life));
+        lives.any(|it| {
+            it.template.role == Role::Actor { is_named: true } && jobs.contains(&it.template.job.id)
+        })
     }
 
     fn inbox_of(&self, process: ProcessId) -> Option<&Inbox> {
