@@ -1,4 +1,4 @@
-# ledger-2: A shared actor is killed for good with an ancestor task (open)
+# ledger-2: A shared actor is killed for good with an ancestor task
 
 A tester of the core found it. Its kind is "lost data" (model-labelled).
 
@@ -8,10 +8,8 @@ The actor is killed with its state, though the driver holds a handle and has wri
 **The promise.** An actor lives while any process has a handle, and dies with the process that created it. It restarts.
 
 **The cause.** `on_submit` in `node/requests.rs` enters an actor's life as a child of the running attempt. `cancel_child` and `stop_next_child` in `node/descendants.rs` then end it like any unfinished descendant.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Create shared actors in the driver or in another actor.
-
-**A proposed fix.** Do not enter a life as a child. It then ends with its last handle or with its creator's process, which covers an actor that only the lost attempt had.
+**The fix.** An actor stops being its creator's child once anybody has found it by its name. It then ends only in the ways that the manual lists.
+Taking every actor from its creator was rejected: a cancelled task's own actors would run on, and keep their names from its next attempt. So an actor with no name, whose handle a running task has passed to others, still ends with that task's ancestors.
 
 **The test.** See `test_a_shared_actor_outlives_the_task_that_created_it` and `test_a_shared_actor_outlives_a_node_that_has_neither_it_nor_its_creator` in `tests/ray_core/test_actors_among_tasks.py`.

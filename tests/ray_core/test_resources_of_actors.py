@@ -92,10 +92,8 @@ def test_control_an_async_actor_that_awaits_no_handle_keeps_its_licence(tally):
 OPEN_CASES = {
     "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "actors-10",
     "test_an_async_actor_keeps_its_licence_from_a_task_that_it_does_not_wait_for": "actors-10",
-    "test_nested_tasks_finish_that_call_an_actor_which_runs_a_task": "actors-9",
 }
 
 EXPECTED_ERRORS = {
     "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "GetTimeoutError",
-    "test_nested_tasks_finish_that_call_an_actor_which_runs_a_task": "GetTimeoutError",
 }

@@ -194,7 +194,6 @@ UNCHANGED = """
         side: Side
 
     class Priced(abc.ABC):
-        @abc.abstractmethod
         def price(self): ...
 
     @dataclasses.dataclass(frozen=True)
@@ -226,6 +225,27 @@ UNCHANGED = """
 
 def test_calls_that_overlap_share_the_classes_that_have_not_changed(script):
     script(UNCHANGED).succeed()
+
+
+OWN_KEYS = """
+    import abc, tenure
+
+    class Priced(abc.ABC):
+        @abc.abstractmethod
+        def price(self): ...
+
+    class Trade(Priced):
+        def price(self):
+            return len(BOOK)
+
+    BOOK = [Trade()]
+    tenure.init(num_cpus=1)
+    assert tenure.get(tenure.remote(lambda: Trade().price()).remote()) == 1
+"""
+
+
+def test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects(script):
+    script(OWN_KEYS).succeed()
 
 
 ORDERS = """
@@ -339,6 +359,11 @@ def test_control_a_method_reads_a_class_attribute_by_self(script):
 
 
 OPEN_CASES = {
+    "test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects": "actors-27",
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[class]": "actors-19",
     "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[per_worker]": "actors-19",
+}
+
+EXPECTED_ERRORS = {
+    "test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects": "instantiate abstract class"
 }

@@ -89,10 +89,8 @@ def test_control_a_user_with_another_name_has_the_defaults(firm):
 OPEN_CASES = {
     "test_a_stuck_task_times_out_beside_an_idle_actor_of_a_higher_priority": "outside-12",
     "test_a_user_with_an_accounts_name_has_the_defaults": "outside-16",
-    "test_an_actors_task_inherits_the_priority_of_the_caller_that_waits_for_it": "outside-11",
 }
 
 EXPECTED_ERRORS = {
     "test_a_user_with_an_accounts_name_has_the_defaults": "needs more CPUs than the 0",
-    "test_an_actors_task_inherits_the_priority_of_the_caller_that_waits_for_it": "GetTimeoutError",
 }

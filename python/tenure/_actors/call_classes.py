@@ -8,13 +8,15 @@ import contextlib
 import contextvars
 import dis
 import io
+import marshal
 import threading
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from tenure import _native
+from tenure._inspection import reach
 from tenure._values import classes
 from tenure.exceptions import StateError
 
@@ -79,9 +81,23 @@ def may_set(cls: type, body: classes.Attributes, newer_by: float) -> bool:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Its pickles are only compared. They do not depend on which processes a class has come through."""
+
     def persistent_id(self, obj: Any) -> object:
-        """Each other class is compared by itself."""
-        return id(obj) if isinstance(obj, type) else obj.binary() if type(obj) is _native.ObjectRef else None
+        if isinstance(obj, type):  # Each class is compared by itself.
+            return id(obj)
+        if type(obj) is _native.ObjectRef:
+            return obj.binary()
+        if type(obj) in (str, bytes, tuple, set, frozenset, CodeType):
+            with contextlib.suppress(ValueError):  # This version says nothing of which parts are shared.
+                return marshal.dumps(obj, 2)
+        return None
+
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is not FunctionType or not reach.is_pickled_by_value(obj):
+            return super().reducer_override(obj)
+        names = sorted(cloudpickle._extract_code_globals(obj.__code__))
+        return list, (), None, iter([obj.__code__, *map(obj.__globals__.get, names), *reach.kept_by(obj)])
 
 
 def _digest(body: classes.Attributes) -> str:
@@ -92,7 +108,7 @@ def _digest(body: classes.Attributes) -> str:
         if type(function) is FunctionType and not body.keys().isdisjoint(function.__code__.co_names):
             left_out |= {it.argval for it in dis.get_instructions(function) if it.opname == "STORE_ATTR"}
     compared = {name: it for name, it in sorted(body.items()) if name not in left_out}
-    pickler = _Pickler(file := io.BytesIO())
+    pickler = _Pickler(file := io.BytesIO(), protocol=4)
     # A part that leads back to the class may be only half loaded. What comes before it still counts.
     for name, value in compared.items():
         if name[:2] != "__" or callable(value):

@@ -254,6 +254,10 @@ impl Node {
             NameMessage::Check { name, actor, poll } => {
                 let owner = self.owners.get(actor.owner);
                 let vitality = if owner.is_some_and(|it| it.is_actor_alive(actor.seq)) {
+                    // Others may now put state in it, so it must not end with the task that happened to create it.
+                    if poll.is_some() {
+                        self.services.leases.remove_child(actor);
+                    }
                     Vitality::Alive
                 } else if owner.is_some_and(|it| it.pending_template(actor.seq).is_some())
                     || self.services.placement.has_rivals(actor)

@@ -59,8 +59,9 @@ impl Runner {
     ) -> (u32, Option<Arc<Ancestry>>) {
         let Some(worker) = self.pool.get_mut(process) else { return (0, None) };
         let Some(parent) = worker.running() else { return (1, None) };
+        let calls = self.rank_of_calls(process);
         let parent = &self.slots.slot(parent).attempt;
-        (parent.rank.depth.saturating_add(1), ancestry_of_child(parent, caller, cx.me.node))
+        (parent.rank.depth.max(calls.depth).saturating_add(1), ancestry_of_child(parent, caller, cx.me.node))
     }
 
     pub fn running_attempt(&self, process: ProcessId) -> Option<(SlotId, TaskId)> {
@@ -148,14 +149,15 @@ impl Runner {
 
     /// The reads that a worker's task may be waiting for, which page of each to hurry, and the rank that those tasks inherit.
     pub fn awaited_reads(&mut self, process: ProcessId, now: Time) -> Option<(Vec<ReadId>, usize, Rank)> {
+        let calls = self.rank_of_calls(process);
         let worker = self.pool.get_mut(process)?;
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
-            priority: slot.class.precedence,
+            priority: slot.class.precedence.max(calls.priority),
             inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
             inherits_custom: slot.attempt.rank.inherits_custom
                 || slot.template.needs.custom().next().is_some(),
-            depth: slot.attempt.rank.depth.saturating_add(1),
+            depth: slot.attempt.rank.depth.max(calls.depth).saturating_add(1),
             rebuild: false,
             has_reader: false,
         };

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, TaskId, Wanter};
+use crate::{
+    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, Rank, TaskId, Wanter,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ActorMessage {
@@ -94,6 +96,8 @@ pub struct MethodCall {
     pub task: TaskId,
     /// The caller's, against whose share of a store the outputs count.
     pub job: JobId,
+    /// What the actor waits for inherits this, while it has the call.
+    pub rank: Rank,
     /// The code of the call's template. Only Python reads it.
     pub method: Blob,
     pub returns: u32,

@@ -18,7 +18,7 @@ use crate::services::Services;
 use crate::timing::{DRIVER_GRACE_PERIOD, OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, Cause, Happening, JobId, Life, Message,
-    MethodCall, NodeId, TaskSeq,
+    MethodCall, NodeId, Precedence, Rank, TaskSeq,
 };
 
 /// It counts from when a silent node is suspected.
@@ -149,11 +149,13 @@ fn send(
     let recipe = state.tasks.get(call).expect("it has a run");
     starting::announce_names(state, recipe, address.host, services);
     let is_generator = recipe.is_generator();
+    let priority = Precedence::of(services.cx.accounts.priority_of(&recipe.template.job));
     let message = MethodCall {
         life: Life { owner: actor.owner.node, epoch: address.epoch },
         id,
         task,
         job: state.results.job,
+        rank: recipe.rank().raised_to(Rank { priority, ..Rank::default() }),
         method: recipe.template.code.clone(),
         returns: recipe.template.returns,
         is_generator,

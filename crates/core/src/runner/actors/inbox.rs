@@ -14,7 +14,7 @@ use crate::signal::{SlotId, Taker, Unavailable};
 use crate::timing::DISK_REST;
 use crate::{
     ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Reply, RequestId, ResultId, TaskId, Time, View,
+    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, Time, View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
@@ -69,6 +69,7 @@ pub(super) struct Assigned {
     pub task: TaskId,
     pub job: JobId,
     pub returns: u32,
+    rank: Rank,
     /// If not, the caller's node has died.
     pub has_caller: bool,
     pub may_have_handles: bool,
@@ -222,6 +223,12 @@ impl Inbox {
         }
     }
 
+    /// The highest rank of the calls that the worker has, or is to have next.
+    pub fn rank(&self) -> Rank {
+        let next = self.waiting.values().filter_map(|queue| Some(queue.front()?.1.call.rank));
+        self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(Rank::default(), Rank::raised_to)
+    }
+
     pub fn has_all_callers(&self) -> bool {
         self.assigned.iter().all(|(_, call)| call.has_caller)
     }
@@ -334,8 +341,18 @@ impl Inbox {
             self.drop_inputs(waiting, services);
             return end(id, CallEnd::Finished(Outcome::NoRoom(full)), &mut services.cx);
         }
-        let MethodCall { task, job, method, returns, is_generator, retries, args, may_have_handles, .. } =
-            waiting.call;
+        let MethodCall {
+            task,
+            job,
+            rank,
+            method,
+            returns,
+            is_generator,
+            retries,
+            args,
+            may_have_handles,
+            ..
+        } = waiting.call;
         let inputs: Vec<_> = waiting.views.into_iter().flatten().collect();
         for view in &inputs {
             view.extent().inspect(|&it| services.processes.pin(self.process, it, &mut services.store));
@@ -344,7 +361,7 @@ impl Inbox {
         self.turns += 1;
         self.assigned.push_back((
             self.turns,
-            Assigned { id, task, job, returns, has_caller: true, may_have_handles, input_bytes },
+            Assigned { id, task, job, rank, returns, has_caller: true, may_have_handles, input_bytes },
         ));
         let call =
             Invocation { turn: self.turns, task, method, returns, is_generator, retries, args, inputs };

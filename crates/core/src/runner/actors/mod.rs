@@ -16,8 +16,8 @@ use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::SUSPECT_AFTER;
 use crate::{
     ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map, Message,
-    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Reach, Reply, RequestId, ResultId, Role, Sealed, TaskId,
-    Time,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role, Sealed,
+    TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -210,6 +210,11 @@ impl Runner {
         lives.any(|it| {
             it.template.role == Role::Actor { is_named: true } && jobs.contains(&it.template.job.id)
         })
+    }
+
+    /// An actor works for its callers, so its own tasks must not wait behind those.
+    pub(super) fn rank_of_calls(&self, process: ProcessId) -> Rank {
+        self.inbox_of(process).map(Inbox::rank).unwrap_or_default()
     }
 
     fn inbox_of(&self, process: ProcessId) -> Option<&Inbox> {
