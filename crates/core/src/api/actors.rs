@@ -1,10 +1,13 @@
 //! What a process and its node say to each other about actors. Creating one and calling it are both a `Submit`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
+use crate::timing::DISK_OUTAGE_LIMIT;
 use crate::{
-    ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, OwnerId, Reply, RequestId, TaskId,
-    View,
+    ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, OwnerId, Reply, RequestId, StoreFull,
+    TaskId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +51,17 @@ pub struct Invocation {
     pub retries: u32,
     pub args: Blob,
     pub inputs: Vec<View>,
+}
+
+impl StoreFull {
+    /// How long to go on asking for room for a value that cannot be made again. A task's tries last about as long.
+    pub fn patience(&self) -> Duration {
+        match self {
+            _ if self.size > self.capacity => Duration::ZERO,
+            Self { is_disk_at_fault: true, .. } | Self { awaits_owners: true, .. } => DISK_OUTAGE_LIMIT,
+            _ => Duration::from_secs(25),
+        }
+    }
 }
 
 impl Reply {

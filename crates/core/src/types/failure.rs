@@ -3,11 +3,9 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::timing::DISK_OUTAGE_LIMIT;
 use crate::{Blob, JobId, NodeId, OwnerId, Platform, Resources, ResultId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -133,17 +131,6 @@ pub struct StoreFull {
     pub is_disk_at_fault: bool,
     /// Second copies take some of the room. It comes back once their owners have acted.
     pub awaits_owners: bool,
-}
-
-impl StoreFull {
-    /// How long to go on asking for room for a value that cannot be made again. A task's tries last about as long.
-    pub fn patience(&self) -> Duration {
-        match self {
-            _ if self.size > self.capacity => Duration::ZERO,
-            Self { is_disk_at_fault: true, .. } | Self { awaits_owners: true, .. } => DISK_OUTAGE_LIMIT,
-            _ => Duration::from_secs(25),
-        }
-    }
 }
 
 /// A job avoids a node, because its tasks fail there and succeed elsewhere.
