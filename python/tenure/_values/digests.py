@@ -13,7 +13,7 @@ import pickle
 import sys
 import uuid
 from collections.abc import Callable
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any, ClassVar, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -101,8 +101,14 @@ class _ResultPickler(ValuePickler):
     def reducer_for(self, kind: type) -> Reducer | None:
         if kind is TypeVar:
             return _ResultPickler.reduce_type_variable
+        if kind is CodeType:
+            return _ResultPickler.reduce_code
         as_usual = super().reducer_for(kind)
         return as_usual if canonical.form_for(kind) is None else functools.partial(_with_layout, as_usual)
+
+    def reduce_code(self, code: CodeType) -> Any:
+        # Its file's name is a path on this node, which cloudpickle leaves out only from 3.1.3 on.
+        return self.dispatch_table[CodeType](code.replace(co_filename="<dynamic-code>"))
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         _, arguments, (attributes, slots), *rest = super()._dynamic_function_reduce(function)
