@@ -20,10 +20,3 @@ def test_a_result_that_ctypes_has_made_outlives_its_node(cluster, keep):
     cluster.wait_for_nodes()
     node.kill()
     assert tenure.get(result, timeout=60)[:8] == first
-
-
-OPEN_CASES = {
-    "test_a_result_that_ctypes_has_made_outlives_its_node[None]": "known-7",
-}
-
-EXPECTED_ERRORS = {"test_a_result_that_ctypes_has_made_outlives_its_node": "NondeterministicTaskError"}

@@ -15,7 +15,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -56,7 +56,7 @@ _FAMILIES = {
 
 LIBRARIES = {
     *sys.stdlib_module_names,
-    *("tenure", "numpy", "scipy", "pandas", "pyarrow", "psutil"),
+    *("tenure", "numpy", "scipy", "pandas", "pyarrow", "psutil", "threadpoolctl"),
     # These only parse, hash, compress or regroup data. Dask, pandas and requests load them if they are there.
     *(
         "yaml",
@@ -90,6 +90,7 @@ def watch_libraries(keep: bool | None) -> None:
         keep_by_default(keep)
     # This event names a file only as an extension module is loaded.
     add_audit_hook(["import"], lambda _, args: _note_extension(args[0]) if args[1] else None)
+    add_audit_hook(["ctypes.dlsym"], lambda *_: _note_foreign_function(sys._getframe().f_back))
     # The fork server may have imported some. A module that loads lazily must not be woken by this.
     for module in [it for it in sys.modules.values() if issubclass(type(it), ModuleType)]:
         spec = object.__getattribute__(module, "__dict__").get("__spec__")
@@ -100,6 +101,17 @@ def watch_libraries(keep: bool | None) -> None:
 def _note_extension(module: str) -> None:
     if module.partition(".")[0] not in LIBRARIES:
         note_native_library(module)
+
+
+def _note_foreign_function(frame: FrameType | None) -> None:
+    """Nothing is known of a function that `ctypes` has looked up, unless a trusted package asked for it."""
+    while frame is not None:
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if package != "ctypes":
+            if package not in LIBRARIES:
+                note_native_library("ctypes")
+            return
+        frame = frame.f_back
 
 
 class _Untrusted(Exception):
