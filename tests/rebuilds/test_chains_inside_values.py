@@ -58,10 +58,3 @@ def test_a_chain_whose_handle_is_inside_a_value_is_rebuilt_once(cluster, trace, 
 @pytest.mark.parametrize("way", ["input", "inside an argument"])
 def test_control_a_chain_whose_handle_is_among_the_arguments_is_rebuilt_once(cluster, trace, way):
     assert steps_rebuilt_for_30_lost_results(cluster, trace, way) == 40
-
-
-OPEN_CASES = {
-    "test_a_chain_whose_handle_is_inside_a_value_is_rebuilt_once[map]": "scale-6",
-    "test_a_chain_whose_handle_is_inside_a_value_is_rebuilt_once[put]": "scale-6",
-    "test_a_chain_whose_handle_is_inside_a_value_is_rebuilt_once[result]": "scale-6",
-}

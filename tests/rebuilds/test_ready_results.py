@@ -152,9 +152,3 @@ def test_a_chain_behind_a_per_worker_object_is_rebuilt_once(site, tmp_path, mark
     site.add_nodes(1, cpus=2)
     driver.go_on()
     assert driver.read() == 40
-
-
-OPEN_CASES = {
-    "test_a_chain_behind_a_per_worker_object_is_rebuilt_once[built]": "leads-18",
-    "test_a_ready_value_is_not_replaced_by_one_that_differs[False]": "leads-5",
-}

@@ -197,8 +197,8 @@ impl Borrows {
     pub fn remembered(&self, result: ResultId, need: Need) -> Option<Answer> {
         let answer = self.lenders.get(&result.owner.node)?.loans.get(&result)?.unclaimed.as_deref()?;
         match need {
-            Need::Finished => Some(Answer::Finished),
-            Need::Copy | Need::Value => (*answer != Answer::Finished).then(|| answer.clone()),
+            Need::Finished | Need::Ready => Some(Answer::Finished),
+            Need::Value => (*answer != Answer::Finished).then(|| answer.clone()),
         }
     }
 

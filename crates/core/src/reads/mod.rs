@@ -112,9 +112,8 @@ enum Progress {
 impl ReadMode {
     pub(crate) fn need(self) -> Need {
         match self {
-            Self::Wait { fetch: false } => Need::Finished,
-            Self::Wait { fetch: true } => Need::Copy,
-            Self::Get => Need::Value,
+            Self::Wait { fetch: false } => Need::Ready,
+            Self::Wait { fetch: true } | Self::Get => Need::Value,
         }
     }
 }
@@ -183,7 +182,7 @@ impl Reads {
 
     /// Call it as a task with a time limit opens a read. See [`has_finished`](Self::has_finished).
     pub fn ask_if_finished(&mut self, id: ReadId, Services { cx, locator, .. }: &mut Services) {
-        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() != Need::Finished) else {
+        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() == Need::Value) else {
             return;
         };
         read.is_timed = true;

@@ -70,7 +70,7 @@ impl Message {
                 require(location.copy.result == *result, "the location of another result")?;
                 location.check_limits()
             }
-            Self::Located { need: Need::Copy | Need::Value, answer: Answer::Finished, .. } => {
+            Self::Located { need: Need::Value, answer: Answer::Finished, .. } => {
                 Err(Violation("an answer without the value that was asked for"))
             }
             Self::Orphan(crate::OrphanMessage::AskLease { ancestors, .. }) => ancestors.check_limits(),

@@ -362,8 +362,8 @@ pub enum CopyPurpose {
 pub enum Need {
     /// Its task has ended once. Nothing is rebuilt for this.
     Finished,
-    /// As for `Value`, but nobody will look at it, so a rebuild may still give another.
-    Copy,
+    /// The same, for a program that is then told that the result is ready. So no rebuild may give it another value.
+    Ready,
     Value,
 }
 

@@ -90,11 +90,13 @@ pub(in crate::owner) fn on_rebuilt(
         return;
     }
     for result in rebuilt {
-        let is_shared = |entry: &&mut Entry| {
-            entry.output.is_some() && entry.holds == entry.task_holds && entry.retains > entry.task_holds
-        };
-        if let Some(stored) = state.results.get_mut(result).filter(is_shared).and_then(Entry::stored_mut) {
-            stored.is_replicated = true;
+        let is_shared = |entry: &&mut Entry| entry.output.is_some() && entry.retains > entry.task_holds;
+        let Some(entry) = state.results.get_mut(result).filter(is_shared) else { continue };
+        // One that stays held may yet need a replica, which it would not get if it counted as replicated now.
+        let is_only_an_input = entry.holds == entry.task_holds;
+        if let Some(stored) = entry.stored_mut() {
+            stored.is_replicated |= is_only_an_input;
+            stored.is_archived_on_release = !is_only_an_input;
         }
     }
 }

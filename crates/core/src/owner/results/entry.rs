@@ -22,7 +22,7 @@ pub(in crate::owner) struct Entry {
     pub unshielded_readers: u32,
     /// Which of its task's results it is, for as long as it depends on that task.
     pub output: Option<u32>,
-    /// Whether anybody may have seen the value, after which it must never change.
+    /// Whether anybody may have seen the value, or been told that it is ready, after which it must never change.
     pub is_seen: bool,
     /// Whether it was put inside another value before it was finished.
     pub was_contained_early: bool,
@@ -99,6 +99,8 @@ pub(in crate::owner) struct Stored {
     /// Another node has been asked for a second copy, or it has been rebuilt and other rebuilds may want it. Its copies
     /// outlast its holds, until it is superseded.
     pub is_replicated: bool,
+    /// It has been rebuilt while more than tasks held it, such as a value that contains it. It counts as replicated from its last hold on.
+    pub is_archived_on_release: bool,
     /// How many restart points it is in. While there is any, it is not superseded.
     pub restart_points: u8,
     /// It lost its holds only because its driver was away. Its copies are archived until it is held again.
@@ -151,6 +153,7 @@ impl Stored {
             is_irreplaceable: false,
             is_hedged: false,
             is_replicated: false,
+            is_archived_on_release: false,
             restart_points: 0,
             is_spared: false,
             is_kept_for_recipes: false,

@@ -41,6 +41,7 @@ impl Results {
 
     /// For a result that has a recipe, and that nothing holds.
     pub(super) fn free_or_archive(&mut self, seq: Seq, cx: &mut Context) {
+        self.entry(seq).stored_mut().into_iter().for_each(|it| it.is_replicated |= it.is_archived_on_release);
         if self.entry(seq).is_superseded() {
             return self.superseded.push(seq);
         }

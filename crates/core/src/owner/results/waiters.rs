@@ -108,7 +108,7 @@ impl Waiters {
             services.cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
             false
         });
-        let is_wanted = nodes.iter().any(|(_, need)| *need != Need::Finished);
+        let is_wanted = nodes.iter().any(|(_, need)| *need == Need::Value);
         if !nodes.is_empty() {
             self.by_result.insert(seq, Waiting { tasks: SmallVec::new(), nodes });
         }
