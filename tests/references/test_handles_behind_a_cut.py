@@ -75,12 +75,3 @@ def keep_busy(pin):
 @pytest.mark.parametrize("size_mib", [20, pytest.param(1, id="control")])
 def test_a_handle_that_was_loaded_behind_a_cut_keeps_its_value(sandboxed, size_mib):
     sandboxed(load_a_name_behind_a_cut, size_mib)
-
-
-OPEN_CASES = {
-    "test_a_handle_that_was_loaded_behind_a_cut_keeps_its_value[20]": "leads-11",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_handle_that_was_loaded_behind_a_cut_keeps_its_value[20]": "ObjectFreedError",
-}
