@@ -162,16 +162,3 @@ def test_a_task_whose_error_arrives_after_its_lenders_return_runs_again_at_once(
 
 def test_control_a_task_whose_error_arrives_before_its_lenders_return_runs_again_at_once(sandboxed):
     sandboxed(error_arrives_around_the_return, False)
-
-
-OPEN_CASES = {
-    "test_a_shelved_attempts_error_is_withdrawn_though_it_keeps_a_silent_owners_handle": "unreadable-2",
-    "test_a_shelved_attempts_error_is_withdrawn_though_its_node_is_not_listed_yet": "unreadable-1",
-    "test_a_task_whose_error_arrives_after_its_lenders_return_runs_again_at_once": "unreadable-3?",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_shelved_attempts_error_is_withdrawn_though_it_keeps_a_silent_owners_handle": "OwnerLostError",
-    "test_a_shelved_attempts_error_is_withdrawn_though_its_node_is_not_listed_yet": "OwnerLostError",
-    "test_a_task_whose_error_arrives_after_its_lenders_return_runs_again_at_once": "OwnerLostError",
-}

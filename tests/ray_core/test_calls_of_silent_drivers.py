@@ -164,12 +164,3 @@ def test_a_task_that_reads_a_handle_waits_6_minutes_for_its_driver(cluster, scri
 def test_control_a_task_that_is_given_a_value_waits_6_minutes_for_its_driver(cluster, script, tmp_path):
     cluster.start(2)
     measure_during_a_pause(cluster, script, tmp_path, tenure.remote(lambda value: len(value)).remote, 370, 40)
-
-
-OPEN_CASES = {
-    "test_a_task_that_reads_a_handle_waits_6_minutes_for_its_driver": "record-10",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_task_that_reads_a_handle_waits_6_minutes_for_its_driver": "OwnerLostError",
-}

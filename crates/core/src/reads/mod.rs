@@ -632,8 +632,10 @@ impl Read {
             }
             (ReadMode::Get, failure) => {
                 if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
-                    let is_judged = failure.cause == Cause::OwnerLost && cx.roster.is_dead(failure.node);
-                    cx.signal(Signal::PassingFailure(id, is_judged.then_some(failure.node)));
+                    cx.signal(Signal::PassingFailure(
+                        id,
+                        failure.awaited().filter(|&it| cx.roster.is_dead(it)),
+                    ));
                 }
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }

@@ -21,6 +21,8 @@ pub struct Failure {
     pub is_provisional: bool,
     /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
     pub is_shelved: bool,
+    /// The task has raised for want of a value of this driver's, which has had its verdict and may return.
+    pub absent_lender: Option<NodeId>,
     /// For the error's message. The task's owner adds it as the task fails for good.
     pub call: Option<Box<FailedCall>>,
 }
@@ -293,12 +295,18 @@ impl Failure {
             cause,
             is_provisional: false,
             is_shelved: false,
+            absent_lender: None,
             call: None,
         }
     }
 
     pub fn provisional(self) -> Self {
         Self { is_provisional: true, ..self }
+    }
+
+    /// The node whose return would end it, if there is one.
+    pub(crate) fn awaited(&self) -> Option<NodeId> {
+        if self.cause == Cause::OwnerLost { Some(self.node) } else { self.absent_lender }
     }
 
     pub fn exception(&self) -> Option<ResultId> {

@@ -82,6 +82,8 @@ pub enum Message {
         missed: ResultId,
         node: NodeId,
     },
+    /// That owner no longer seems lost, so the error is withdrawn. Unlike the attempt's outcome, this waits for no listing.
+    Unshelved(AttemptId),
     /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
     Settled(AttemptId),
     Stop {
@@ -520,6 +522,8 @@ pub enum Outcome {
         retry: bool,
         /// One of the attempt's reads had a failure that may pass, which is probably why it raised.
         is_provisional: bool,
+        /// The silent driver whose value it could not read, if that is why.
+        absent_lender: Option<NodeId>,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

@@ -126,5 +126,14 @@ pub(in crate::owner) fn failure(
     let (result, task) = (state.results.owner.result(result), Some(task.template.name.clone()));
     // If its own tasks had to use another kind, it may match once theirs is back.
     let is_provisional = matches!(cause, Cause::UnlikePlatform { .. }) || reach == Reach::OtherPlatforms;
-    Arc::new(Failure { result, task, node: runner, cause, is_provisional, is_shelved: false, call: None })
+    Arc::new(Failure {
+        result,
+        task,
+        node: runner,
+        cause,
+        is_provisional,
+        is_shelved: false,
+        absent_lender: None,
+        call: None,
+    })
 }

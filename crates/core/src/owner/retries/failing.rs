@@ -53,12 +53,13 @@ pub(in crate::owner) fn on_setback(
     services: &mut Services,
 ) -> Option<Arc<Failure>> {
     // That is no fault of the task's or of its node's, so it counts against neither.
-    if let Outcome::Raised { summary, is_provisional: true, .. } = &outcome
+    if let Outcome::Raised { summary, is_provisional: true, absent_lender, .. } = &outcome
         && !state.tasks.run(seq).is_rebuild
     {
         let mut failure =
             failure(state, seq, runner, Cause::Raised { summary: summary.clone(), exception: None });
         Arc::make_mut(&mut failure).is_provisional = true;
+        Arc::make_mut(&mut failure).absent_lender = *absent_lender;
         return Some(failure);
     }
     let failure = count(state, seq, runner, outcome, services);
@@ -460,6 +461,7 @@ pub(in crate::owner) fn failure(
         cause,
         is_provisional,
         is_shelved: false,
+        absent_lender: None,
         call: None,
     })
 }

@@ -134,7 +134,7 @@ pub(in crate::owner) fn resume(state: &mut OwnerState, seq: TaskSeq) {
     }
 }
 
-/// The task's attempt has met a provisional loss, which its readers are shown until the task starts again.
+/// The task's attempt has met a provisional loss, which its readers are shown until that is over.
 pub(in crate::owner) fn on_shelved(state: &mut OwnerState, seq: TaskSeq, loss: Arc<Failure>) {
     state.tasks.run(seq).is_shelved = true;
     show(state, seq, &Value::Failed(loss));
@@ -142,6 +142,12 @@ pub(in crate::owner) fn on_shelved(state: &mut OwnerState, seq: TaskSeq, loss: A
 
 pub(in crate::owner) fn on_restart(state: &mut OwnerState, seq: TaskSeq) {
     resume(state, seq);
+    on_unshelved(state, seq);
+}
+
+/// The attempt no longer waits for the owner that seemed lost. Its outcome may be withheld for long yet.
+pub(in crate::owner) fn on_unshelved(state: &mut OwnerState, seq: TaskSeq) {
+    state.shelved_for_driver.remove(&seq);
     if std::mem::take(&mut state.tasks.run(seq).is_shelved) {
         show(state, seq, &Value::Absent);
     }
@@ -216,7 +222,7 @@ fn pause(stalled_for: Duration, failure: &Failure, is_own: bool, cx: &Context) -
         |node| cx.roster.peer(node).is_some() && cx.suspicion.unproven(node, cx.now) < SUSPECT_AFTER;
     match failure.cause {
         // The input's owner may only have been a moment later to hear of the return, and no other news will follow.
-        Cause::OwnerLost if is_back(failure.node) => LEAST_PAUSE,
+        _ if failure.awaited().is_some_and(is_back) => LEAST_PAUSE,
         // Each look starts several processes, or runs the task again. A look at another's failure only asks its owner.
         Cause::NoWorker(_) | Cause::Raised { .. } if is_own => {
             (stalled_for / 4).clamp(REBUILD_FAILURE_LASTS, 3 * REBUILD_FAILURE_LASTS)
@@ -244,6 +250,7 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
         Cause::Raised { .. } if !is_held => UNWANTED_STALL_LASTS,
         _ if !is_held && was_read => UNWANTED_STALL_LASTS,
         Cause::UnlikePlatform { .. } if is_held => DORMANCY,
+        Cause::Raised { .. } if failure.absent_lender.is_some() => DORMANCY,
         _ => EXPECTED_BACK_FOR,
     }
 }
