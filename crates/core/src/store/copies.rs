@@ -238,10 +238,14 @@ impl Copies {
         owned.is_some_and(|owned| owned.irreplaceable.contains_key(&(id.result.seq, id.checksum)))
     }
 
-    /// Whether its spill must wait for the device.
-    pub fn must_reach_device(&self, id: CopyId) -> bool {
-        self.get(id).is_some_and(|it| it.is_kept || matches!(it.kind, Kind::Spare | Kind::Second))
-            || self.is_irreplaceable(id)
+    /// The copy, and whether its spill must wait for the device.
+    pub fn get_for_spill(&mut self, id: CopyId) -> Option<(&mut Copy, bool)> {
+        let (owned, key) = (self.by_owner.get_mut(&id.result.owner)?, (id.result.seq, id.checksum));
+        let copy = owned.copies.get_mut(&key)?;
+        let must_reach_device = copy.is_kept
+            || matches!(copy.kind, Kind::Spare | Kind::Second)
+            || owned.irreplaceable.contains_key(&key);
+        Some((copy, must_reach_device))
     }
 
     /// Whether it is an orphan that may be dropped for time or room.

@@ -370,9 +370,8 @@ impl ObjectTable {
 
     /// Does nothing if the copy is on the disk, or on its way there.
     pub fn spill(&mut self, id: CopyId, for_room: bool, cx: &mut Context) {
-        let is_kept = self.copies.must_reach_device(id);
-        let Some(copy) =
-            self.copies.get_mut(id).filter(|copy| !copy.extent.is_on_disk() && !copy.is_spilling)
+        let Some((copy, is_kept)) =
+            self.copies.get_for_spill(id).filter(|(copy, _)| !copy.extent.is_on_disk() && !copy.is_spilling)
         else {
             return;
         };
@@ -416,19 +415,18 @@ impl ObjectTable {
         match self.jobs.pop_front().expect("the disk ends only what it was asked to do") {
             Job::Spill { copy, from, to, for_room, is_kept } => {
                 self.spilling_bytes -= from.len;
-                let must_reach_device = self.copies.must_reach_device(copy);
-                match self.copies.get_mut(copy).filter(|copy| copy.extent == from) {
+                match self.copies.get_for_spill(copy).filter(|(copy, _)| copy.extent == from) {
                     found if !ok => {
-                        found.into_iter().for_each(|copy| copy.is_spilling = false);
+                        found.into_iter().for_each(|(copy, _)| copy.is_spilling = false);
                         self.extents.unpin_refused(to, cx);
                     }
                     // Its owner has come to keep it meanwhile, and this write did not wait for the device.
-                    Some(found) if must_reach_device && !is_kept => {
+                    Some((found, must_reach_device)) if must_reach_device && !is_kept => {
                         found.is_spilling = false;
                         self.extents.unpin(to);
                         self.spill(copy, for_room, cx);
                     }
-                    Some(&mut Copy { kind, job, .. }) => {
+                    Some((&mut Copy { kind, job, .. }, _)) => {
                         self.insert(copy, to, kind, job);
                         self.copies.get_mut(copy).expect("it has just been inserted").is_flushed = is_kept;
                         self.spilled_bytes_total += if for_room { from.len } else { 0 };
