@@ -1,0 +1,19 @@
+# known-7: a result that came through `ctypes` is lost with its node
+
+Found by a tester of rebuilds.
+
+## How it showed
+
+A ready result of plain data could not be read after its node's death, because its rebuild differed.
+
+## Cause
+
+Only extension modules made a worker doubted, and `ctypes` loads none for the library that it calls.
+
+## Fix
+
+A worker is doubted once code outside the trusted packages has looked up a function through `ctypes`. Its results then take twice the room. A function that a preloaded library looked up in the fork server is not seen. Neither is plain Python that differs from run to run, which only a copy of every result would cover.
+
+## Test
+
+`tests/rebuilds/test_results_of_native_libraries.py`.
