@@ -16,4 +16,4 @@ It keeps them within its share of room, which includes a quarter of the disk, an
 
 ## Test
 
-`tests/references/test_handles_behind_a_cut.py`.
+`tests/references/test_handles_behind_a_cut.py`. The simulator's disks do not say how much room they have, so the old limit holds there, and its case `keeps_a_put_of_half_the_store` still fails. A first version had no limit on such a disk, and let names fill it.

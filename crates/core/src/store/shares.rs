@@ -63,6 +63,10 @@ impl Shares {
         self.disk_bytes.into_iter().chain(filled).min().map_or(u64::MAX, |disk| memory_bytes / 2 + disk / 4)
     }
 
+    pub fn is_disk_measured(&self) -> bool {
+        self.disk_bytes.is_some()
+    }
+
     /// Counts the copy as a mirror if there is room for it, and returns whether there is.
     pub fn admit_mirror(&mut self, copy: CopyId, size: u64) -> bool {
         if self.sizes.contains_key(&copy) {
