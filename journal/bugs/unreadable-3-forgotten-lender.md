@@ -12,7 +12,7 @@ The outcome said only that the error might pass.
 
 ## Fix
 
-The outcome and the failure name the absent driver. The task runs again within a second if that is back, and waits for an hour if not.
+The outcome and the failure name the absent driver. The task runs again within a second if that is back, and waits for an hour if not. A first version missed a task that had been told of the loss before the verdict, and its test went on failing.
 
 ## Test
 
