@@ -113,12 +113,19 @@ impl Survey {
 
     fn running_submissions(&mut self) -> Vec<Submission> {
         let mut found = BTreeMap::<_, BTreeSet<_>>::new();
-        for (node, jobs) in
-            self.call_agents::<BTreeMap<String, String>>(None, &json!(["running", {}]), MEMORY_PATIENCE)
-        {
+        for (node, jobs) in self.call_agents::<BTreeMap<String, Option<String>>>(
+            None,
+            &json!(["running", {}]),
+            MEMORY_PATIENCE,
+        ) {
             jobs.into_iter().flatten().for_each(|job| _ = found.entry(job).or_default().insert(node));
         }
-        found.into_iter().map(|((id, name), supervisors)| Submission { id, name, supervisors }).collect()
+        let ended: BTreeSet<_> =
+            found.keys().filter(|(_, name)| name.is_none()).map(|(id, _)| id.clone()).collect();
+        let running = found.into_iter().filter(|((id, _), _)| !ended.contains(id));
+        running
+            .filter_map(|((id, name), supervisors)| Some(Submission { id, name: name?, supervisors }))
+            .collect()
     }
 
     /// Returns false if the job had already ended in another way.

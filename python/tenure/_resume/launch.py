@@ -9,7 +9,7 @@ from tenure._api import job_notes
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._decorator import remote
 from tenure._native import Client
-from tenure._resume import handles, manifest, values
+from tenure._resume import handles, manifest, sharing, values
 from tenure._resume.checkpoints import Checkpoints
 from tenure._resume.comparison import Comparer
 from tenure._resume.index import Index, Segment
@@ -75,6 +75,7 @@ class Launch:
         if not run.make(claim):
             raise ResumeError(f"Another driver has just launched the run at {run.storage.address}.")
         run.renew(claim, index.count)
+        sharing.check_nodes_may_write(self._client, run, claim)
         if not self.is_resumed:
             run.delete_values(before=claim.number)  # The driver that closed the last run may have died first.
         if index.damage is not None:

@@ -10,6 +10,8 @@ _TAKEOVER_S = 40.0
 """A node that stands by has launched a job again within this time."""
 _RECENT_S = 3600.0
 """It leaves room for clocks that differ."""
+_NEWS_S = 3.0
+"""The nodes that stand by, and so `tenure wait`, have read a job's outcome within this time."""
 _POLL_S = 0.5
 
 
@@ -18,6 +20,8 @@ def prune(own: Contents, submissions: list[Contents]) -> bool:
     unfinished = [it for it in submissions if not (it.last and it.last.is_end)]
     if any(map(_has_live_process, [*submissions, own])) or any(map(_is_taken_over, unfinished)):
         return False
+    if any(map(_has_just_ended, submissions)):
+        time.sleep(_NEWS_S)
     known = {it.run.storage.address for it in submissions}
     if any(it.run.storage.address not in known for it in submissions_of(own.run)):
         return False
@@ -59,6 +63,13 @@ def _is_taken_over(submission: Contents) -> bool:
             return False
         time.sleep(_POLL_S)
     return True
+
+
+def _has_just_ended(submission: Contents) -> bool:
+    if (last := submission.last) is None or not submission.folders:
+        return False
+    lease = submission.run.lease(last._replace(folder=submission.folders[-1]))
+    return time.time() - max(last.time, lease.time if lease else 0) < _TAKEOVER_S
 
 
 def _close(contents: Contents) -> bool:

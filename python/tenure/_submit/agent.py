@@ -21,7 +21,7 @@ from tenure._submit.submission import Job, Position, Submission
 from tenure._submit.supervisor import Supervisor
 
 _LONGEST_READ_S, _POLL_S = 10.0, 0.25
-_LAST_WRITES_S = 60.0
+_LAST_WRITES_S = _JUST_ENDED_S = 60.0
 _START_OF_AN_ID = re.compile("[0-9a-f]{4,16}")
 
 
@@ -91,10 +91,17 @@ class Agent:
             if _is_called(job, id, it.job.name if it.has_seen_it_run else None)
         ]
 
-    def running(self) -> dict[str, str]:
-        """The names of the jobs that have no outcome yet, by their ids."""
-        supervisors = list(self._supervisors.values())
-        return {it.job.id: it.job.name for it in supervisors if not (it.outcome or it.is_done)}
+    def running(self) -> dict[str, str | None]:
+        """Jobs' names by their ids. One that has just ended has `None`, since standbys learn that late."""
+        return {
+            id: None if it.outcome else it.job.name
+            for id, it in list(self._supervisors.items())
+            if (
+                time.monotonic() - it.ended_at < _JUST_ENDED_S
+                if it.outcome
+                else not it.is_done and not it.is_missing
+            )
+        }
 
     def kill(self, id: str, by: str) -> bool:
         return self._supervisors[id].kill(by)

@@ -32,6 +32,9 @@ class Supervisor:
         """The one that it is running."""
         self.has_seen_it_run = False
         self.outcome: Outcome | None = None
+        self.ended_at = 0.0
+        self.is_missing = False
+        """Its files have been pruned, or their folder is not mounted."""
         self.is_done = False
         """The job has an outcome, its last launch is over, and the runs of a success are closed."""
         self._cluster, self._node, self._launches, self._scratch = cluster, node, submission.launches, scratch
@@ -48,7 +51,8 @@ class Supervisor:
         self._killed = killed = KILLED._replace(reason=f"{KILLED.reason} by {by}")
         if (launch := self.launch) is not None:
             launch.kill(killed)
-        return self.submission.end_now(killed).reason.startswith(KILLED.reason)
+        self.ended_at, self.outcome = time.monotonic(), (outcome := self.submission.end_now(killed))
+        return outcome.reason.startswith(KILLED.reason)
 
     def is_outdated_by(self, submission: Submission) -> bool:
         """Whether the job has no outcome there, as when its run has been restored from a backup."""
@@ -110,8 +114,11 @@ class Supervisor:
         """Returns whether it is done."""
         last = self._launches.last_claim()
         if last and (outcome := Outcome.of(last)):
-            self.outcome = outcome
+            self.ended_at, self.outcome = time.monotonic(), outcome
             return self._settle(last, outcome)
+        self.is_missing = last is None and "job" not in self.submission.storage.names()
+        if self.is_missing:
+            return self.outcome is not None and not self.outcome.runs
         self.has_seen_it_run = True
         if self._killed is not None:
             self.submission.end_now(self._killed)
@@ -131,7 +138,8 @@ class Supervisor:
             launch.run()
         finally:
             self.launch = None
-        if self.submission.outcome_after(claim):
+        if outcome := self.submission.outcome_after(claim):
+            self.ended_at, self.outcome = time.monotonic(), outcome
             return self._take_a_turn()
         time.sleep(_OTHERS_FIRST_S if self._standbys else 0)
         return False
