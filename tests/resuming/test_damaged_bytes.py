@@ -38,7 +38,7 @@ def test_every_damaged_document_is_refused(path):
 
 def test_a_damaged_submission_never_unpacks_to_other_files(tmp_path):
     def unpack(data, name):
-        folder = folders.Copy(data, tmp_path / name).path
+        folders.unpack(data, folder := tmp_path / name)
         return {it.relative_to(folder): it.read_bytes() for it in folder.rglob("*") if it.is_file()}
 
     whole = (SAMPLES / "submission-1/submission-5f0c2a91d7/folder.tar.gz").read_bytes()

@@ -145,6 +145,5 @@ def test_a_job_that_leaves_a_scratch_file_larger_than_memory_runs_once_and_ends(
 
 
 OPEN_CASES = {
-    "test_a_job_that_differs_from_its_run_is_not_launched_again[tenure.put(time.time())]": "resume-34",
     "test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes[os.path.abspath('data')]": "resume-28",
 }

@@ -130,12 +130,13 @@ def test_a_run_is_closed_though_the_node_that_recorded_its_success_has_died(desk
     assert [it["state"] for it in night.listed()] == ["finished"]
 
 
-def test_a_script_that_logs_the_refusal_of_a_checkpoint_does_not_close_the_run(desk, night):
+@pytest.mark.parametrize("kind", ["int", "tenure.put"])
+def test_a_script_that_logs_the_refusal_of_a_checkpoint_does_not_close_the_run(desk, night, kind):
     desk.start(1)
-    source = """
+    source = f"""
         tenure.init(resume=True)
         try:
-            tenure.get(tenure.checkpoint("first", square.remote, trace.note("launch")))
+            tenure.get(tenure.checkpoint("first", square.remote, {kind}(trace.note("launch"))))
         except tenure.exceptions.ResumeError as error:
             print(error)
         else:

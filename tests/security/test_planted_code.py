@@ -61,7 +61,7 @@ def test_a_submitted_script_imports_nothing_from_a_folder_that_has_replaced_its_
         """)  # fmt: skip
     eventually((office.root / "where").exists, "the script")
     folder = pathlib.Path((office.root / "where").read_text())  # `ps` shows it to every user.
-    for cleaned in temporary.glob("tenure-launch-*"):
+    for cleaned in filter(folder.is_relative_to, temporary.iterdir()):
         shutil.rmtree(cleaned)
     if case == "planted" and folder.is_relative_to(temporary):
         way = folder.relative_to(temporary)

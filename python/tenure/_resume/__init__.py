@@ -13,6 +13,9 @@ A *run* is all the *launches* of a script under one address. docs/design/saved-r
 | `manifest` | The code and the packages that a run was started with |
 | `inputs`, `variables`, `digests` | The arguments and the state that each name was computed from |
 | `draws` | Random generators that a skipped call would have advanced |
+| `lease_helper`, `processes` | Keeping the lease of a driver that is busy |
+| `sharing` | Whether the nodes' user may write to the run |
+| `contents`, `pruning` | Which files are a run's, and deleting them |
 | `notices` | Warnings |
 | `command` | `tenure runs` |
 

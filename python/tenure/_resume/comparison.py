@@ -67,7 +67,7 @@ class Comparer:
         if not pending:
             return Agreement(None, reordered)
         if may_refuse and not waits and not any(then[it].is_unstable for it in pending):
-            expected = [(then[it], str(self._refusal(entry.name, [it]))) for it in pending]
+            expected = [(then[it], self._refusal(entry.name, [it])) for it in pending]
             self._new_verdicts.append(
                 verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
             )

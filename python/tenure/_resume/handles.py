@@ -78,9 +78,9 @@ def merge(each: Sequence[Marked]) -> Marked:
 
 
 def compare(
-    name: str, saved: Sequence[tuple[Digest, str]], marks: Sequence[Mark], compares_code: bool
+    name: str, saved: Sequence[tuple[Digest, ResumeError]], marks: Sequence[Mark], compares_code: bool
 ) -> ObjectRef[Digest]:
-    """A handle on the name, which raises if a mark differs. Each saved mark comes with its error's text."""
+    """A handle on the name, which raises if a mark differs. Each saved mark comes with its error."""
     verdict: ObjectRef[Digest] = _comparing.remote(name, saved, compares_code, *marks)
     return verdict
 
@@ -131,10 +131,12 @@ def _digest_of(root: str, deadline: float | None, value: object) -> Digest:
     return with_variables(root, value, lambda handles: Marked(combine(*map(of_handle, handles))))
 
 
-def _compare(name: str, saved: Sequence[tuple[Digest, str]], compares_code: bool, *marks: Digest) -> Digest:
+def _compare(
+    name: str, saved: Sequence[tuple[Digest, ResumeError]], compares_code: bool, *marks: Digest
+) -> Digest:
     for (then, refusal), now in zip(saved, marks, strict=True):
         if not now.equals(then, compares_code):
-            raise ResumeError(refusal)
+            raise refusal
     return Digest(name)
 
 

@@ -147,6 +147,7 @@ class Launch:
         """The saver's thread calls it between its rounds."""
         self._reader.let_go()
         if self._comparer.has_a_task_refused():
+            job_notes.leave_run_alone()
             self._lease.append(Segment(is_refused=True))
         try:
             self._manifest.note_sent_modules()
