@@ -115,8 +115,3 @@ def test_killing_a_job_ends_a_daemon_that_it_started_before_its_node_was_restart
         office.node()
     assert command("kill", "job.py").returncode == 0
     assert comes_true(lambda: not is_running(int(driver.stdout.split()[0])), 15)
-
-
-OPEN_CASES = {
-    "test_killing_a_job_ends_a_daemon_that_it_started_before_its_node_was_restarted[restarted]": "operator-28",
-}

@@ -132,8 +132,3 @@ def test_checkpoints_are_saved_by_nodes_that_have_a_user_of_their_own(office, us
             tenure.get(tenure.checkpoint("first", tenure.remote(lambda: 3).remote))
     """)
     assert "refused" in job.succeed() or ask("runs", f"{shared}/run")["runs"][0]["checkpoints"] == 1
-
-
-OPEN_CASES = {
-    "test_checkpoints_are_saved_by_nodes_that_have_a_user_of_their_own[another]": "tools-19",
-}
