@@ -124,14 +124,14 @@ impl Log {
 }
 
 impl Line {
-    /// `task` is a name, or a first handle.
+    /// `task` is a name, or a first handle. A line that stands for a gap is every task's.
     pub(crate) fn is_of(&self, task: Option<&str>) -> bool {
-        task.is_none_or(|task| self.task == task || self.task_id.as_deref() == Some(task))
+        self.pid == 0 || task.is_none_or(|task| self.task == task || self.task_id.as_deref() == Some(task))
     }
 
-    /// It stands in the history for lines that the node could not keep until they were saved.
+    /// It stands in the history for lines that have not been kept.
     pub(crate) fn of_gap(job: JobId, node: NodeId, at: Moment) -> Self {
-        let text = "Logs are bounded, and some of this node's output has not been kept.".to_owned();
+        let text = "Logs are bounded, and some output has not been kept.".to_owned();
         let printed =
             Printed { pid: 0, task: "tenure".into(), id: None, to_stderr: true, to_driver: false, text };
         Self::new((node, Logged { at, job, printed }))

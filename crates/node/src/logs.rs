@@ -96,6 +96,8 @@ struct Shelf {
     /// The jobs that have made way, oldest first, with all the bytes that each has lost.
     dropped: VecDeque<(JobId, u64)>,
     keeps_until_saved: bool,
+    /// All the text that has been appended or dropped.
+    printed_bytes: u64,
 }
 
 struct JobLog {
@@ -117,7 +119,13 @@ struct LogFile {
 
 impl Shelf {
     fn new(folder: Trusted) -> Self {
-        Self { folder, jobs: Vec::new(), dropped: VecDeque::new(), keeps_until_saved: false }
+        Self {
+            folder,
+            jobs: Vec::new(),
+            dropped: VecDeque::new(),
+            keeps_until_saved: false,
+            printed_bytes: 0,
+        }
     }
 
     fn serve(mut self, orders: Receiver<Order>, queued_bytes: &AtomicU64) {
@@ -152,6 +160,7 @@ impl Shelf {
             }
         };
         log.lost_bytes += dropped_bytes;
+        self.printed_bytes += dropped_bytes + logged.printed.text.len() as u64;
         if log.append(logged, &self.folder.by_descriptor(), self.keeps_until_saved).is_err() {
             log.lost_bytes += logged.printed.text.len() as u64;
         }
@@ -185,6 +194,11 @@ impl Shelf {
             found = window.select(found.items.into_iter().take_while(|line| Some(line.at) >= cut_at));
             found.cut_at = found.cut_at.max(cut_at);
             lost_bytes += log.lost_bytes;
+        }
+        // Only one job's lines are merged with the history's. Any other answer lacks those that were saved too.
+        if query.job.is_none() {
+            lost_bytes = self.printed_bytes
+                - self.jobs.iter().flat_map(|log| &log.files).map(|it| it.text_bytes).sum::<u64>();
         }
         Logs { lines: found, lost_bytes }
     }

@@ -3,9 +3,11 @@
 Each note is a line that is added to one file. So it outlasts `os._exit`, and a subprocess can leave one.
 """
 
+import atexit
 import contextlib
 import json
 import os
+import sys
 
 VARIABLE = "TENURE_RUN_NOTES"
 INNER_RUNS = "runs-of-the-script"
@@ -31,6 +33,14 @@ def note_launch(address: str, folder: str) -> None:
     """This process has claimed the run, so the script's success closes it."""
     global _launch
     _append(_launch := (address, folder), is_to_be_closed=True)
+    if _path:
+        atexit.register(_leave_alone_after_an_error, _launch, os.getpid())
+
+
+def _leave_alone_after_an_error(launch: tuple[str, str], pid: int) -> None:
+    """A script may succeed though this subprocess of its has failed."""
+    if hasattr(sys, "last_value") and os.getpid() == pid:
+        _append(launch, is_to_be_closed=False)
 
 
 def leave_run_alone() -> None:

@@ -13,7 +13,8 @@ _PATIENCE_S = 5.0
 
 
 def check_nodes_may_write(client: Client, run: Run, claim: Claim) -> None:
-    if not (address := run.storage.address).startswith("/") or sum(it["alive"] for it in client.nodes()) < 2:
+    has_nodes = any(it["alive"] and it["id"] != client.node_id for it in client.nodes())
+    if not (address := run.storage.address).startswith("/") or not has_nodes:
         return
     asking, user = remote(num_cpus=0, verify=False, name="check_access")(_user_shut_out_of), None
     with contextlib.suppress(TenureError):

@@ -59,10 +59,9 @@ class Folder(Storage):
     def _publish(self, path: str, pieces: Iterable[Bytes], move: Callable[[str, str], None]) -> None:
         target = os.path.join(self.address, path)
         folder = os.path.dirname(target)
-        _make_folder(folder)
-        draft = _draft_in(folder)
+        draft, opened = _new_draft(folder)
         try:
-            with open(draft, "xb", opener=functools.partial(os.open, mode=PRIVATE_FILE)) as file:
+            with opened as file:
                 Access.below(folder).grant(file.fileno())
                 file.writelines(pieces)
                 file.flush()
@@ -72,6 +71,19 @@ class Folder(Storage):
             with contextlib.suppress(FileNotFoundError):
                 os.remove(draft)
         _sync(folder)
+
+
+def _new_draft(folder: str, tries: int = 16) -> tuple[str, BinaryIO]:
+    try:
+        _make_folder(folder)
+        return (draft := _draft_in(folder)), open(
+            draft, "xb", opener=functools.partial(os.open, mode=PRIVATE_FILE)
+        )
+    except OSError as error:
+        # Another writer's new shared folder can replace this one for as long as it is empty.
+        if error.errno not in (errno.ENOENT, errno.ESTALE) or tries == 1:
+            raise
+        return _new_draft(folder, tries - 1)
 
 
 def _make_folder(folder: str) -> None:

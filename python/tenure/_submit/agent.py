@@ -114,6 +114,11 @@ class Agent:
             is_done = supervisor is not None and supervisor.is_done
             if supervisor and is_done and supervisor.outcome and position is None:
                 return "", None, supervisor.outcome
+            if supervisor and is_done and supervisor.outcome and "job" not in submission.storage.names():
+                notice = (
+                    f"tenure: The output of job {id} is no longer at {address}. It may have been pruned.\n"
+                )
+                return base64.b64encode(os.fsencode(notice)).decode(), position, supervisor.outcome
             submission.job()
             output, position, outcome = submission.read(position)
             if outcome and not is_done:

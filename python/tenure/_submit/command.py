@@ -10,6 +10,7 @@ import shlex
 import signal
 import sys
 import time
+from os.path import realpath
 from typing import NamedTuple
 
 from tenure._native import checksum
@@ -111,7 +112,7 @@ class Commands(NamedTuple):
     def _find_now(self, job: str, run: str | None) -> Found:
         known = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
         found = [Found._make(it) for each in known.values() for it in each]
-        found = [it for it in found if run is None or it.address == absolute(run)]
+        found = [it for it in found if run is None or realpath(it.address) == realpath(absolute(run))]
         if named := [it for it in found if it.name == job]:
             return max(named, key=lambda it: (it.time, it.node in known))
         if len(ids := sorted({it.id for it in found})) > 1:

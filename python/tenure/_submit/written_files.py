@@ -6,6 +6,7 @@ import stat
 from pathlib import Path
 from typing import NamedTuple
 
+from tenure._code.parcels import with_folders
 from tenure._storage import Storage
 
 
@@ -28,15 +29,24 @@ class WrittenFiles:
     def save(self, limit_bytes: float) -> dict[str, Exception]:
         """Saves as many as fit the limit, smallest first. Returns those that have failed."""
         written, failures = self.names(), {}
+        gone = {it: set(with_folders(it)) for it in self.saved.keys() - written.keys()}
         for name, stamp in sorted(written.items(), key=lambda it: it[1].size):
             if (limit_bytes := limit_bytes - stamp.size) >= 0 and stamp != self.saved.get(name):
                 try:
+                    self._clear_the_way(name, gone)
                     with open(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
                         self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
                 except Exception as error:
                     failures[name] = error
         return failures
+
+    def _clear_the_way(self, name: str, gone: dict[str, set[str]]) -> None:
+        """A file may have taken the place of a folder that was saved earlier, or a folder that of a file."""
+        above = set(with_folders(name))
+        for old in [old for old, paths in gone.items() if name in paths or old in above]:
+            self.storage.remove(_stored(min(old, name, key=len)))
+            del self.saved[old], gone[old]
 
     def drop(self, name: str) -> None:
         """Removes what was saved of a file while the script ran."""

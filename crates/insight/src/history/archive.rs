@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use tenure_core::{JobId, NodeId, Window};
+use tenure_core::{JobId, Moment, NodeId, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::record::{FORMAT, Record};
@@ -104,7 +104,10 @@ impl Archive {
         self.storage.write(&path, &text).map(|()| (path, text.len()))
     }
 
-    pub fn remove(&mut self, path: &str) -> io::Result<()> {
+    /// Removes the oldest file of a job's log, and leaves a line that says so.
+    pub fn trim_log(&mut self, job: JobId, path: &str) -> io::Result<()> {
+        let gap = serde_json::to_string(&Line::of_gap(job, job.driver(), Moment(0)))?;
+        self.storage.write(&format!("logs/{job}/0.jsonl"), &(gap + "\n"))?;
         self.storage.remove(path)
     }
 

@@ -285,7 +285,7 @@ impl Keeper {
         let is_done = |node, at| printers.get(&node) == Some(&at) && !survey.was_silent(node);
         self.entries.lock().entry(job).and_modify(|entry| entry.on_log_saved(began, is_done));
         while log.files.len() > 1 && log.files.iter().map(|(_, size)| size).sum::<usize>() > LOG_BYTES {
-            self.archive.remove(&log.files[0].0)?;
+            self.archive.trim_log(job, &log.files[0].0)?;
             log.files.pop_front();
         }
         Ok(())
