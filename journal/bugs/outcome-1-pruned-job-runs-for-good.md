@@ -1,4 +1,4 @@
-# outcome-1: A job that is pruned just after its end counts as running for good (open)
+# outcome-1: A job that is pruned just after its end counts as running for good
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "other promise" (model-labelled). It is a regression: the test
 passes on 0.2.0.
@@ -14,9 +14,6 @@ too, and says to repeat the command.
 **The cause**, from reading the code. A standby that has not read the outcome finds no claim in `Supervisor._take_a_turn`, where `submission.job()`
 raises. `despite_outages` repeats that for good, and `Agent.running` lists the job.
 
-**A way round it.** Kill by id, or prune with `--older-than`.
+**The fix.** A job whose files are gone is not running, nor is one that any agent has seen end.
 
-**A proposed fix.** Have the last launch tell its standbys the outcome, or have a standby that finds no job ask the launch's node. Tell a submission
-whose folder is there, but has no `job`, from a missing mount.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k killed_by_the_name`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k killed_by_the_name`.

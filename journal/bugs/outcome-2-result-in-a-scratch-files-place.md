@@ -1,4 +1,4 @@
-# outcome-2: A result that takes the place of a scratch file is lost (open)
+# outcome-2: A result that takes the place of a scratch file is lost
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "lost data" (model-labelled). It is a regression: 0.2.0 saves
 the result in all three cases.
@@ -15,8 +15,6 @@ MinIO kept the result.
 **The cause**, from reading the code. `Launch._save_for_good` drops stale copies only after the last save, and never their folders, so they are in its
 way. `WrittenFiles.drop` calls `Storage.remove`, which removes all that is below that name.
 
-**A way round it.** Give scratch files and results different names.
+**The fix.** What is in the way is removed before the write.
 
-**A proposed fix.** Drop stale copies and their empty folders before the last save, and remove only the one key.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k place_of_a_scratch_file`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k place_of_a_scratch_file`.

@@ -1,4 +1,4 @@
-# outcome-4: With a history, `tenure logs` leaves lines out and says nothing (open)
+# outcome-4: With a history, `tenure logs` leaves lines out and says nothing
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 does
 not give an empty, untroubled answer in either case.
@@ -13,9 +13,6 @@ line.
 **The cause**, from reading the code. `JobLog::append` in `crates/node/src/logs.rs` no longer counts a saved file as lost. But `Survey::logs` reads
 the history only for one job, and `Keeper::save_log` removes the oldest saved files past `LOG_BYTES` with no mark.
 
-**A way round it.** Give `--job`. Past 64 MiB no way is known.
+**The fix.** An answer for all jobs counts saved lines as not kept. Trimming leaves a line, which every task's log shows.
 
-**A proposed fix.** Have a node report the saved bytes that it has dropped too, and count them unless the history gave them. Record in the history how
-much it has removed.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k early_line`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k early_line`.

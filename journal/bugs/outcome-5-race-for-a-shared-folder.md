@@ -1,4 +1,4 @@
-# outcome-5: Writers that make the same new folder in a group's storage can fail (open)
+# outcome-5: Writers that make the same new folder in a group's storage can fail
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "crash or hang" (model-labelled). It is a regression: the case
 passes on 0.2.0.
@@ -14,8 +14,6 @@ alone, in step, failed in 27 of 600 writes, and in none in a private folder.
 **The cause**, from reading the code. `_make_shared_folder` in `_storage/folder.py` uses `os.rename`, which replaces an empty folder that another
 writer has just made and is about to use.
 
-**A way round it.** Make the common folders first, or try again.
+**The fix.** That write starts again. Renaming without replacing was not chosen, since NFS lacks it.
 
-**A proposed fix.** Repeat the making of a draft when its folder has been replaced. `RENAME_NOREPLACE` alone is not enough, since NFS lacks it.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k start_together`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k start_together`.

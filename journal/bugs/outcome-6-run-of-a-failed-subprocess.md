@@ -1,4 +1,4 @@
-# outcome-6: A script's success deletes the checkpoints of a subprocess that failed (open)
+# outcome-6: A script's success deletes the checkpoints of a subprocess that failed
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "lost data" (model-labelled). 0.2.0 has it too with one
 subprocess. In one try with two, of which one failed, 0.2.0 kept that run and this commit did not.
@@ -14,8 +14,6 @@ failed, and a run whose subprocess was killed is spared.
 **The cause**, from reading the code. `job_notes.note_launch` marks a run to be closed, and nothing takes that back when its driver ends with an
 exception.
 
-**A way round it.** Exit with another status if any subprocess has failed.
+**The fix.** A process that dies of an error withdraws its note. One that is killed, or calls `sys.exit(1)`, still does not.
 
-**A proposed fix.** Call `leave_run_alone` when a process other than the script's own ends with an uncaught exception.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k subprocess_that_failed`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k subprocess_that_failed`.

@@ -1,4 +1,4 @@
-# outcome-7: `tenure logs -f` takes a pruned job for an outage (open)
+# outcome-7: `tenure logs -f` takes a pruned job for an outage
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "crash or hang" (model-labelled). 0.2.0 has it too.
 
@@ -11,8 +11,6 @@ A tester of the fixes to submitted jobs and storage found it at 496f4405. Its ki
 **The cause**, from reading the code. `Agent.read` raises in `submission.job()`, though it knows the outcome, and `Commands._await_outcome` tries
 again.
 
-**A way round it.** Use `tenure wait`, or `tenure logs --job`.
+**The fix.** It says that the output is gone.
 
-**A proposed fix.** Say that the output has been pruned, and end.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k following_a_pruned`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k following_a_pruned`.

@@ -1,4 +1,4 @@
-# outcome-8: `tenure wait NAME --run LINK` finds no job (open)
+# outcome-8: `tenure wait NAME --run LINK` finds no job
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "other promise" (model-labelled). It is a regression: the test
 passes on 0.2.0, which ignored `--run` there.
@@ -11,8 +11,6 @@ passes on 0.2.0, which ignored `--run` there.
 
 **The cause**, from reading the code. `Commands._find_now` in `_submit/command.py` compares the two addresses as text.
 
-**A way round it.** Give the same path, or the job's whole id.
+**The fix.** Real paths are compared.
 
-**A proposed fix.** If no address is equal, ask a node to `check` each id of that name at the given address.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k another_path`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k another_path`.

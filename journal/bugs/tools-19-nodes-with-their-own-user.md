@@ -1,4 +1,4 @@
-# tools-19: No checkpoint is saved if the nodes run as another user than the driver (open)
+# tools-19: No checkpoint is saved if the nodes run as another user than the driver
 
 A tester of the operator's tools found it at e24b8baa. Its kind is "lost data" (model-labelled).
 
@@ -10,8 +10,7 @@ A tester of the operator's tools found it at e24b8baa. Its kind is "lost data" (
 
 **The cause**, from reading the code. The driver makes the launch's folder under its own umask (`_make_folder` in `_storage/folder.py`), and tasks must make `values/` in it. Closing a run's files for operator-16 would take away the way round.
 
-**A way round it.** Submit the job, or give the folder a default ACL.
+**The fix.** No mode would let that user in and keep all others out, unless the two share a group. So `init` now asks a worker, and raises with that remedy.
+It costs one task, and waits up to 5 s for it. If no node has joined by then, the driver still only warns.
 
-**A proposed fix.** Give new folders the group and mode of their parent, or have `init` raise if a task cannot write there.
-
-**The test.** Run `pytest --runxfail tests/operations/test_records_of_endings.py -k "user_of_their_own"`.
+**The test.** Run `pytest tests/operations/test_records_of_endings.py -k "user_of_their_own"`.

@@ -173,13 +173,4 @@ def test_a_job_is_found_by_another_path_to_its_run(office, path):
 
 OPEN_CASES = {
     "test_a_file_that_the_script_has_deleted_is_not_among_its_files[3]": "outcome-3",
-    "test_a_job_can_be_killed_by_the_name_of_one_that_has_ended[pruned]": "outcome-1",
-    "test_a_job_is_found_by_another_path_to_its_run[latest]": "outcome-8",
-    "test_a_result_that_takes_the_place_of_a_scratch_file_is_saved[merged]": "outcome-2",
-    "test_a_result_that_takes_the_place_of_a_scratch_file_is_saved[unpacked]": "outcome-2",
-    "test_a_subprocess_that_failed_keeps_its_checkpoints[submitted]": "outcome-6",
-    "test_drivers_that_start_together_each_get_their_run[shared]": "outcome-5?",
-    "test_following_a_pruned_job_ends[pruned]": "outcome-7",
-    "test_logs_show_an_early_line_or_say_that_some_are_gone[all_jobs-12]": "outcome-4",
-    "test_logs_show_an_early_line_or_say_that_some_are_gone[one_job-80]": "outcome-4",
 }
