@@ -148,7 +148,7 @@ impl Placement {
                 now,
             );
         }
-        self.on_rival_ended((ended.task, attempt), outcome);
+        self.on_rival_ended((ended.task, attempt), outcome, now);
         Some(ended)
     }
 

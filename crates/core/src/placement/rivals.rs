@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -24,6 +25,9 @@ use crate::{
     TaskId, Terms, Time,
 };
 
+/// A retry waits this long for the descendants of a try that raised, which may be endless or be waiting for it.
+const EARLIER_TRY_AWAITED_FOR: Duration = Duration::from_secs(600);
+
 type Key = (TaskId, AttemptId);
 
 #[derive(Clone, Debug, Default)]
@@ -32,7 +36,7 @@ pub(super) struct Rivals {
     all: BTreeMap<Key, Rival>,
     /// Those whose runners have had no verdict.
     by_runner: BTreeMap<(NodeId, AttemptId), TaskId>,
-    /// Those that are outstanding or given up. Time changes nothing for the rest.
+    /// Those that are outstanding, awaited or given up. Time changes nothing for the rest.
     timed: BTreeSet<Key>,
     /// Attempts that are over by their leases, and whose runners may not have heard that they were given up.
     unanswered: BTreeSet<(NodeId, AttemptId)>,
@@ -94,6 +98,10 @@ enum State {
     Ended,
     /// The same, but they are the program's own, since the attempt has counted. Only an ancestor's end gives them up.
     Counted,
+    /// The same, but it has raised and its run goes on. Until then, a retry is confined.
+    Raised {
+        due: Time,
+    },
     GivenUp(Time),
 }
 
@@ -202,7 +210,9 @@ impl Placement {
                     self.let_end_by(cx.now + HICCUP, rival.runner, key, cx.now);
                 }
                 State::Outstanding | State::Ended => self.give_up(key, cx),
-                State::Counted => self.enter_rival(rival.runner, key).is_repeated = true,
+                State::Counted | State::Raised { .. } => {
+                    self.enter_rival(rival.runner, key).is_repeated = true
+                }
                 State::Void { .. } | State::GivenUp(_) => {}
             }
         }
@@ -250,11 +260,25 @@ impl Placement {
 
     /// The task has no run, so no attempt of it is to follow those that have ended.
     pub fn on_run_ended(&mut self, task: TaskId) {
+        self.stop_awaiting_tries(task);
         for (_, rival) in self.rivals.all.range_mut(of_task(task)) {
             if matches!(rival.state, State::Ended | State::Counted) {
                 rival.state = State::Counted;
                 self.rivals.changed.push_back(task);
             }
+        }
+    }
+
+    /// The descendants of the task's tries that raised no longer keep a retry confined.
+    pub fn stop_awaiting_tries(&mut self, task: TaskId) {
+        self.rivals.of(task).into_iter().for_each(|(key, _)| self.stop_awaiting(key));
+    }
+
+    fn stop_awaiting(&mut self, key: Key) {
+        if let Some(Rival { state: state @ State::Raised { .. }, .. }) = self.rivals.all.get_mut(&key) {
+            *state = State::Counted;
+            self.rivals.timed.remove(&key);
+            self.rivals.changed.push_back(key.0);
         }
     }
 
@@ -267,6 +291,7 @@ impl Placement {
         for (key, state) in theirs.map(|(&key, rival)| (key, rival.state)).collect::<Vec<_>>() {
             match state {
                 State::Counted => self.rivals.changed.push_back(key.0),
+                State::Raised { .. } => self.stop_awaiting(key),
                 _ => self.give_up(key, cx),
             }
         }
@@ -380,7 +405,7 @@ impl Placement {
         }
     }
 
-    pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome) {
+    pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome, now: Time) {
         let Some(rival) = self.rivals.all.get_mut(&key) else {
             self.rivals.confined.remove(&key);
             return;
@@ -391,8 +416,12 @@ impl Placement {
             // An exception is no fault, so the tasks that were submitted before it run at least once.
             let has_raised = rival.state == State::Outstanding
                 && matches!(outcome, Outcome::Raised { is_provisional: false, .. });
-            rival.state = if has_raised { State::Counted } else { State::Ended };
-            self.rivals.timed.remove(&key);
+            if has_raised {
+                rival.state = State::Raised { due: now + EARLIER_TRY_AWAITED_FOR };
+            } else {
+                rival.state = State::Ended;
+                self.rivals.timed.remove(&key);
+            }
             self.rivals.changed.push_back(key.0);
         }
     }
@@ -455,7 +484,7 @@ impl Placement {
         for key in self.all_on(dead.node) {
             let rival = self.enter_rival(dead.node, key);
             rival.loss = Some(Loss { runner: dead, lease_ends: ends, covers_children });
-            if !matches!(rival.state, State::Ended | State::Counted) {
+            if !matches!(rival.state, State::Ended | State::Counted | State::Raised { .. }) {
                 rival.state = State::Outstanding;
                 self.give_up(key, cx);
             }
@@ -477,7 +506,7 @@ impl Placement {
         let Rivals { all, by_runner, changed, grants, .. } = &mut self.rivals;
         by_runner.retain(|&(runner, attempt), &mut task| {
             let rival = all.get_mut(&(task, attempt)).expect("it is indexed");
-            if rival.state == State::Counted && runner != cx.me.node {
+            if matches!(rival.state, State::Counted | State::Raised { .. }) && runner != cx.me.node {
                 let lease_ends = grants.get(&runner).map_or(cx.now, |grant| grant.ends);
                 rival.loss = Some(Loss { runner: cx.me, lease_ends, covers_children: true });
                 changed.push_back(task);
@@ -527,7 +556,7 @@ impl Placement {
     /// Whether no word of any of the task's rivals is to be expected soon.
     pub fn are_rivals_silent(&self, task: TaskId, cx: &Context) -> bool {
         self.rivals.all.range(of_task(task)).all(|(_, rival)| match (rival.state, rival.loss) {
-            (State::Counted, _) => true,
+            (State::Counted | State::Raised { .. }, _) => true,
             (State::GivenUp(at), _) if cx.now - at >= SUSPECT_AFTER => true,
             (State::Void { due, .. }, _) if due - cx.now >= SUSPECT_AFTER => true,
             (_, Some(loss)) => !self.sweeps.may_soon_clear(loss),
@@ -595,6 +624,9 @@ impl Placement {
         let is_over =
             self.has_lease_ended(rival, cx) || rival.loss.is_some_and(|it| self.sweeps.is_clear(it, level));
         match rival.state {
+            // No word will come of descendants that are beyond a dead node.
+            State::Raised { due } if due <= cx.now || rival.loss.is_some() => return self.stop_awaiting(key),
+            State::Raised { .. } => return,
             State::Void { due, .. } if due <= cx.now => return self.give_up(key, cx),
             State::Void { due, children_due } if children_due <= cx.now && !is_over => {
                 let order = ChildOrder::CancelUnconfinable;
