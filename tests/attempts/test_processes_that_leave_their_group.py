@@ -111,14 +111,3 @@ def test_killing_a_submitted_job_ends_its_scripts_command(desk, prefix):
     pid = int(desk.read("pid"))
     assert (command("kill", job).returncode, command("wait", job).returncode) == (0, 137)
     eventually(lambda: not is_running(pid), "the command to end", 10)
-
-
-OPEN_CASES = {
-    "test_a_launch_that_was_replaced_does_not_write_to_the_finished_report[paused]": "system-2?",
-    "test_a_lost_launchs_solver_does_not_write_to_the_next_launchs_file[agent]": "system-3",
-    "test_killing_a_submitted_job_ends_its_scripts_command[under_timeout]": "system-11",
-}
-
-EXPECTED_ERRORS = {
-    "test_killing_a_submitted_job_ends_its_scripts_command[under_timeout]": "the command to end",
-}

@@ -74,6 +74,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<template::Code>()?;
     module.add_class::<worker::FolderWatch>()?;
     module.add_class::<template::Template>()?;
+    module.add_class::<worker::Fence>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<native_files::NativeFiles>()?;

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tenure._api import job_notes
-from tenure._native import die_with_node
+from tenure._native import Fence
 from tenure._submit import exit_note
 
 _MOST_UNSAVED_BYTES = 64 << 20
@@ -51,11 +51,21 @@ class Output:
 
 
 class Driver:
-    """The kernel kills it if the thread that made it ends."""
+    """The kernel kills it if the thread that made it ends.
+
+    It also dies, with all that it has started, if this process does, or is paused for `longest_pause_s`.
+    """
 
     def __init__(
-        self, argv: list[str], folder: Path, scratch: Path, environment: dict[str, str], output: Output
+        self,
+        argv: list[str],
+        folder: Path,
+        scratch: Path,
+        environment: dict[str, str],
+        output: Output,
+        longest_pause_s: float | None,
     ) -> None:
+        self._fence = Fence()
         self._note_file, self._runs_file = scratch / "exit-note", scratch / "runs"
         notes = {exit_note.VARIABLE: str(self._note_file), job_notes.VARIABLE: str(self._runs_file)}
         self._process = subprocess.Popen(
@@ -66,19 +76,25 @@ class Driver:
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             start_new_session=True,
-            preexec_fn=die_with_node,
+            preexec_fn=self._fence.enter,
         )
+        try:
+            self._fence.watch(self._process.pid, longest_pause_s)
+        except OSError:
+            self.kill()
+            raise
         self._reader = threading.Thread(target=self._read, args=[output], daemon=True)
         self._reader.start()
 
     def status(self, within_s: float) -> int | None:
-        """`None` while it runs. Once it has ended, so have the processes that it has left in its group."""
+        """`None` while it runs. Once it has ended, so have its processes, but for a success's daemons."""
         try:
             status = self._process.wait(within_s)
         except subprocess.TimeoutExpired:
             return None
         self._kill_group()
-        self._reader.join(_LAST_OUTPUT_S)  # A process of another group may keep the pipe open.
+        self._fence.close(has_succeeded=status == 0)
+        self._reader.join(_LAST_OUTPUT_S)  # A daemon may keep the pipe open.
         return status
 
     def note(self) -> exit_note.ExitNote:

@@ -25,6 +25,8 @@ from tenure._submit.submission import KILLED, Job, Outcome, Submission
 from tenure._submit.written_files import WrittenFiles
 
 _KILL_GRACE_S = 5.0
+_LONGEST_PAUSE_S = LEASE_S - TICK_S - 1.25
+"""A lease may be a tick old as a pause begins, and the kernel's kill comes up to 1.1 s late."""
 _POLL_S = 0.25
 _EARLY_FILES_BYTES = 100 << 20
 """While the script runs only this much is saved, so that scratch files leave room for its checkpoints."""
@@ -103,7 +105,11 @@ class Launch:
             despite_outages(self._job.id, self._heed_later_claim)
             if self._stop_at < math.inf:
                 return Outcome(1, "was stopped before its script had started"), True
-            self._driver = driver = Driver(self._job.argv, folder, scratch, self._environment(), self._output)
+            may_be_replaced = self._job.is_shared and self.claim.number <= self._job.restarts
+            pause_s = _LONGEST_PAUSE_S if may_be_replaced else None
+            self._driver = driver = Driver(
+                self._job.argv, folder, scratch, self._environment(), self._output, pause_s
+            )
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
         saver = _repeat(lambda: self._save(files, _EARLY_FILES_BYTES), self._has_script_ended, rest_factor=10)

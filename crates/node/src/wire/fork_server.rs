@@ -156,20 +156,20 @@ struct Child<T> {
 
 /// When every worker's process group is to be killed.
 #[derive(Default)]
-struct GroupDeadline {
-    since_boot: Option<Duration>,
+pub(super) struct GroupDeadline {
+    pub since_boot: Option<Duration>,
     last_failure: Option<Instant>,
 }
 
 impl GroupDeadline {
-    fn new_timer<T: GroupTimer>(&mut self, group: Pid) -> T {
+    pub fn new_timer<T: GroupTimer>(&mut self, group: Pid) -> T {
         let mut timer = T::new(group);
         self.apply(&mut timer);
         timer
     }
 
     /// A sandbox may refuse the timer. The other timers then still end an attempt, unless the node is frozen.
-    fn apply(&mut self, timer: &mut impl GroupTimer) {
+    pub fn apply(&mut self, timer: &mut impl GroupTimer) {
         let may_try = self.last_failure.is_none_or(|time| time.elapsed() >= RETRY_TIMERS_AFTER);
         if (may_try || timer.is_set())
             && let Err(error) = timer.set(self.since_boot)

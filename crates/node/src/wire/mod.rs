@@ -9,6 +9,7 @@
 //!
 //! A worker gets [`INTERRUPT_SIGNAL`] once an `Interrupt` is on its channel, and exits when the channel ends.
 
+mod fence;
 mod fork_server;
 mod frames;
 mod other_groups;
@@ -16,6 +17,7 @@ pub mod packets;
 mod pass;
 pub mod tags;
 
+pub use fence::Fence;
 pub(crate) use fork_server::WORKER_NICENESS;
 pub use fork_server::{GroupTimer, LEAVES_COMMANDS, Lifeline, WORKERS_TIMER_LAG, WorkerKit, serve_forks};
 pub use frames::{FRAME_LIMIT_BYTES, FrameError, Inbox, Outbox, read_one};

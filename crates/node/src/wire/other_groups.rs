@@ -28,7 +28,7 @@ pub trait GroupWatch {
 }
 
 /// For a new worker. If the kernel refuses the watch, its attempts' groups are found only by their tags.
-pub fn offer_listener<W: GroupWatch>(socket: OwnedFd) -> io::Result<()> {
+pub fn offer_listener<W: GroupWatch>(socket: impl AsFd) -> io::Result<()> {
     W::install().map_or(Ok(()), |listener| packets::send(socket, &true, &[listener.as_fd()]))
 }
 

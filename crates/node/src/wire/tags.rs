@@ -21,6 +21,9 @@ const LOWEST_WORKER_TAG: u64 = 1 << 63;
 pub struct JobTag(u64);
 
 impl JobTag {
+    /// A submitted script has no job until it has joined a cluster.
+    pub const OF_SCRIPTS: Self = Self(1 << 62);
+
     /// The second highest bit is set, so that a tag is neither "unlimited" nor a limit that somebody might choose.
     pub fn of(job: JobId) -> Self {
         Self(job.driver().0 >> 2 | 1 << 62)
@@ -33,14 +36,14 @@ pub struct WorkerTag(pub u64);
 
 impl WorkerTag {
     /// Tags this process, which must not have run any of the job's code yet.
-    pub fn take_first(job: JobId) -> io::Result<Self> {
+    pub fn take_first(job: JobTag) -> io::Result<Self> {
         let mut random = [0; 8];
         getrandom(&mut random, GetRandomFlags::empty())?;
         // A node that was started by a task has inherited a tag, which its workers cannot exceed.
         let room = getrlimit(Resource::Locks).maximum.unwrap_or(u64::MAX).saturating_sub(LOWEST_WORKER_TAG);
         let offset = u64::from_ne_bytes(random).checked_rem(room & !COUNT);
         let tag = LOWEST_WORKER_TAG | offset.ok_or(io::ErrorKind::PermissionDenied)? | COUNT;
-        setrlimit(Resource::Locks, Rlimit { current: Some(JobTag::of(job).0), maximum: Some(tag) })?;
+        setrlimit(Resource::Locks, Rlimit { current: Some(job.0), maximum: Some(tag) })?;
         Ok(Self(tag))
     }
 

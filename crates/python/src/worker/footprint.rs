@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use tenure_core::JobId;
 use tenure_node::since_boot;
-use tenure_node::wire::tags::WorkerTag;
+use tenure_node::wire::tags::{JobTag, WorkerTag};
 use tenure_store::Footprint;
 
 struct Own {
@@ -25,7 +25,7 @@ static OWN: OnceLock<Own> = OnceLock::new();
 /// Tags a new worker. The tag outlasts an `exec`.
 pub fn tag(turnstile: impl AsFd, job: JobId) -> io::Result<()> {
     // It fails only if `ulimit -Hx` has been lowered. The worker's process group is then all that can be found.
-    if let Ok(tag) = WorkerTag::take_first(job) {
+    if let Ok(tag) = WorkerTag::take_first(JobTag::of(job)) {
         Footprint::map(turnstile)?.set_tag(tag.0);
     }
     Ok(())
