@@ -125,6 +125,25 @@ def test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task(cluster,
 # known-10: what a finished task's thread had yet to write is lost.
 
 
+def test_a_retry_does_not_wait_for_an_actor_that_its_first_try_has_started(pair, tmp_path):
+    @tenure.remote
+    class Tries:
+        count = 0
+
+        def add(self):
+            self.count += 1
+            return self.count
+
+    @tenure.remote(retry_exceptions=True)
+    def parent():
+        tries = Tries.options(name="tries", lifetime="detached", get_if_exists=True).remote()
+        if tenure.get(tries.add.remote()) == 1:
+            raise ConnectionError("the database is busy")
+        return (tmp_path / "rows").write_text("whole")
+
+    assert get(parent.remote()) == 5
+
+
 @pytest.mark.parametrize("fault", ["other_node_dies", "shutdown", "control"])
 def test_a_finished_tasks_thread_finishes_its_file(cluster, trace, tmp_path, fault):
     here, there = cluster.start(2, cpus=1)
