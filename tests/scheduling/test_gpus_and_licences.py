@@ -143,12 +143,10 @@ def test_control_a_parent_does_not_time_out_while_a_higher_priority_has_its_chil
 
 
 OPEN_CASES = {
-    "test_a_higher_priority_gets_half_a_gpu_from_tasks_that_hold_fractions": "attempts-17",
     "test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licence": "attempts-21",
     "test_a_task_for_four_gpus_is_not_starved_by_later_tasks_for_one": "attempts-18",
 }
 
 EXPECTED_ERRORS = {
-    "test_a_higher_priority_gets_half_a_gpu_from_tasks_that_hold_fractions": "the higher priority to start",
     "test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licence": "TaskTimeoutError",
 }

@@ -50,7 +50,11 @@ impl Runner {
             let mut candidates = self.evictable(slot.class.precedence, &owns_nothing);
             candidates.retain(|(worker, _)| !victims.contains(&worker.id));
             let needs = &slot.template.needs;
-            let Some(chosen) = fewest_to_make_room(needs, &self.pool.offer, &in_use, candidates) else {
+            let fits = |staying: &Resources, going: &[ProcessId]| {
+                self.pool.offer.has_named(needs, staying)
+                    && self.pool.has_gpus(needs, |it| !victims.contains(&it.id) && !going.contains(&it.id))
+            };
+            let Some(chosen) = fewest_to_make_room(fits, &in_use, candidates) else {
                 continue;
             };
             for (worker, victim) in chosen {
@@ -118,19 +122,21 @@ impl Runner {
 
 /// The first candidates that free enough for `needs`, without any that could be spared. `None` if all would not do.
 fn fewest_to_make_room<'a>(
-    needs: &Resources,
-    offer: &Resources,
+    fits: impl Fn(&Resources, &[ProcessId]) -> bool,
     in_use: &Resources,
     mut candidates: Vec<(&'a Worker, &'a Slot)>,
 ) -> Option<Vec<(&'a Worker, &'a Slot)>> {
     let mut staying = in_use.clone();
     candidates.iter().for_each(|(_, slot)| staying.subtract_named(&slot.template.needs));
-    offer.has_named(needs, &staying).then_some(())?;
+    let mut going: Vec<_> = candidates.iter().map(|(worker, _)| worker.id).collect();
+    fits(&staying, &going).then_some(())?;
     candidates.reverse();
-    candidates.retain(|(_, slot)| {
+    candidates.retain(|(worker, slot)| {
+        going.retain(|&it| it != worker.id);
         staying.add_named(&slot.template.needs);
-        let must_go = !offer.has_named(needs, &staying);
+        let must_go = !fits(&staying, &going);
         if must_go {
+            going.push(worker.id);
             staying.subtract_named(&slot.template.needs);
         }
         must_go
