@@ -6,9 +6,12 @@
 
 **Cause.** Such a try had counted, so nothing waited for its descendants.
 
-**Fix.** Its retry is confined until they have ended, so whatever would write waits for them. The actors that the try started are not waited for.
-Killing them was rejected: a retry that skips a file which is there would then keep half of it, in a program that is right today.
+**Fix.** It is narrowed, and still open. A retry waits up to 20 s for those descendants, and then overlaps them as before.
 
-**What is left.** An old child may be endless, or may wait for the retry. So the retry is freed after 10 minutes, or once it has raised while confined, and can then overlap as before.
+| Other way | Why it was not kept |
+|---|---|
+| Confine the retry until they have ended ([the patch](../patches/leads-8-confined-retry.patch)) | It passed the first case. But a confined try appends, and is then run again, so a task with two retries wrote four rows with no fault. |
+| Wait without a limit | Not built. An old child may be endless or wait for the retry, as in two existing tests. |
+| Kill them | Not built. A retry that skips a file which is there would keep half of it, in a program that is right today. |
 
-**Test.** `test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task` and `test_a_retry_does_not_wait_for_an_actor_that_its_first_try_has_started`.
+**Test.** `test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task`. Its case with a child of 24 s is expected to fail.

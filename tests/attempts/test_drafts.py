@@ -159,3 +159,12 @@ def test_many_tasks_may_write_one_file_at_once(pair, tmp_path):
     (folder := tmp_path / "cache").mkdir()
     get([export.remote(folder / "curve", "same") for _ in range(400)])
     assert os.listdir(folder) == ["curve"]
+
+
+@pytest.mark.xfail(reason="attempts-4: a draft is in its file's tree while it is being written")
+def test_a_search_of_hidden_folders_does_not_find_a_draft_that_is_being_written(tmp_path):
+    (tmp_path / "part.csv").write_text("5")
+    with tenure.output(tmp_path / "part.csv") as draft:
+        draft.write_text("5")
+        total = sum(int(it.read_text()) for it in tmp_path.rglob("*.csv"))
+    assert total == 5

@@ -95,12 +95,12 @@ def test_a_plain_cancel_does_not_kill_an_attempt_that_has_a_backup(cluster, trac
 # known-20: the children of a try that has raised run beside those of its retry.
 
 
-@pytest.mark.parametrize("ending", ["raises", pytest.param("crashes", id="control")])
+@pytest.mark.parametrize("ending", ["raises", "long_child", pytest.param("crashes", id="control")])
 def test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task(cluster, trace, tmp_path, ending):
     @tenure.remote
     def write():
         is_first = trace.note("child") == 1
-        time.sleep(4 * is_first)  # Its query is slow.
+        time.sleep((24 if "long" in ending else 4) * is_first)  # Its query is slow.
         with open(tmp_path / "rows", "w") as file:
             time.sleep(3 * is_first)
             file.write("whole")
@@ -123,25 +123,6 @@ def test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task(cluster,
 
 
 # known-10: what a finished task's thread had yet to write is lost.
-
-
-def test_a_retry_does_not_wait_for_an_actor_that_its_first_try_has_started(pair, tmp_path):
-    @tenure.remote
-    class Tries:
-        count = 0
-
-        def add(self):
-            self.count += 1
-            return self.count
-
-    @tenure.remote(retry_exceptions=True)
-    def parent():
-        tries = Tries.options(name="tries", lifetime="detached", get_if_exists=True).remote()
-        if tenure.get(tries.add.remote()) == 1:
-            raise ConnectionError("the database is busy")
-        return (tmp_path / "rows").write_text("whole")
-
-    assert get(parent.remote()) == 5
 
 
 @pytest.mark.parametrize("fault", ["other_node_dies", "shutdown", "control"])
@@ -172,6 +153,7 @@ def test_a_finished_tasks_thread_finishes_its_file(cluster, trace, tmp_path, fau
 
 
 OPEN_CASES = {
+    "test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task[long_child]": "leads-8",
     "test_a_finished_tasks_thread_finishes_its_file[other_node_dies]": "leads-9",
     "test_a_finished_tasks_thread_finishes_its_file[shutdown]": "leads-9",
 }

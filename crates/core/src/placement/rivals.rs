@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A retry waits this long for the descendants of a try that raised, which may be endless or be waiting for it.
-const EARLIER_TRY_AWAITED_FOR: Duration = Duration::from_secs(600);
+const EARLIER_TRY_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 type Key = (TaskId, AttemptId);
 
@@ -98,7 +98,7 @@ enum State {
     Ended,
     /// The same, but they are the program's own, since the attempt has counted. Only an ancestor's end gives them up.
     Counted,
-    /// The same, but it has raised and its run goes on. Until then, a retry is confined.
+    /// The same, but it has raised and its run goes on. Until then, a retry waits.
     Raised {
         due: Time,
     },
@@ -269,8 +269,8 @@ impl Placement {
         }
     }
 
-    /// The descendants of the task's tries that raised no longer keep a retry confined.
-    pub fn stop_awaiting_tries(&mut self, task: TaskId) {
+    /// The descendants of the task's tries that raised no longer keep a retry waiting.
+    fn stop_awaiting_tries(&mut self, task: TaskId) {
         self.rivals.of(task).into_iter().for_each(|(key, _)| self.stop_awaiting(key));
     }
 
@@ -556,7 +556,8 @@ impl Placement {
     /// Whether no word of any of the task's rivals is to be expected soon.
     pub fn are_rivals_silent(&self, task: TaskId, cx: &Context) -> bool {
         self.rivals.all.range(of_task(task)).all(|(_, rival)| match (rival.state, rival.loss) {
-            (State::Counted | State::Raised { .. }, _) => true,
+            (State::Counted, _) => true,
+            (State::Raised { .. }, _) => false,
             (State::GivenUp(at), _) if cx.now - at >= SUSPECT_AFTER => true,
             (State::Void { due, .. }, _) if due - cx.now >= SUSPECT_AFTER => true,
             (_, Some(loss)) => !self.sweeps.may_soon_clear(loss),

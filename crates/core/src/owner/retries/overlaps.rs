@@ -32,10 +32,6 @@ pub(in crate::owner) fn admit(state: &mut OwnerState, seq: TaskSeq, services: &m
         }
         let wanted = attempts.clone();
         placement.give_up_rivals(id, |attempt| wanted.iter().any(|&(_, it)| it == attempt), cx);
-        // A retry that only raises again should report that, and not wait for what it did not need.
-        if state.tasks.run(seq).has_failed_confined {
-            placement.stop_awaiting_tries(id);
-        }
         if placement.has_remains(id) {
             repeats::tell_driver(state, cx);
         }
