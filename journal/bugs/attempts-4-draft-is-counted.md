@@ -12,7 +12,7 @@
 - Whoever publishes a file removes the drafts of it that other attempts of the same task have left, and those of other jobs whose locks are free.
 - A confined attempt that finds another attempt's draft is ended. Removing that could make the first attempt raise, and leaving it would let a reader count it.
 
-Files that a writer makes beside its draft are published with it. Raising was proposed, but would have broken programs that write to `draft.parent`.
+Files that a writer makes beside its draft are published with it, unless [they are named after it](remains-4-scratch-file-is-published.md). Raising was proposed, but would have broken programs that write to `draft.parent`.
 
 **Cost.** Each output makes and removes two folders and a lock file. A task whose node goes silent after it has begun its draft waits for the lease.
 

@@ -151,8 +151,8 @@ def test_a_file_that_is_written_beside_the_draft_appears_beside_the_output(tmp_p
     (folder := tmp_path / "maps").mkdir()
     with tenure.output(folder / "sites.shp") as draft:
         draft.write_text("shapes")
-        draft.with_suffix(".shx").write_text("index")
-    assert sorted(os.listdir(folder)) == ["sites.shp", "sites.shx"]
+        draft.with_name("index.shx").write_text("index")
+    assert sorted(os.listdir(folder)) == ["index.shx", "sites.shp"]
 
 
 def test_many_tasks_may_write_one_file_at_once(pair, tmp_path):

@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from support.processes import command
-from support.trace import eventually
+from support.scenes.late_faults import comes_true
 
 # Logs and files
 
@@ -40,6 +40,7 @@ def test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job(scrip
     assert log.read_text().count("priced") == 20
 
 
+@pytest.mark.xfail(reason="user-3: a worker closes no archive")
 @pytest.mark.parametrize("is_local", [True, False])
 def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_path, is_local):
     log = tmp_path / "audit.gz"
@@ -57,7 +58,7 @@ def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_pa
         tenure.get([tenure.remote(audit_trail.price).remote(it) for it in range(20)])
         """
     script(source, **({} if is_local else {"TENURE_ADDRESS": cluster.address})).succeed()
-    eventually(lambda: gzip.decompress(log.read_bytes()).count(b"priced") == 20, "every line", 15)
+    assert comes_true(lambda: gzip.decompress(log.read_bytes()).count(b"priced") == 20, 15)
 
 
 def test_what_an_actor_has_written_is_there_when_its_call_returns(local, tmp_path):

@@ -21,7 +21,6 @@ struct Record {
     tag: AtomicU64,
     /// Since the boot. It is zero between attempts.
     began_micros: AtomicU64,
-    has_files_to_close: AtomicU8,
     drafts_len: AtomicUsize,
     /// Paths, each of which ends with a zero.
     drafts: [AtomicU8; 1 << 20],
@@ -52,15 +51,6 @@ impl Footprint {
 
     pub fn set_began(&self, since_boot: Option<Duration>) {
         self.record().began_micros.store(since_boot.map_or(0, |it| it.as_micros() as u64), Release);
-    }
-
-    /// Whether finished tasks have written to a file that will be whole only if the worker exits in order.
-    pub fn has_files_to_close(&self) -> bool {
-        self.record().has_files_to_close.load(Acquire) != 0
-    }
-
-    pub fn set_has_files_to_close(&self, has_some: bool) {
-        self.record().has_files_to_close.store(has_some.into(), Release);
     }
 
     /// The folders of the worker's unfinished drafts.

@@ -14,6 +14,7 @@ import fcntl
 import os
 import shutil
 import stat
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -126,9 +127,13 @@ def _move_into_place(draft: Path, target: Path) -> None:
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
-    # Some formats have an index or a header in a second file. The one that was asked for comes last.
     for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
-        _replace(draft.with_name(name), target.with_name(name))
+        # One that is named after the draft may be a scratch file, and must not replace a file of the user's.
+        if draft.name.lstrip(".").partition(".")[0] in name:
+            message = f"tenure.output drops {name!r}, which was left beside the draft of {target}. "
+            warnings.warn(message + "Give it a tenure.output of its own, or remove it.", stacklevel=5)
+        else:
+            _replace(draft.with_name(name), target.with_name(name))
     _replace(draft, target)
     try:
         _sync(target.parent)
@@ -155,6 +160,10 @@ def _lost_drafts(own: Path) -> Iterator[Path]:
 
 
 def _replace(draft: Path, target: Path) -> None:
+    if draft.is_dir() and not draft.is_symlink() and target.is_dir():
+        for part in list(draft.iterdir()):
+            _replace(part, target / part.name)
+        return
     if draft.is_file():
         with contextlib.suppress(FileNotFoundError):
             _keep_private(draft, target)

@@ -88,7 +88,6 @@ def run(newborn: Newborn) -> NoReturn:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
             worker_exit.finish_threads()
             worker_exit.finish()
-        open_files.close()
         code = LEAVES_COMMANDS if pool_worker.has_this_worker() and _hand_over_commands() else 0
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)

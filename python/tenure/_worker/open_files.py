@@ -1,24 +1,24 @@
 """Empties the buffers of the files that tasks leave open, such as a module's log.
 
 A script's exit would do that. But a worker is usually killed, and a finished task does not run again.
-So they are flushed before each outcome is sent. An archive is whole only once it is closed, so a worker that
-has one open is asked to exit instead.
+So they are flushed before each outcome is sent. An archive is left alone. Closing it would write
+over what a retry or the driver has written since.
 """
 
 import contextlib
 import fcntl
-import functools
 import gc
 import io
 import logging
 import os
 import stat
 import sys
+import threading
 import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from tenure._native import Worker, add_audit_hook, call_unconfined
+from tenure._native import add_audit_hook, take_no_more_tasks
 
 _PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 
@@ -37,8 +37,11 @@ _known: set[tuple[int, int]] = set()
 """The descriptors that were open for writing at the last look, each with its inode."""
 
 _to_flush: list[weakref.ref[Any]] = []
-_to_close: list[weakref.ref[Any]] = []
-"""Each comes before the one that it writes to."""
+_archives: list[weakref.ref[Any]] = []
+_failing: weakref.WeakSet[Any] = weakref.WeakSet()
+
+_flushing = threading.RLock()
+"""A text file's bytes can change their order if two threads flush it while a third writes."""
 
 
 def watch() -> None:
@@ -48,6 +51,11 @@ def watch() -> None:
 
 def flush() -> None:
     """Raises what a write has, as on a full disk."""
+    with _flushing:
+        _flush_all()
+
+
+def _flush_all() -> None:
     if (handlers := sys.modules.get("logging.handlers")) is not None:
         for handler in _alive(vars(logging)["_handlerList"]):
             # One that is not flushed as it closes is meant to drop its records, unless an error follows.
@@ -56,17 +64,23 @@ def flush() -> None:
     if _has_opened:
         _find_files()
     for file in _alive(_to_flush) if _to_flush else ():
-        with contextlib.suppress(ValueError):  # It has been closed.
+        try:
             file.flush()
+            _failing.discard(file)
+        except ValueError:  # It has been closed.
+            pass
+        except OSError:
+            if _is_new_failure(file):
+                take_no_more_tasks()  # A later task could not be told whether its own bytes were lost.
+                raise
 
 
-def close() -> None:
-    flush()
-    for file in _alive(_to_close):
-        # Other workers may be appending their own last bytes to it. Closing it ends the lock.
-        with contextlib.suppress(AttributeError, OSError, TypeError, ValueError):
-            call_unconfined(functools.partial(fcntl.flock, file, fcntl.LOCK_EX))
-        file.close()
+def _is_new_failure(file: Any) -> bool:
+    """The bytes stay in the buffer, so each later flush fails too. `logging` reports its own failures."""
+    is_new = file not in _failing
+    _failing.update([file, getattr(file, "buffer", file)])
+    handlers = _alive(vars(logging)["_handlerList"])
+    return is_new and not any(getattr(it, "stream", None) is file for it in handlers)
 
 
 def _note_opening(_event: str, args: tuple[Any, ...]) -> None:
@@ -97,7 +111,7 @@ def _find_files() -> None:
     inner = {kind: it for kind, it in inner.items() if isinstance(kind, type)}
     inner |= {io.TextIOWrapper: "buffer", io.BufferedWriter: "raw", io.BufferedRandom: "raw"}
     # A file that has been closed and opened again may have its old descriptor.
-    if _known <= before and all(_layers(it(), inner) for it in (*_to_flush, *_to_close)):
+    if _known <= before and all(_layers(it(), inner) for it in (*_to_flush, *_archives)):
         return
     kinds: list[Any] = [*inner]
     for kind in kinds:
@@ -107,8 +121,7 @@ def _find_files() -> None:
     stacks = sorted(filter(None, stacks), key=len, reverse=True)
     archived = {id(it[-1]) for it in stacks if not all(isinstance(layer, _PLAIN) for layer in it[:-1])}
     _to_flush[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) not in archived]
-    _to_close[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
-    Worker.set_has_files_to_close(bool(_to_close))
+    _archives[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
 
 
 def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:

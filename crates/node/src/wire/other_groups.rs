@@ -2,14 +2,15 @@
 //!
 //! The kernel then kills those groups too, even if every process of the node is killed at once, or is frozen past its lease.
 //!
-//! Invariant: where the kernel allows a [`GroupWatch`], no group of a running attempt exists before its lifeline does.
+//! Invariant: while the kernel allows a [`GroupWatch`] and descriptors last, no group of a running attempt exists
+//! before its lifeline does.
 
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::{fs, io};
 
 use rustix::event::PollFlags;
 use rustix::fs::{OFlags, fcntl_setfl};
-use rustix::process::{Pid, test_kill_process_group};
+use rustix::process::{Pid, Resource, getrlimit, test_kill_process_group};
 
 use super::fork_server::{GroupTimer, Lifeline};
 use super::packets;
@@ -91,7 +92,7 @@ impl<T: GroupTimer> OtherGroups<T> {
                         return;
                     }
                     let is_of_attempt = is_fenced(leader.group()) && worker.may_be_of_attempt(&leader, tag);
-                    match is_of_attempt.then(|| fence(id)).flatten() {
+                    match (is_of_attempt && has_spare_descriptors(listener)).then(|| fence(id)).flatten() {
                         Some((lifeline, timer)) => {
                             self.groups.push(Group { id, leader, tag, lifeline, timer })
                         }
@@ -132,6 +133,14 @@ impl<T: GroupTimer> OtherGroups<T> {
 
 fn ensure_heir<W: GroupWatch>(heir: &mut Option<OwnedFd>, listener: &OwnedFd) {
     *heir = heir.take().or_else(|| W::start_heir(listener.as_fd()).ok());
+}
+
+/// Half of them are kept for workers. A group that gets no lifeline is found only by its tag.
+fn has_spare_descriptors(any: &OwnedFd) -> bool {
+    let half = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+    // A new descriptor gets the lowest free number, and a group takes five while it is set up.
+    let probes: io::Result<Vec<_>> = (0..5).map(|_| any.try_clone()).collect();
+    probes.is_ok_and(|all| all.iter().all(|it| u64::from(it.as_raw_fd().cast_unsigned()) < half))
 }
 
 fn process_of(thread: u32) -> Option<(Pid, Process, WorkerTag)> {

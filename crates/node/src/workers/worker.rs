@@ -10,8 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, kill_process_group, pidfd_send_signal};
 use tenure_core::{ActorReply, ActorRequest, Event, Exit, JobId, Printed, ProcessId, Reply, Request};
 use tenure_store::{Deadline, Footprint, Ring, Turnstile};
@@ -25,8 +23,6 @@ use crate::wire::INTERRUPT_SIGNAL;
 
 /// Of a longer crash log, only the end is read.
 const CRASH_LOG_BYTES: u64 = 16 << 10;
-/// An idle worker that is to be killed first has this long to close its files.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 /// A worker's ring is open only while its tasks end at least this often. Polling would cost longer ones more than it saves.
 const SHORT_TASK: Duration = Duration::from_millis(16);
 
@@ -54,8 +50,6 @@ pub struct Worker {
     pub awaits_timer: bool,
     /// When it counts as unkillable, if it has been killed and that has yet to be reported.
     dead_by: Option<Instant>,
-    /// When it is killed, if it has been asked to exit instead.
-    closes_files_by: Option<Instant>,
     is_written_off: bool,
     job: Option<JobId>,
     /// It has been asked to exit, and has had no task since.
@@ -95,7 +89,6 @@ impl Worker {
             owes_signal: false,
             awaits_timer: false,
             dead_by: None,
-            closes_files_by: None,
             is_written_off: false,
             job: None,
             is_leaving: false,
@@ -215,30 +208,8 @@ impl Worker {
         }
     }
 
-    /// Kills it, unless it is idle and has files to close.
-    pub fn end(&mut self) {
-        let footprint = &self.remains.footprint;
-        let is_idle = self.turnstile.position() > self.last_turn && footprint.began().is_none();
-        if !is_idle || !footprint.has_files_to_close() || self.is_dying() {
-            self.kill_with_group();
-        } else if self.closes_files_by.is_none() {
-            self.closes_files_by = Some(Instant::now() + CLOSING_PATIENCE);
-            self.reply(&Reply::Finish);
-            self.flush();
-        }
-    }
-
-    /// Blocks for as long as it may still be closing its files.
-    pub fn await_closing(&mut self) {
-        let left = |due: Instant| due.saturating_duration_since(Instant::now()).try_into().ok();
-        if let Some(left) = self.closes_files_by.and_then(left) {
-            let _ = retry_on_intr(|| poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&left)));
-            self.kill_with_group();
-        }
-    }
-
     /// The fork server kills the group of any worker that dies, but it may be stopped or busy.
-    fn kill_with_group(&mut self) {
+    pub fn kill_with_group(&mut self) {
         // Once the worker has been reaped, the group's number may be another's.
         if pidfd_send_signal(&self.pidfd, Signal::KILL).is_ok()
             && let Some(group) = Pid::from_raw(self.pid.cast_signed())
@@ -262,11 +233,8 @@ impl Worker {
         (self.life, self.dead_by) = (Life::Dead, None);
     }
 
-    /// One that is unkillable can run no more of its own code, so its tasks need not wait for its exit.
-    pub fn enforce_deadlines(&mut self, now: Instant, events: &mut Vec<Event>) {
-        if self.closes_files_by.take_if(|due| *due <= now).is_some() {
-            self.kill_with_group();
-        }
+    /// It can run no more of its own code, so its tasks need not wait for its exit.
+    pub fn write_off_if_unkillable(&mut self, now: Instant, events: &mut Vec<Event>) {
         if self.dead_by.take_if(|due| *due <= now).is_some() {
             let process = self.process;
             tracing::warn!(pid = self.pid, "a killed worker has not exited; it may be waiting for a disk");

@@ -135,6 +135,7 @@ pub struct IncomingCall {
     inputs: Option<Vec<Source>>,
     /// When it stops waiting for faults to pass, once it has met one.
     gives_up_at: Option<Instant>,
+    unfinished: Option<worker::footprint::UnfinishedCall>,
     has_ended: bool,
 }
 
@@ -264,6 +265,7 @@ impl IncomingCall {
             args,
             inputs,
             gives_up_at: None,
+            unfinished: Some(worker::footprint::UnfinishedCall::begin()),
             has_ended: false,
         }
     }
@@ -285,7 +287,7 @@ impl IncomingCall {
             let session = &self.client.get().session;
             let channel = &session.channel;
             channel.cork();
-            drop((self.inputs.take(), disturbances::end(self.turn)));
+            drop((self.inputs.take(), self.unfinished.take(), disturbances::end(self.turn)));
             answers::report_subprocesses(session);
             channel.post(Request::Actor(ActorRequest::Done(self.turn, ending)));
             py.detach(|| channel.flush_outcome());

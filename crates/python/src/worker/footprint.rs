@@ -3,14 +3,16 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use tenure_core::JobId;
 use tenure_node::since_boot;
 use tenure_node::wire::tags::{JobTag, WorkerTag};
 use tenure_store::Footprint;
+
+use super::subprocesses::Subprocesses;
 
 struct Own {
     footprint: Footprint,
@@ -50,6 +52,29 @@ pub fn end_attempt(has_had_subprocess: bool) {
     }
 }
 
+/// Held for as long as a call of an actor is unfinished. What finished calls have left is a daemon, as a finished task's is.
+pub struct UnfinishedCall(());
+
+static UNFINISHED_CALLS: LazyLock<Mutex<(usize, Subprocesses)>> = LazyLock::new(Mutex::default);
+
+impl UnfinishedCall {
+    pub fn begin() -> Self {
+        UNFINISHED_CALLS.lock().0 += 1;
+        Self(())
+    }
+}
+
+impl Drop for UnfinishedCall {
+    fn drop(&mut self) {
+        let (count, subprocesses) = &mut *UNFINISHED_CALLS.lock();
+        *count -= 1;
+        if *count == 0 && subprocesses.has_had_any() && unless_forked().is_some() {
+            end_attempt(true);
+            own().set_began(Some(since_boot()));
+        }
+    }
+}
+
 /// Names for the job and the running task, which all the attempts of that task have.
 pub fn task_across_attempts() -> Option<(String, String)> {
     let own = unless_forked().filter(|it| it.footprint.began().is_some())?;
@@ -63,10 +88,6 @@ pub fn note_draft(folder: PathBuf, is_unfinished: bool) {
         drafts.extend(is_unfinished.then_some(folder));
         own.footprint.set_drafts(&drafts);
     }
-}
-
-pub fn set_has_files_to_close(has_some: bool) {
-    unless_forked().inspect(|own| own.footprint.set_has_files_to_close(has_some));
 }
 
 /// `None` in a driver, and in a process that a task has forked.

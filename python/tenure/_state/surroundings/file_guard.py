@@ -9,7 +9,9 @@ import contextlib
 import functools
 import os
 import re
+import sys
 import threading
+import traceback
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
@@ -143,11 +145,24 @@ def _is_existing(path: str) -> bool:
 def _check_change(path: str, event: str) -> None:
     if not _is_guarded() or path.startswith(cache.roots()):  # A node unpacks its own copy of the code there.
         return
+    if _thread.set_up and _is_called_from("tenure._api.drafts"):  # It replaces a whole file with another.
+        return
     if not _NOT_DATA.search(path) and _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
-        is_lock = is_data and _thread.set_up and event == "open" and path.endswith(".lock")
+        is_lock = is_data and _thread.set_up and event == "open" and _may_be_lock(path)
         if is_data and event in _HARMS and not is_lock:
             _refuse(f"{_HARMS[event]} {path}")
+
+
+def _may_be_lock(path: str) -> bool:
+    """A log that is still empty is none, since two processes would write over each other's lines."""
+    return path.endswith(".lock") or not (os.path.getsize(path) or _is_called_from("logging"))
+
+
+def _is_called_from(module: str) -> bool:
+    return any(
+        frame.f_globals.get("__name__") == module for frame, _ in traceback.walk_stack(sys._getframe())
+    )
 
 
 def _check_command(event: str, args: tuple[Any, ...]) -> None:

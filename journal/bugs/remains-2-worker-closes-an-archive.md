@@ -1,0 +1,11 @@
+# remains-2: a worker's exit spoils an archive
+
+**Found by** a tester of the fixes of attempts, before they were released.
+
+**How it showed.** A module opened a gzip or tar file at import, and only the driver wrote to it. Each worker added its own last bytes.
+
+**Cause.** The fix of [user-3](user-3-buffers-die-with-workers.md) closed every open archive as a worker exited.
+
+**Fix.** That part was undone, since it lost more than it saved.
+
+**Test.** The tester's cases with this id.
