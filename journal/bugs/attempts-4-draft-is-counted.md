@@ -9,7 +9,7 @@
 **Fix.** A draft has its file's name, in a hidden folder of mode 0700. Some readers search hidden folders too, so lost drafts are removed:
 
 - A worker records its unfinished drafts. Its node or fork server removes them before its exit is reported.
-- Whoever publishes a file removes the drafts of it that other attempts of the same task have left, and those of other jobs whose locks are free.
+- Whoever publishes a file removes the drafts of it that other attempts of the same task have left, and any others whose locks are free.
 - A confined attempt that finds another attempt's draft is ended. Removing that could make the first attempt raise, and leaving it would let a reader count it.
 
 Files that a writer makes beside its draft are published with it, unless [they are named after it](remains-4-scratch-file-is-published.md). Raising was proposed, but would have broken programs that write to `draft.parent`.

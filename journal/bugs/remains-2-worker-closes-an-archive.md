@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [user-3](user-3-buffers-die-with-workers.md) closed every open archive as a worker exited.
 
-**Fix.** That part was undone, since it lost more than it saved.
+**Fix.** That part was undone, since it lost more than it saved. A header that an import had buffered for a plain file was also repeated by each worker. So what a repeated import has buffered for an existing file is now discarded.
 
 **Test.** The tester's cases with this id.

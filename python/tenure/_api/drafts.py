@@ -153,7 +153,7 @@ def _lost_drafts(own: Path) -> Iterator[Path]:
                 # An ordinary attempt knows that the other is dead or confined. A confined one must wait.
                 Worker.end_if_confined()
                 yield other
-            elif not other.name.startswith(f"{job}-"):
+            else:
                 with open(other / _LOCK, "r+b") as lock:
                     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 yield other

@@ -9,6 +9,7 @@ import contextlib
 import fcntl
 import gc
 import io
+import itertools
 import logging
 import os
 import stat
@@ -19,6 +20,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from tenure._native import add_audit_hook, take_no_more_tasks
+from tenure._state.surroundings import file_guard
 
 _PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 
@@ -47,6 +49,7 @@ _flushing = threading.RLock()
 def watch() -> None:
     _known.update(_written_descriptors())
     add_audit_hook(["open"], _note_opening)
+    file_guard.after_import = _discard_buffers
 
 
 def flush() -> None:
@@ -73,6 +76,26 @@ def _flush_all() -> None:
             if _is_new_failure(file):
                 take_no_more_tasks()  # A later task could not be told whether its own bytes were lost.
                 raise
+
+
+def _discard_buffers(paths: set[str]) -> None:
+    """The caller's own import has appended these bytes already, as it would a table's header."""
+    with _flushing:
+        _find_files()
+        for file in _alive(_to_flush):
+            with contextlib.suppress(OSError, ValueError):
+                number = file.fileno()
+                is_appending = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND
+                if is_appending and os.readlink(f"/proc/self/fd/{number}") in paths:
+                    _flush_to_nowhere(file, number)
+
+
+def _flush_to_nowhere(file: Any, number: int) -> None:
+    with contextlib.ExitStack() as stack, open(os.devnull, "wb", 0) as nowhere:
+        stack.callback(os.close, saved := os.dup(number))
+        stack.callback(os.dup2, saved, number, os.get_inheritable(number))
+        os.dup2(nowhere.fileno(), number, inheritable=False)
+        file.flush()
 
 
 def _is_new_failure(file: Any) -> bool:
@@ -117,11 +140,17 @@ def _find_files() -> None:
     for kind in kinds:
         kinds.extend(type.__subclasses__(kind))
     wanted = set(map(id, kinds))
-    stacks = [_layers(it, inner) for it in gc.get_objects() if id(type(it)) in wanted]
+    stacks = [_layers(it, inner) for it in list(_objects_of(wanted))]
     stacks = sorted(filter(None, stacks), key=len, reverse=True)
     archived = {id(it[-1]) for it in stacks if not all(isinstance(layer, _PLAIN) for layer in it[:-1])}
     _to_flush[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) not in archived]
     _archives[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
+
+
+def _objects_of(kinds: set[int]) -> Iterator[Any]:
+    """It runs no Python code, so no other thread runs meanwhile. One that is building a tuple would fail."""
+    objects, same = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()])))
+    return itertools.compress(objects, map(kinds.__contains__, map(id, map(type, same))))
 
 
 def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:

@@ -12,7 +12,7 @@ import re
 import sys
 import threading
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from tenure._code import cache, commands, writes
@@ -33,11 +33,15 @@ class _Guarded(threading.local):
         self.plugin: str | None = None
         self.set_up: str | None = None
         """The function of that module which is being repeated, if it is not the import."""
+        self.reopened: set[str] = set()
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
 
 
 _thread = _Guarded()
+
+after_import: Callable[[set[str]], None] | None = None
+"""It is given the existing files that a repeated import has opened to add to."""
 
 
 @contextlib.contextmanager
@@ -51,6 +55,7 @@ def guarding(
     ):
         module = None
     outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
+    outer_reopened, _thread.reopened = _thread.reopened, set()
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
     try:
         if module is not None:
@@ -62,6 +67,9 @@ def guarding(
         _thread.module, _thread.made, _thread.set_up = outer
         if outer[1] is None:
             databases.release_shared()
+        reopened, _thread.reopened = _thread.reopened, outer_reopened
+        if reopened and after_import is not None:
+            after_import(reopened)
 
 
 @contextlib.contextmanager
@@ -150,6 +158,8 @@ def _check_change(path: str, event: str) -> None:
     if not _NOT_DATA.search(path) and _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
         is_lock = is_data and _thread.set_up and event == "open" and _may_be_lock(path)
+        if event == "update" and not _thread.set_up:
+            _thread.reopened.add(path)
         if is_data and event in _HARMS and not is_lock:
             _refuse(f"{_HARMS[event]} {path}")
 
