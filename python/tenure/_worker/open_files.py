@@ -7,9 +7,7 @@ over what a retry or the driver has written since.
 
 import contextlib
 import fcntl
-import gc
 import io
-import itertools
 import logging
 import os
 import stat
@@ -19,7 +17,7 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from tenure._native import add_audit_hook, take_no_more_tasks
+from tenure._native import Worker, add_audit_hook, take_no_more_tasks
 from tenure._state.surroundings import file_guard
 
 _PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
@@ -140,17 +138,11 @@ def _find_files() -> None:
     for kind in kinds:
         kinds.extend(type.__subclasses__(kind))
     wanted = set(map(id, kinds))
-    stacks = [_layers(it, inner) for it in list(_objects_of(wanted))]
+    stacks = [_layers(it, inner) for it in Worker.objects_of(wanted)]
     stacks = sorted(filter(None, stacks), key=len, reverse=True)
     archived = {id(it[-1]) for it in stacks if not all(isinstance(layer, _PLAIN) for layer in it[:-1])}
     _to_flush[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) not in archived]
     _archives[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
-
-
-def _objects_of(kinds: set[int]) -> Iterator[Any]:
-    """It runs no Python code, so no other thread runs meanwhile. One that is building a tuple would fail."""
-    objects, same = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()])))
-    return itertools.compress(objects, map(kinds.__contains__, map(id, map(type, same))))
 
 
 def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
