@@ -1,0 +1,11 @@
+# arrival-9: A store into a cached property's array is lost (open)
+
+Found by a tester of the fixes to callers' values. Its kind is lost data (model-labelled). The release has it too.
+
+**How it showed.** The target of `dask.array.store` keeps its array under `functools.cached_property`. The store succeeds, and the caller's array still has only zeros.
+
+**Cause.** Since the fix of arrival-2, `dask_operations._stores_of` leaves out every cached property, whatever it holds.
+
+**Proposed fix.** Leave one out only if it leads to no writable array or container.
+
+**Test.** `test_a_store_into_a_cached_propertys_array_is_kept_or_refused`.

@@ -1,0 +1,42 @@
+"""A task that is given two per-worker objects has what each of their builders has set."""
+
+import pytest
+
+# What to define, how a builder notes its rate, and how its object reads that.
+PLACES = {
+    "class attribute": ("", "if rate: Model.rate = rate", "Model.rate"),
+    "global table": ("RATES = {}", "RATES[name] = rate", "RATES.get(self.name)"),
+    "control": ("", "self.rate = rate", "self.rate"),
+}
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_one_object_does_not_undo_what_anothers_builder_has_set(script, place):
+    define, write, read = PLACES[place]
+    output = script(f"""
+        import tenure
+        tenure.init(num_cpus=1)
+        {define}
+
+        class Model:
+            rate = None
+
+            def __init__(self, name, rate):
+                self.name = name
+                {write}
+
+            def read(self):
+                return {read}
+
+        flat, usd = tenure.per_worker(Model, "flat", 0), tenure.per_worker(Model, "USD", 7)
+        read_last = tenure.remote(lambda *models: models[-1].read())
+        tenure.get(read_last.remote(flat))
+        print([tenure.get(read_last.remote(*it)) for it in ([usd], [flat, usd], [flat, usd])])
+        """).succeed()
+    assert output.strip() == "[7, 7, 7]"
+
+
+OPEN_CASES = {
+    "test_one_object_does_not_undo_what_anothers_builder_has_set[class attribute]": "arrival-7",
+    "test_one_object_does_not_undo_what_anothers_builder_has_set[global table]": "arrival-7",
+}
