@@ -86,7 +86,12 @@ def drop_freed() -> None:
 
 
 def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Built]:
-    recipes = {place: (it, _use_of(it)) for place, it in arguments.items() if type(it) is Recipe}
+    uses = _uses.setdefault(loaded.running_function()[0], {})
+    given = {place: it for place, it in arguments.items() if type(it) is Recipe}
+    known = [uses.get(it._call.binary()) for it in given.values()]
+    for use in filter(None, known):  # Loading another recipe first would undo what their builders have set.
+        use.definitions.put_back()
+    recipes = {place: (it, _use_of(it)) for place, it in given.items()}
     in_use = in_use | {use.key for _, use in recipes.values()}
     found = {}
     for place, (recipe, use) in recipes.items():
@@ -95,12 +100,13 @@ def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Bu
             built = next((it for it in alike if it.premises.hold()), None)
             built = use.built = built or _build(recipe, use, in_use)
             use.definitions.save()
-            _uses.setdefault(loaded.running_function()[0], {})[use.key[0]] = use
-        use.definitions.put_back()
+            uses[use.key[0]] = use
         built.premises.put_back()
         for each in built, *built.inner:
             _objects[each] = _objects.pop(each, None)
         found[place] = built
+    for _, use in () if all(known) else recipes.values():  # A builder may have added to another's classes.
+        use.definitions.save()
     return found
 
 

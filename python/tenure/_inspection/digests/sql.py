@@ -21,6 +21,7 @@ _CACHES = {
     "object": "dispatch echo logger _creation_order _echo _memoized_keys",
     "AliasedReturnsRows": "_columns primary_key foreign_keys",
     "Annotated": "_hash",
+    "AssociationProxy": "key",
     "BinaryExpression": "_orig",
     "BindParameter": "_anon_map_key",
     "ColumnCollection": "_proxy_index",

@@ -152,6 +152,8 @@ def _note_draws() -> None:
                 _drawn.setdefault(name, name not in _first_states)
                 watched[name] = Stream(generator.generator)
                 _first_states.setdefault(name, generator.state)
+        elif name not in _granted and generator.is_seeded_again():  # The task has set it back.
+            watched[name] = Stream(generator.generator)
 
 
 def confirm() -> None:
