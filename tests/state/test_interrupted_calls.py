@@ -70,7 +70,9 @@ FOLDERS = tuple(os.path.join(tenure.__path__[0], it) for it in {files!r}.split()
 
 def at_a_new_step(steps, action):
     '''Submits a call, and acts at the first of its steps that is not yet among these.'''
-    def notice(frame, event, _):
+    def notice(frame, event, native):
+        if event == "c_return" and native.__name__ == "__enter__":
+            return  # Only Python 3.14 reports this step of `with`, after which no code could release the lock.
         step = frame.f_code, frame.f_lasti, event == "call" and (frame.f_back.f_code, frame.f_back.f_lasti)
         if event in ("call", "c_return") and frame.f_code.co_filename.startswith(FOLDERS) and step not in steps:
             steps.add(step)

@@ -55,6 +55,8 @@ class _Use:
     key: _Key
     definitions: Definitions
     built: Built | None
+    beside: frozenset[bytes] = frozenset()
+    """The recipes whose builders had made their changes when the definitions were saved."""
 
 
 _objects: dict[Built, None] = {}
@@ -88,7 +90,10 @@ def drop_freed() -> None:
 def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Built]:
     uses = _uses.setdefault(loaded.running_function()[0], {})
     given = {place: it for place, it in arguments.items() if type(it) is Recipe}
-    known = [uses.get(it._call.binary()) for it in given.values()]
+    names = [it._call.binary() for it in given.values()]
+    if len(names) > 1 and (apart := _built_apart([uses[it] for it in names if it in uses])):
+        _drop(apart)
+    known = [*map(uses.get, names)]
     for use in filter(None, known):  # Loading another recipe first would undo what their builders have set.
         use.definitions.put_back()
     recipes = {place: (it, _use_of(it)) for place, it in given.items()}
@@ -107,7 +112,16 @@ def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Bu
         found[place] = built
     for _, use in () if all(known) else recipes.values():  # A builder may have added to another's classes.
         use.definitions.save()
+        use.beside = frozenset(names)
     return found
+
+
+def _built_apart(uses: list[_Use]) -> list[Built]:
+    """The objects whose builders must run again, since another's definitions lack what they have changed."""
+    changers = {it.built: it for it in uses if it.built and not it.built.is_for_any_function}
+    pairs = ((one, other) for one in changers.values() for other in uses if one.key[0] not in other.beside)
+    is_any_lost = any(one.definitions.variables & other.definitions.variables for one, other in pairs)
+    return [*changers] if is_any_lost else []
 
 
 def _use_of(recipe: Recipe) -> _Use:
