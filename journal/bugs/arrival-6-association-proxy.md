@@ -1,4 +1,4 @@
-# arrival-6: A model with an association proxy refuses its module's tasks (open)
+# arrival-6: A model with an association proxy refuses its module's tasks
 
 Found by a tester of the fixes to callers' values. Its kind is other promise (model-labelled). The release was right.
 
@@ -6,6 +6,6 @@ Found by a tester of the fixes to callers' values. Its kind is other promise (mo
 
 **Cause.** `digests.sql.compared` includes the proxy's `key`, which has the object's address.
 
-**Proposed fix.** List `key` for `AssociationProxy` in `_CACHES`, and check what a use of the proxy stores on the class under that key.
+**Fix.** The proxy's `key` is not compared.
 
 **Test.** `test_a_task_may_query_a_modules_database`.

@@ -18,4 +18,4 @@ The task raises if its write has changed the pickle of its copy of the target. A
 
 ## Cost
 
-A target that writes to a file, and also records its writes in a list, is refused. Its counters and cached properties do not count (arrival-2).
+A target that writes to a file, and also records its writes in a list, is refused. Its counters, names and paths do not count (arrival-2).

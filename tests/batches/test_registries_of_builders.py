@@ -34,9 +34,3 @@ def test_one_object_does_not_undo_what_anothers_builder_has_set(script, place):
         print([tenure.get(read_last.remote(*it)) for it in ([usd], [flat, usd], [flat, usd])])
         """).succeed()
     assert output.strip() == "[7, 7, 7]"
-
-
-OPEN_CASES = {
-    "test_one_object_does_not_undo_what_anothers_builder_has_set[class attribute]": "arrival-7",
-    "test_one_object_does_not_undo_what_anothers_builder_has_set[global table]": "arrival-7",
-}

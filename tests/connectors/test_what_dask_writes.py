@@ -87,6 +87,3 @@ def test_a_store_into_a_cached_propertys_array_is_kept_or_refused(script, line):
         print(buffer.values.sum())
         """)
     assert answer(program, "an array in memory") in ("28", REFUSED)
-
-
-OPEN_CASES = {"test_a_store_into_a_cached_propertys_array_is_kept_or_refused[cached]": "arrival-9"}

@@ -113,7 +113,7 @@ for later in 2, 1:
         if later == 1:
             change(1)
         assert (seen := result(submit())) == later, (seen, later, where)
-    assert count > 20
+    assert count > 30
 """
 
 OTHER_THREAD = """
@@ -136,7 +136,7 @@ while count < (count := len(steps)):
         thread.join()
         assert len(calls) == 2
     assert all(result(call) == n for n, call in calls), where
-assert count > 20
+assert count > 30
 """
 
 

@@ -48,8 +48,3 @@ def test_a_task_may_query_a_modules_database(script, tmp_path, use):
         print(tenure.get(tenure.remote(database.one).remote()))
         """)
     assert answer(program, "StateError") == "1"
-
-
-OPEN_CASES = {
-    "test_a_task_may_query_a_modules_database[association proxy]": "arrival-6",
-}

@@ -182,15 +182,14 @@ def _private_contents(target: object) -> int | None:
 
 
 def _stores_of(target: object) -> object:
-    """A counter or a cached property is no place for an array's cells."""
+    """A counter, a name or a path is no place for an array's cells."""
     kind = type(target)
     if not kind.__dictoffset__ or not all(map(reach.is_jobs, kind.__mro__[:-1])):
         return target
     return {
         name: it
         for name, it in derived.attributes_of(target).items()
-        if type(it) not in (bool, float, int, str, type(None))
-        and not isinstance(getattr(kind, name, None), functools.cached_property)
+        if type(it) is bytes or not reach.is_constant(type(it))
     }
 
 
