@@ -248,6 +248,7 @@ fn replies() -> Vec<Reply> {
             args: blob(),
             inputs,
             confinement: None,
+            is_rebuild: false,
         }),
         Reply::Got { request: RequestId(1), got: Got::Values(vec![View::Inline(blob())]) },
         Reply::Got { request: RequestId(2), got: Got::Failed(failure()) },

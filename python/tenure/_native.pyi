@@ -49,6 +49,7 @@ __all__ = [
     "handle_at",
     "hash_pieces",
     "holder_of_name",
+    "is_dead_handle",
     "is_disrupted",
     "is_smaller_than",
     "keep_by_default",
