@@ -1,6 +1,8 @@
 """`ActorPool` and `Queue` give each result to the reader that asked for it."""
 
 import asyncio
+import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -92,3 +94,25 @@ def test_threads_that_share_a_queue_or_a_stream_get_each_item_once(local):
     with ThreadPoolExecutor(4) as threads:
         assert sorted(threads.map(lambda _: queue.get(), range(400))) == [*range(400)]
         assert sorted(threads.map(lambda _: tenure.get(next(stream)), range(400))) == [*range(400)]
+
+
+def test_a_queue_loses_no_item_to_a_reader_that_was_killed(local, gate):
+    queue = Queue()
+    reader = tenure.remote(max_retries=0)(lambda queue: [gate.enter(), queue.get()]).remote(queue)
+    pid = gate.await_arrivals()
+    gate.open()
+    time.sleep(1)
+    os.kill(pid, signal.SIGKILL)
+    tenure.wait([reader])
+    time.sleep(1)
+    queue.put_nowait_batch(["first", "second"])
+    assert queue.get(timeout=SOON_S) == "first"
+
+
+def test_readers_that_wait_together_get_each_item_once(local):
+    queue = Queue(maxsize=2)
+    with ThreadPoolExecutor(8) as threads:
+        taken = threads.map(lambda _: queue.get(timeout=SOON_S), range(300))
+        for item in range(300):
+            queue.put(item, timeout=SOON_S)
+        assert sorted(taken) == [*range(300)]

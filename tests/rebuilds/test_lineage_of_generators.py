@@ -251,8 +251,3 @@ def test_a_rebuild_through_a_generator_fits_where_its_first_run_did(cluster):
 
 def test_control_a_rebuild_through_tasks_fits_where_its_first_run_did(cluster):
     spill_of_a_rebuild(cluster, lambda: map(load.remote, range(100)))
-
-
-OPEN_CASES = {
-    "test_a_rebuild_through_a_generator_fits_where_its_first_run_did": "record-8",
-}

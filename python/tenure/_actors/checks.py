@@ -12,6 +12,7 @@ def begin_serving() -> None:
     loaded.running_function()[0].confirm_so_far()
     assert classes.running is not None
     classes.running.is_serving, classes.running.may_set = True, call_classes.may_set
+    classes.running.hold_classes_weakly()
     classes.running.globals_for = None  # Code that arrives from now on keeps its sender's globals.
 
 

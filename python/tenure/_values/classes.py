@@ -118,6 +118,12 @@ class Task:
         """Those of the script's that came with its arguments and inputs. Most tasks have none."""
         return weakref.WeakValueDictionary()
 
+    def hold_classes_weakly(self) -> None:
+        """An actor would otherwise keep each class that a call has brought, and the handles in it."""
+        vars(self).update(
+            settled=weakref.WeakKeyDictionary(self.settled), origins=weakref.WeakKeyDictionary(self.origins)
+        )
+
     def next_id(self, digest: int) -> str:
         self.made[digest] = self.made.get(digest, 0) + 1
         return _MADE_BY_A_TASK + _native.checksum(f"{self.lineage} {digest} {self.made[digest]}".encode())

@@ -7,8 +7,9 @@ import asyncio
 import contextlib
 import os
 import queue
+import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, Generic, TypeVar
 
 from tenure._actors import kill
@@ -18,6 +19,9 @@ from tenure._native import ObjectRef
 from tenure.exceptions import ActorDiedError, TenureError
 
 T = TypeVar("T")
+
+_OFFER_LASTS_S = 1
+"""If the reader that was told of an item has not come for it by then, another is told."""
 
 
 class Empty(queue.Empty):
@@ -65,12 +69,18 @@ class Queue(Generic[T]):
             _check_added(results.get(call))
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
-        with self._call(self.actor.take, 1, _patience(block, timeout)) as call:
-            return self._taken(results.get(call))[0]
+        for patience in _times_left(_patience(block, timeout)):
+            with self._call(self.actor.take, 1, patience) as call:
+                if items := self._taken(results.get(call)):
+                    break
+        return items[0]
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> T:
-        with self._call(self.actor.take, 1, _patience(block, timeout)) as call:
-            return self._taken(await call)[0]
+        for patience in _times_left(_patience(block, timeout)):
+            with self._call(self.actor.take, 1, patience) as call:
+                if items := self._taken(await call):
+                    break
+        return items[0]
 
     def get_nowait(self) -> T:
         return self.get(block=False)
@@ -116,6 +126,12 @@ def _patience(block: bool, timeout: float | None) -> float | None:
     return timeout if block else 0
 
 
+def _times_left(patience: float | None) -> Iterator[float | None]:
+    began = time.monotonic()
+    while True:
+        yield None if patience is None else max(0, began + patience - time.monotonic())
+
+
 def _check_added(was_added: bool) -> None:
     if not was_added:
         raise Full
@@ -128,6 +144,8 @@ class _Items:
         self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()
         self._wanted: set[bytes] = set()
         """The tickets of the calls that are waiting, and have not been withdrawn."""
+        self._offers = deque[asyncio.Task[None]]()
+        """One for each reader that has been told of an item, and has yet to come for it."""
 
     async def size(self) -> int:
         return len(self._items)
@@ -136,39 +154,51 @@ class _Items:
         def fits() -> bool:
             return not 0 < self._maxsize < len(self._items) + len(items)
 
-        async with self._once(fits, patience, ticket) as has_room:
-            if has_room:
+        async with self._changed:
+            if has_room := await self._until(fits, patience, ticket):
                 self._items += items
+                self._changed.notify_all()
             return has_room
 
     async def take(self, count: int, patience: float | None, ticket: bytes) -> list[object] | None:
-        async with self._once(lambda: len(self._items) >= count, patience, ticket) as has_enough:
-            return [self._items.popleft() for _ in range(count)] if has_enough else None
+        """A call that has waited takes nothing, since its reader may have died. The reader asks again."""
+        async with self._changed:
+            if len(self._items) >= count:
+                if self._offers:
+                    self._offers.popleft().cancel()
+                self._changed.notify_all()
+                return [self._items.popleft() for _ in range(count)]
+            if await self._until(lambda: len(self._items) >= count + len(self._offers), patience, ticket):
+                self._offers.append(asyncio.create_task(self._end_offer()))
+            return [] if len(self._items) >= count else None
 
     async def withdraw(self, ticket: bytes) -> None:
-        self._wanted.discard(ticket)
         async with self._changed:
+            self._wanted.discard(ticket)
             self._changed.notify_all()
 
     async def give_back(self, answer: list[object] | bool | None) -> None:
         if isinstance(answer, list):
-            async with self._changed:
-                self._items.extendleft(reversed(answer))
-                self._changed.notify_all()
+            self._items.extendleft(reversed(answer))
+            await self._notify()
 
-    @contextlib.asynccontextmanager
-    async def _once(
-        self, is_met: Callable[[], bool], patience: float | None, ticket: bytes
-    ) -> AsyncIterator[bool]:
-        """Gives whether the condition was met in time, for a call that is still wanted."""
+    async def _end_offer(self) -> None:
+        await asyncio.sleep(_OFFER_LASTS_S)
+        self._offers.popleft()
+        await self._notify()
+
+    async def _notify(self) -> None:
+        async with self._changed:
+            self._changed.notify_all()
+
+    async def _until(self, is_met: Callable[[], bool], patience: float | None, ticket: bytes) -> bool:
+        """Whether the condition was met in time, for a call that is still wanted."""
         self._wanted.add(ticket)
         try:
-            async with self._changed:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(patience):
-                        await self._changed.wait_for(lambda: ticket not in self._wanted or is_met())
-                if may_go_on := ticket in self._wanted and is_met():
-                    self._changed.notify_all()
-                yield may_go_on
+            async with asyncio.timeout(patience):
+                await self._changed.wait_for(lambda: ticket not in self._wanted or is_met())
+            return ticket in self._wanted
+        except TimeoutError:
+            return False
         finally:
             self._wanted.discard(ticket)

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use super::keeping::{self, Unready};
+use super::pace::{self, Pace};
 use super::{RunningDigest, items, reading};
 use crate::owner::copies::replicas;
 use crate::owner::lineage::pacing;
@@ -48,6 +49,7 @@ pub(super) struct Feed {
     needed: Option<u32>,
     /// How many it was to make at first. It may stop there, if later credit comes too late.
     least: u32,
+    pub pace: Pace,
     /// The last that was sent.
     credit: Option<Credit>,
 }
@@ -67,11 +69,24 @@ pub(in crate::owner) fn on_sent(
 ) {
     stop(state, task, services);
     let needed = state.tasks.run(task).is_rebuild.then_some(0);
-    let (received, received_earlier, digest, unready, awaited, least, credit) = Default::default();
+    let (received, received_earlier, digest, unready, awaited, least, pace, credit) = Default::default();
     state.streams.feeds.insert(
         task,
-        Feed { runner, attempt, received, received_earlier, digest, unready, awaited, needed, least, credit },
+        Feed {
+            runner,
+            attempt,
+            received,
+            received_earlier,
+            digest,
+            unready,
+            awaited,
+            needed,
+            least,
+            pace,
+            credit,
+        },
     );
+    pace::review(state, task, services.cx.now);
     extend_rebuild(state, task, services);
     grant_credit(state, task, services);
 }
@@ -261,7 +276,7 @@ pub(super) fn grant_credit(state: &mut OwnerState, task: TaskSeq, services: &mut
     let backpressure = state.tasks.task(task).template.stream.and_then(|it| it.backpressure);
     let reader = state.streams.open.get(&task).filter(|stream| !stream.is_closed);
     let allowed = reader.zip(backpressure).map(|(stream, ahead)| stream.consumed.saturating_add(ahead.get()));
-    let allowed = feed.needed.or(allowed).unwrap_or(u32::MAX);
+    let allowed = feed.needed.or(allowed).unwrap_or(u32::MAX).min(feed.pace.limit);
     let accepted = feed.accepted();
     // The window moves a quarter at a time, so that most items need no answer.
     let limit = allowed.min((accepted - accepted % (WINDOW / 4)).saturating_add(WINDOW));
@@ -285,5 +300,7 @@ pub(in crate::owner) fn tick(state: &mut OwnerState, services: &mut Services) {
         }
         start_again_if_past(state, task, services);
         keeping::fetch_again(state, task, services);
+        pace::review(state, task, services.cx.now);
+        grant_credit(state, task, services);
     }
 }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `reading` | the items that wait for the reader |
 //! | `attempts` | which attempt's items count, how far it may go, and the lost items that it is to make again |
+//! | `pace` | how far a rebuild may be ahead of the rebuilds that read it |
 //! | `items` | what becomes of each item that arrives |
 //! | `keeping` | items that could not be rebuilt, and are ready only once the owner's node has them |
 //!
@@ -13,6 +14,7 @@
 pub(super) mod attempts;
 pub(super) mod items;
 pub(super) mod keeping;
+mod pace;
 pub(super) mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -18,6 +18,7 @@ mod detours;
 mod shortage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -143,6 +144,12 @@ impl Pacing {
     fn refund(&mut self, place: Place) {
         self.ahead_bytes -= self.ahead.remove(&place).unwrap_or(0);
     }
+}
+
+/// The first rebuild in line, and how long its first run took.
+pub(in crate::owner) fn head(state: &OwnerState) -> Option<(TaskSeq, Duration)> {
+    let task = state.pacing.line.first()?.task;
+    Some((task, Duration::from_micros(recipe(state, task).first_run.ran_us.into())))
 }
 
 fn place_of(state: &OwnerState, task: TaskSeq) -> Place {
