@@ -1,4 +1,4 @@
-# ledger-6: A task turns an actor's passing absence into its value (open)
+# ledger-6: A task turns an actor's passing absence into its value
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled).
 
@@ -8,10 +8,8 @@ The call raises `ActorUnavailableError`, and the task's fallback becomes its val
 **The promise.** A task cannot turn an error that may yet pass into a value. docs/api.md says of this error that "a later call may succeed".
 
 **The cause.** `fail` in `owner/actors/calls.rs` makes a failure that is not provisional, so `on_passing_failure` in `runner/doubts.rs` is never called for the reader's attempt.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Make the fallback in the driver.
-
-**A proposed fix.** Mark the attempt that reads an `ActorUnavailable` as having met a passing failure. Its next attempt would repeat its calls, so a task that catches the error and calls again needs thought.
+**The fix.** The call's failure says whether its caller gave up on a node that was only silent. The task that made the call has then met an error that may pass, so its outcome does not count, and it runs again. That repeats its earlier calls, as any second attempt does.
+The call itself still fails for good, since it may have run. An actor's method that catches the error is not covered.
 
 **The test.** See `test_a_task_cannot_turn_an_unavailable_actor_into_a_value` in `tests/ray_core/test_actors_among_tasks.py`.

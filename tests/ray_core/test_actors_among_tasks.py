@@ -353,6 +353,5 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
 OPEN_CASES = {
     "test_a_call_does_not_wait_behind_one_of_its_workers_last_task[same_worker]": "ledger-4",
     "test_a_driver_that_returns_finds_its_actor_restarted[task]": "ledger-5",
-    "test_a_task_cannot_turn_an_unavailable_actor_into_a_value[15]": "ledger-6",
     "test_finished_results_do_not_hold_the_handles_among_their_arguments[map]": "ledger-9",
 }

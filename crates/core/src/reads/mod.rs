@@ -625,13 +625,15 @@ impl Read {
     }
 
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, cx: &mut Context) -> Closing {
-        let request = id.request;
+        let (request, reader) = (id.request, OwnerId { node: cx.me.node, process: id.process });
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
             (ReadMode::Get, failure) => {
-                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
+                if let Some(failure) =
+                    failure.as_ref().filter(|it| may_pass(it, cx) || it.is_unanswered_call_of(reader))
+                {
                     cx.signal(Signal::PassingFailure(
                         id,
                         failure.awaited().filter(|&it| cx.roster.is_dead(it)),
