@@ -16,4 +16,4 @@ The pickler of results leaves it out itself.
 
 ## Test
 
-`tests/rebuilds/test_results_with_lambdas.py`, which shows the bug only with an earlier cloudpickle installed.
+`tests/rebuilds/test_results_with_lambdas.py`, which shows the bug only with an earlier cloudpickle installed. With 3.1.2 its scene fails at e24b8baa, and passes now.

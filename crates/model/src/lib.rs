@@ -46,12 +46,21 @@ pub struct Report {
 impl Check {
     pub fn run(self, threads: usize) -> Report {
         let checker = self.clone().checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        let checker = checker.spawn_bfs().join();
+        self.report(checker.spawn_bfs().join(), true)
+    }
+
+    /// The beginning of a search that is too long to finish. It goes depth first, in the same order each time.
+    pub fn run_up_to(self, transitions: usize) -> Report {
+        let checker = self.clone().checker().finish_when(HasDiscoveries::AnyFailures);
+        self.report(checker.target_state_count(transitions).spawn_dfs().join(), false)
+    }
+
+    fn report(&self, checker: impl Checker<Self>, is_complete: bool) -> Report {
         let of_kind = |kind| self.properties().into_iter().filter(move |each| each.expectation == kind);
         let broken = |name| Some(format!("broken: {name}\n{}", Story(checker.discovery(name)?)));
         let mut failures: Vec<_> =
             of_kind(Expectation::Always).filter_map(|each| broken(each.name)).collect();
-        if failures.is_empty() {
+        if failures.is_empty() && is_complete {
             let unseen =
                 of_kind(Expectation::Sometimes).filter(|each| checker.discovery(each.name).is_none());
             failures.extend(unseen.map(|each| format!("never seen: {}", each.name)));

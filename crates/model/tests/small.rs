@@ -3,10 +3,14 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use tenure_model::{Check, SCENARIOS, Trouble};
+use tenure_model::{Check, SCENARIOS, Scenario, Trouble};
+
+fn scenario(name: &str) -> &'static Scenario {
+    SCENARIOS.iter().find(|scenario| scenario.name == name).expect("there is such a scenario")
+}
 
 fn check(name: &str, troubles: &[Trouble]) {
-    let scenario = SCENARIOS.iter().find(|scenario| scenario.name == name).expect("there is such a scenario");
+    let scenario = scenario(name);
     let threads = available_parallelism().map_or(1, NonZero::get);
     let report = Check { scenario, troubles: troubles.to_vec() }.run(threads);
     assert!(report.failures.is_empty(), "{name}: {}", report.failures.join("\n"));
@@ -25,6 +29,15 @@ fn a_handle_that_was_handed_on_outlives_any_worker() {
 #[test]
 fn a_handle_that_was_handed_on_outlives_any_node() {
     check("round-trip", &[Trouble::Crash]);
+}
+
+/// A node is declared dead, rejoins and makes a value. The driver hears of all that in one batch, with the value's handle.
+/// The whole search is too long for every change, so this takes only its beginning.
+#[test]
+fn a_handle_of_a_node_that_has_just_rejoined_is_covered() {
+    let report =
+        Check { scenario: scenario("results"), troubles: vec![Trouble::Silence] }.run_up_to(3_000_000);
+    assert!(report.failures.is_empty(), "{}", report.failures.join("\n"));
 }
 
 #[test]

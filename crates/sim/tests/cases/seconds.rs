@@ -101,6 +101,17 @@ fn a_drain_leaves_two_copies_on_other_machines() {
     }
 }
 
+/// Slot 2 has the second copies, so the only other heir is slot 3, which has room for only one.
+#[test]
+fn a_drain_does_not_ask_a_full_heir_again_and_again() {
+    let mut script = with_a_small_driver(3, read_twice(10, LARGE, 45.0)).at(20.0, drain(1));
+    (script.0.nodes[3].store_bytes, script.0.nodes[3].disk_bytes) = (3 * LARGE / 2, 0);
+    script.check(|report| {
+        saw(report, "error", ..1);
+        saw(report, "drain: timed out", ..1);
+    });
+}
+
 #[test]
 fn draining_nodes_find_heirs_for_the_copies_of_a_silent_driver() {
     for later in [0.0, 10.0] {
