@@ -25,6 +25,7 @@ In each the owner had no copy. The rule that two other machines stood in for it 
 
 The simulator's random plans rarely have a driver that is short of room, so `--small-drivers` was added. Its first sweep used 81 GB of memory. A full heir refused a draining node's copy twice,
 and each refusal made the owner ask it again, so the messages doubled at each round trip. An heir now refuses once, and is not asked again for a second. That code is older than this change, but the sweep was not run on it.
+`a_drain_does_not_ask_a_full_heir_again_and_again` takes under 2 s, and had not ended after 20 s without the fix.
 
 The first version also looked each copy up three more times for its spill, which broke the limit on a turn's work in `a_store_fills_and_spills`.
 

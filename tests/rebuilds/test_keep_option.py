@@ -103,8 +103,8 @@ def test_a_library_that_was_loaded_before_its_worker_began_counts(site):
     assert driver.read() == 100_000, driver.output()
 
 
-@pytest.mark.parametrize(("how", "outcome"), [("wait", 100_000), ("get", "error")])
-def test_a_value_that_has_only_been_waited_for_may_be_replaced(site, how, outcome):
+@pytest.mark.parametrize("how", ["wait", "get"])
+def test_a_value_that_a_task_has_found_ready_is_not_replaced(site, how):
     """The task that fetches it runs beside it, so both of its copies are on the node that dies."""
     (node,) = site.add_nodes(1)
     driver = site.start(f"""
@@ -117,7 +117,8 @@ def test_a_value_that_has_only_been_waited_for_may_be_replaced(site, how, outcom
     node.kill()
     site.add_nodes(1)
     driver.go_on()
-    assert driver.read() == outcome, driver.output()
+    assert driver.read() == "error", driver.output()
+    assert "NondeterministicTaskError" in driver.output()
 
 
 PRICING = """
