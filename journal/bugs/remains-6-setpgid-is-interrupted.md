@@ -1,0 +1,12 @@
+# remains-6: `os.setpgid` raises `InterruptedError` in a task (open)
+
+**Found by** a tester of the fixes to lost attempts. Its model-labelled kind is "crash or hang".
+
+**How it showed.** A task has a handler of `SIGCHLD`, and puts each of its children in a group of its own.
+A third of 300 calls raised. The page of system-1 names this cost, but it is not rare, and Python does not repeat that call. It is a regression: the release is right.
+
+**Cause.** The filter in `worker/group_watch.rs` makes the call wait for the fork server, and a signal interrupts it until the server has received it.
+
+**Proposed fix.** Have the worker's `os.setpgid` and `os.setsid` try again. Native programs would still meet it.
+
+**Test.** `tests/attempts/test_side_effects_of_clearing_up.py` has `test_a_task_can_give_its_children_groups_while_others_exit`.
