@@ -1,4 +1,4 @@
-# outcome-3: A file that a failing script has deleted stays among its files (open)
+# outcome-3: A file that a failing script has deleted stays among its files
 
 A tester of the fixes to submitted jobs and storage found it at 496f4405. Its kind is "wrong answer" (model-labelled). It is a regression: the case
 passes on 0.2.0.
@@ -13,8 +13,6 @@ script had removed.
 
 **The cause**, from reading the code. `Launch._run_script` passes `is_whole=status == 0`, so only a success drops the copies of files that have gone.
 
-**A way round it.** Write unfinished files outside the script's folder.
+**The fix.** They are dropped unless the node is stopping.
 
-**A proposed fix.** Drop them whenever the script has ended by itself and its folder is still there.
-
-**The test.** Run `pytest --runxfail tests/operations/test_aftermath_of_jobs.py -k has_deleted`.
+**The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k has_deleted`.

@@ -10,7 +10,7 @@ The agent killed its scripts and exited, and the node did not wait for it.
 
 ## Fix
 
-A node that has drained waits up to 65 s for its agent. That ends each launch as after a signal, releases its lease, and has other nodes stand by. [Recorded outcomes](operator-2-an-outcome-was-inferred.md) keep the kill, and a job with no run is kept in the node's own folder.
+A node that has drained waits up to 65 s for its agent. That ends each launch as after a signal, releases its lease, and has other nodes stand by. [Recorded outcomes](operator-2-an-outcome-was-inferred.md) keep the kill, and a job with no run is kept in the node's own folder. At first that took the script's files along when the node stopped, so those now go to a private temporary folder (`test_the_files_of_a_job_with_no_run_outlast_its_node`).
 
 ## Tests
 

@@ -169,8 +169,3 @@ def test_a_job_is_found_by_another_path_to_its_run(office, path):
     (office.root / "latest").symlink_to("monday")
     waiting = command("wait", "risk.py", f"--run={office.root}/{path}")
     assert waiting.returncode == 0, waiting.stderr
-
-
-OPEN_CASES = {
-    "test_a_file_that_the_script_has_deleted_is_not_among_its_files[3]": "outcome-3",
-}

@@ -270,6 +270,14 @@ def test_a_job_with_no_run_says_that_it_cannot_resume(desk, cluster, trace):
     assert following.exit_code() == 1 and "was lost with its machine" in following.stderr
 
 
+def test_the_files_of_a_job_with_no_run_outlast_its_node(desk, cluster):
+    desk.start(1)
+    output = command("logs", "-f", desk.submit("open('report.txt', 'w').write('done')", has_run=False)).stdout
+    cluster.nodes[0].process.terminate()
+    cluster.nodes[0].process.wait()
+    assert Path(output.partition(" are in ")[2].partition(".\n")[0], "report.txt").exists(), output
+
+
 def test_mistakes_are_refused_with_their_cause(desk, night):
     night.write("")
     script = str(night.folder / "night.py")

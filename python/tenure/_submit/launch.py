@@ -9,6 +9,7 @@ import functools
 import math
 import os
 import signal
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -17,7 +18,7 @@ from pathlib import Path
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
 from tenure._resume.run import LEASE_S, Claim
-from tenure._storage import open_address
+from tenure._storage import Storage, open_address
 from tenure._submit import folders
 from tenure._submit.driver import Driver, Output
 from tenure._submit.outages import TICK_S, despite_outages
@@ -101,7 +102,7 @@ class Launch:
             top = (scratch := self._scratch.resolve()) / "files"
             folder = top / "parent" / "folder"
             copied_links = folders.unpack(self._submission.folder(), folder)
-            files = WrittenFiles(top, folder, self._submission.storage.under(f"files/{self.claim.number}"))
+            files = WrittenFiles(top, folder, self._place_of_files())
             despite_outages(self._job.id, self._heed_later_claim)
             if self._stop_at < math.inf:
                 return Outcome(1, "was stopped before its script had started"), True
@@ -118,7 +119,7 @@ class Launch:
                 driver.kill()
         self._has_script_ended.set()
         saver.join()
-        note, unsaved = driver.note(), self._save_for_good(files, is_whole=status == 0)
+        note, unsaved = driver.note(), self._save_for_good(files, is_whole=not self._is_abandoned)
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
@@ -127,6 +128,12 @@ class Launch:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
         outcome = _failure(status) or _misplaced(files, copied_links) or self._success(driver.runs_to_close())
         return outcome._replace(reason=outcome.reason + unsaved), status < 0 or note.may_pass
+
+    def _place_of_files(self) -> Storage:
+        """With no run they must still outlast the node's folder. Nobody can guess this name beforehand."""
+        if self._job.is_shared:
+            return self._submission.storage.under(f"files/{self.claim.number}")
+        return open_address(f"{tempfile.gettempdir()}/tenure-files-{os.urandom(8).hex()}")
 
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
         if files.names().items() <= files.saved.items():
@@ -137,7 +144,7 @@ class Launch:
     def _save_for_good(self, files: WrittenFiles, is_whole: bool) -> str:
         """Returns the end of a sentence about the files that the storage would not take.
 
-        Only a success drops the files that have gone, since a node that stops removes the whole folder.
+        Files that have gone are dropped only if the folder is whole, since a node that stops removes it.
         """
 
         def save() -> dict[str, Exception]:
