@@ -45,6 +45,7 @@ class Comparer:
         self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
         """For how much longer this launch waits for digests. In that time it could compute all again."""
         self._new_verdicts = deque[ObjectRef[Digest]]()
+        self._unsettled = set[ObjectRef[Digest]]()
         self._verdicts = client.completions(fetch=True)
         self._common: dict[str, Digests] = {}
         self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
@@ -81,13 +82,23 @@ class Comparer:
     def has_a_task_refused(self) -> bool:
         """Since this was last asked. Only one thread may ask, since completions are not for several."""
         while self._new_verdicts:
+            self._unsettled.add(self._new_verdicts[0])
             self._verdicts.add(self._new_verdicts.popleft())
         while (verdict := self._verdicts.take(0)) is not None:
-            try:
-                self._client.get([verdict], 0)
-            except TenureError as error:
-                if isinstance(error, ResumeError):
-                    return True
+            if self._is_refusal(verdict):
+                return True
+            self._unsettled.discard(verdict)
+        return False
+
+    def has_any_task_refused(self) -> bool:
+        """For a launch that is leaving, and cannot wait for completions that are still on their way."""
+        return any(map(self._is_refusal, [*self._new_verdicts.copy(), *self._unsettled.copy()]))
+
+    def _is_refusal(self, verdict: ObjectRef[Digest]) -> bool:
+        try:
+            self._client.get([verdict], 0)
+        except TenureError as error:
+            return isinstance(error, ResumeError)
         return False
 
     def has_same_items(self, found: Found, mark: Mark) -> bool:

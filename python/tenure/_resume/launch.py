@@ -107,8 +107,7 @@ class Launch:
         except BaseException as error:
             self._names.discard(name)
             if isinstance(error, ResumeError) and error.differences:
-                job_notes.leave_run_alone()
-                self._lease.append(Segment(is_refused=True))
+                self._note_refusal()
             raise
 
     def _check_the_manifest(self) -> None:
@@ -134,6 +133,8 @@ class Launch:
         if os.getpid() == self._pid:
             try:
                 self._saver.stop(_LEAVING_S)
+                if not self._is_finished and self._comparer.has_any_task_refused():
+                    self._note_refusal()
             finally:
                 self._lease.release(self._is_finished, values.PATIENCE_S if self._is_finished else _LEAVING_S)
 
@@ -147,12 +148,15 @@ class Launch:
         """The saver's thread calls it between its rounds."""
         self._reader.let_go()
         if self._comparer.has_a_task_refused():
-            job_notes.leave_run_alone()
-            self._lease.append(Segment(is_refused=True))
+            self._note_refusal()
         try:
             self._manifest.note_sent_modules()
         except ResumeError as error:
             self._stop(str(error))
+
+    def _note_refusal(self) -> None:
+        job_notes.leave_run_alone()
+        self._lease.append(Segment(is_refused=True))
 
     def _stop(self, failure: str) -> None:
         """Ends the session from another thread. Every call then raises, also one that waits."""
