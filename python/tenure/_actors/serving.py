@@ -24,6 +24,10 @@ from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
 from tenure._state.surroundings import options
 from tenure._streams.methods import Wait, send_items, wait_here
+from tenure.exceptions import ObjectLostError
+
+_MOST_RETRIES_IN_PLACE = 100
+"""An async actor's call that still fails is probably waiting for a later call."""
 
 
 class ActorExit(SystemExit):
@@ -58,6 +62,7 @@ class Actor:
         """The turns of an async actor's running calls that nobody waits for any more."""
         self.end_tasks: Callable[[], None] = lambda: None
         """Ends the tasks of its event loop, if it has one."""
+        self._latest, self._retries_in_place = 0, 0
         self.is_ending = False
         self._ending = threading.Lock()
 
@@ -74,6 +79,7 @@ class Actor:
 
     async def serve(self, call: IncomingCall, wait: Wait) -> None:
         """Runs a call as often as it is to be tried, and ends it. Every kind of actor does so here."""
+        self._latest, self._retries_in_place = call.turn, 0
         while not self.is_ending and await self._try(call, wait):
             pass
 
@@ -106,12 +112,19 @@ class Actor:
             if turn in self.cancelled:
                 call.abandon()
             elif not self._ending.locked():
-                if call.wants_retry(error) and await wait(call.await_retry):
+                if call.wants_retry(error) and await self._wait_to_retry(turn, error, wait)(call.await_retry):
                     return True
                 call.fail(_without_own_frames(error))
         finally:
             use.end()
         return False
+
+    def _wait_to_retry(self, turn: int, error: BaseException, wait: Wait) -> Wait:
+        """A call keeps an event loop, and so its place, unless a later one has begun or it awaits a fault."""
+        if turn != self._latest or isinstance(error, ObjectLostError):
+            return wait
+        self._retries_in_place += 1
+        return wait_here if self._retries_in_place <= _MOST_RETRIES_IN_PLACE else wait
 
     def _confirm(self) -> None:
         # The exit handlers may have cut the call short. It fails with the actor.
@@ -128,7 +141,6 @@ class Actor:
                 step()
             except BaseException:
                 traceback.print_exc()
-        atexit._run_exitfuncs()
         _flush_output()
         ActorServer.exit(self.client)
         while True:
@@ -138,10 +150,11 @@ class Actor:
         getattr(self.instance, "__ray_shutdown__", int)()
 
     def _finalize(self) -> None:
-        """Runs `__del__`, even if a thread or a global still refers to the object."""
+        """Runs `atexit` and `__del__`. That comes last if anything still refers to the object."""
         survivor = weakref.ref(self.instance) if type(self.instance).__weakrefoffset__ else lambda: None
         self.instance = None
         gc.collect()
+        atexit._run_exitfuncs()
         self.instance = survivor()  # It is kept from now on, so that it is not finalized twice.
         if hasattr(type(self.instance), "__del__"):
             type(self.instance).__del__(self.instance)

@@ -3,6 +3,7 @@
 import itertools
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -51,6 +52,8 @@ class ActorPool:
         """The threads that have added to that batch since it was empty."""
         self._maps: dict[int, _Batch] = {}
         """The latest `map` of each thread, until that has been read to its end."""
+        self._dropped = deque[_Batch]()
+        """Those of the maps whose iterators have been dropped."""
         self._lock = threading.RLock()
 
     def __getstate__(self) -> dict[str, Any]:
@@ -112,6 +115,11 @@ class ActorPool:
         thread = threading.get_native_id()
         while self._submitted and self._submitters == {thread}:
             self._remove_next(self._submitted, False, None, False)
+        with self._lock:
+            dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
+        for earlier in dropped:
+            while earlier:
+                self._remove_next(earlier, False, None, False)
         self._maps[thread] = batch = _Batch()
         for value in values:
             with self._lock:
@@ -123,7 +131,9 @@ class ActorPool:
                     del self._maps[thread]
                 return bool(batch)
 
-        return (self._take(batch, is_ordered, None, False) for _ in iter(has_next, False))
+        results = (self._take(batch, is_ordered, None, False) for _ in iter(has_next, False))
+        weakref.finalize(results, self._dropped.append, batch)
+        return results
 
     def _add(self, batch: _Batch, fn: Submit[V], value: V) -> None:
         batch.unstarted += 1

@@ -2,6 +2,8 @@
 //!
 //! The kernel is asked, so it makes no difference whether Python or native code started that process.
 
+use std::fs;
+
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::process::faults_of_reaped_children;
@@ -21,8 +23,19 @@ impl Subprocesses {
     pub fn has_had_any(&mut self) -> bool {
         // In this order, or another thread could reap the only child between the two.
         let without_reaping = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let has_child = waitid(WaitId::All, without_reaping).is_ok();
+        let has_child = waitid(WaitId::All, without_reaping).is_ok() && has_only_a_tracker() != Some(true);
         let faults = faults_of_reaped_children();
         std::mem::replace(&mut self.faults_so_far, faults) != faults || has_child
     }
+}
+
+/// Whether the only child is the resource tracker of `multiprocessing`, which outlasts its pools and does none of their work.
+fn has_only_a_tracker() -> Option<bool> {
+    let mut children = String::new();
+    for thread in fs::read_dir("/proc/self/task").ok()? {
+        children += &fs::read_to_string(thread.ok()?.path().join("children")).ok()?;
+    }
+    let only: u32 = children.trim().parse().ok()?;
+    let command = fs::read_to_string(format!("/proc/{only}/cmdline")).ok()?;
+    Some(command.contains("from multiprocessing.resource_tracker import main"))
 }

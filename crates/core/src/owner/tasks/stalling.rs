@@ -81,7 +81,10 @@ pub(in crate::owner) fn stall(
     let run = state.tasks.run(seq);
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
-    show(state, seq, &Value::Failed(failure.clone()));
+    // A program that saw a call fail would make it again, and both would then change the actor.
+    if state.tasks.task(seq).template.role != Role::Method {
+        show(state, seq, &Value::Failed(failure.clone()));
+    }
     sleep_if_unheld(state, seq, failure, services);
     true
 }
@@ -238,9 +241,12 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
     // A silent driver, or a task that sleeps, may want a result that nothing holds.
     let is_retained =
         task.outputs(seq).any(|result| state.results.get(result).is_some_and(|it| it.retains > 0));
+    let is_call = task.template.role == Role::Method;
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
-        _ if task.template.role == Role::Method => CALL_AWAITS_FAULT_FOR,
+        Cause::OwnerLost if is_call && !is_away(failure.node, cx) => CALL_AWAITS_FAULT_FOR,
+        // Its caller's later calls wait behind it.
+        _ if is_call => Duration::ZERO,
         // Only a head may decide that an owner is lost.
         Cause::OwnerLost if !is_away(failure.node, cx) => Duration::MAX,
         // The program has seen the error and let go, so it would not expect the task to run again.

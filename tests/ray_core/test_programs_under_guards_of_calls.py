@@ -1,0 +1,210 @@
+"""The guards of actors' calls leave sound programs their answers and their data."""
+
+import asyncio
+import atexit
+import multiprocessing
+import os
+import pickle
+import signal
+import time
+
+import pytest
+
+from support.actors import Log, start
+from support.processes import is_running
+from support.tasks import get
+from support.trace import eventually
+from tenure.exceptions import OwnerLostError
+from tenure.util import ActorPool
+
+LENDER = """
+    import os, pickle, time
+    import tenure
+
+    tenure.init()
+    value = tenure.put(bytes(5000))
+    with tenure.output(os.environ["NAME"]) as draft:
+        draft.write_bytes(pickle.dumps(value))
+    time.sleep(600)
+"""
+
+
+@pytest.fixture
+def loan(cluster, script, tmp_path):
+    """Another job's driver, and a handle that it owns."""
+    cluster.start()
+    lender = script(LENDER, TENURE_ADDRESS=cluster.address, NAME=str(tmp_path / "name"))
+    eventually((tmp_path / "name").exists, "the handle's name")
+    return lender.process, pickle.loads((tmp_path / "name").read_bytes())
+
+
+# keeping-1
+
+
+def add_until_it_works(loan, is_paused):
+    (lender, handle), log = loan, start(Log)
+    get(log.pid.remote())
+    if is_paused:
+        lender.send_signal(signal.SIGSTOP)
+    while True:
+        try:
+            get(log.add.remote(handle))
+            break
+        except OwnerLostError:
+            pass
+        time.sleep(2)  # The program has seen the error, and holds nothing of that call.
+        lender.send_signal(signal.SIGCONT)
+    entries = len(get(log.read.remote()))
+    assert entries == 1
+
+
+def test_a_call_that_failed_for_its_argument_and_was_dropped_does_not_run_later(loan):
+    add_until_it_works(loan, is_paused=True)
+
+
+def test_control_a_call_with_another_jobs_handle_runs_once(loan):
+    add_until_it_works(loan, is_paused=False)
+
+
+# keeping-2
+
+
+class Writer:
+    def __init__(self, path):
+        self.file, self.rows = path.open("w"), []
+        atexit.register(self.flush)
+
+    def add(self, row):
+        self.rows.append(row)
+        return os.getpid()
+
+    def flush(self):
+        self.file.writelines(self.rows)
+        self.file.flush()
+
+
+class TidyWriter(Writer):
+    def __del__(self):
+        self.file.close()
+
+
+@pytest.mark.parametrize("cls", [pytest.param(TidyWriter, id="del"), pytest.param(Writer, id="control")])
+def test_an_actors_exit_handler_finds_its_object_whole(local, tmp_path, cls):
+    writer = start(cls, tmp_path / "rows")
+    pid = get(writer.add.remote("row"))
+    del writer
+    eventually(lambda: not is_running(pid), "the actor to end")
+    assert (tmp_path / "rows").read_text() == "row"
+
+
+# keeping-3
+
+
+class Register:
+    def __init__(self):
+        self.value, self.tries = None, 0
+
+    def set(self, value):
+        self.tries += 1
+        if self.tries == 1:
+            time.sleep(1)  # The next call arrives meanwhile.
+            raise ConnectionError
+        self.value = value
+
+    def read(self):
+        return self.value
+
+
+class AsyncRegister(Register):
+    async def read(self):
+        return self.value
+
+
+@pytest.mark.parametrize(
+    ("cls", "options"),
+    [
+        pytest.param(AsyncRegister, {}, id="async"),
+        pytest.param(AsyncRegister, {"max_concurrency": 1}, id="control-one_at_a_time"),
+        pytest.param(Register, {}, id="control-plain"),
+    ],
+)
+def test_a_call_that_is_retried_for_an_exception_keeps_its_place(local, cls, options):
+    register = start(cls, **options)
+    write = register.set.options(max_task_retries=1, retry_exceptions=True)
+    get([write.remote("old"), write.remote("new")])
+    assert get(register.read.remote()) == "new"
+
+
+# keeping-4
+
+
+def use_a_pool(method):
+    with multiprocessing.get_context(method).Pool(1) as pool:
+        pool.map(abs, [1])
+    pool.join()
+
+
+@pytest.mark.parametrize("method", ["spawn", pytest.param("fork", id="control")])
+def test_a_drain_waits_for_an_actor_whose_pool_of_processes_ended_before_it(cluster, method):
+    [node] = cluster.start()
+    log = start(Log, "state")
+    get(log.call.remote(use_a_pool, method))
+    node.process.terminate()
+    eventually(lambda: any(it["draining"] for it in cluster.members()), "the drain to begin")
+    assert get(log.read.remote()) == ["state"]
+
+
+# keeping-5
+
+
+@pytest.mark.parametrize("read", [next, pytest.param(list, id="control")])
+def test_a_pool_gets_back_the_actors_of_a_map_that_was_dropped(local, read):
+    def submit(actor, value):
+        return actor.call.remote(abs, value)
+
+    actors = [start(Log) for _ in range(3)]
+    pool = ActorPool(actors)
+    read(pool.map(submit, [1, 2, 3]))
+    get([actor.pid.remote() for actor in actors])
+    assert list(pool.map(submit, [4])) == [4]
+    assert len(list(iter(pool.pop_idle, None))) == 3
+
+
+# keeping-6
+
+
+class Loader:
+    """Calls that overlap share one read. Nothing is kept after it."""
+
+    def __init__(self):
+        self.loading = None
+
+    async def load(self, handles):
+        return await handles[0]
+
+    async def length(self, handles, shares):
+        if not shares or self.loading is None or self.loading.done():
+            self.loading = asyncio.create_task(self.load(handles))
+        try:
+            return len(await self.loading)
+        except OwnerLostError:
+            return -1
+
+
+@pytest.mark.parametrize("shares", [pytest.param(True, id="shared"), pytest.param(False, id="control")])
+def test_a_fallback_for_a_read_that_another_call_began_is_no_answer(loan, shares):
+    (lender, handle), loader = loan, start(Loader)
+    get(loader.__ray_ready__.remote())
+    lender.send_signal(signal.SIGSTOP)
+    answers = []
+    for call in [loader.length.remote([handle], shares) for _ in range(3)]:
+        try:
+            answers.append(get(call))
+        except OwnerLostError:
+            answers.append("failed")
+    assert answers == ["failed"] * 3
+
+
+OPEN_CASES = {
+    "test_a_fallback_for_a_read_that_another_call_began_is_no_answer[shared]": "keeping-6",
+}
