@@ -56,12 +56,3 @@ def test_a_last_try_ends_though_an_actor_fills_the_other_node(cluster, trace):
 
 def test_control_a_last_try_ends_if_the_other_node_has_room(cluster, trace):
     lose_one_worker(cluster, trace, actors_cpus=1)
-
-
-OPEN_CASES = {
-    "test_a_last_try_ends_though_an_actor_fills_the_other_node": "attempts-9",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_last_try_ends_though_an_actor_fills_the_other_node": "GetTimeoutError",
-}

@@ -45,6 +45,7 @@ pub(super) struct Demand {
     pub classes: Classes,
     backfill: u64,
     crowding: u8,
+    of_actors: u64,
     closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
@@ -75,6 +76,7 @@ impl Demand {
             classes: Classes::default(),
             backfill: 0,
             crowding: 0,
+            of_actors: 0,
             closed: None,
             changed,
             warned,
@@ -114,6 +116,13 @@ impl Demand {
     /// See [`Load::crowding`].
     pub fn set_crowding(&mut self, crowding: u8) {
         if std::mem::replace(&mut self.crowding, crowding) != crowding {
+            self.changed.extend(self.submitters.keys());
+        }
+    }
+
+    /// See [`Load::of_actors`].
+    pub fn set_held_by_actors(&mut self, cpu: u64) {
+        if std::mem::replace(&mut self.of_actors, cpu) != cpu {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -189,6 +198,7 @@ impl Demand {
                 backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
                 crowding: self.crowding,
+                of_actors: self.of_actors.min(others + submitter.active),
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.
             let load = if cx.roster.is_dead(node) { Load::default() } else { load };

@@ -334,6 +334,8 @@ pub struct Load {
     pub backfill: u64,
     /// By how many eighths of its store, rounded up, the copies that it could only spill exceed one half.
     pub crowding: u8,
+    /// How much is held by actors, which may never give it back.
+    pub of_actors: u64,
 }
 
 /// Why an owner's node will not list a holder or locate a result.

@@ -339,8 +339,11 @@ impl Scheduler {
     ) -> Prospect {
         let is_untried =
             |node, profile: &Profile| !was_tried(node) && profile.store_bytes >= constraints.store_bytes;
-        let will_do =
-            |runner: &RunnerState| is_untried(runner.node, &runner.profile) && !constraints.rules_out(runner);
+        let will_do = |runner: &RunnerState| {
+            is_untried(runner.node, &runner.profile)
+                && !constraints.rules_out(runner)
+                && template.needs.cpu <= runner.profile.resources.cpu.saturating_sub(runner.load.of_actors)
+        };
         let is_awaited = |(node, profile): (NodeId, &Profile)| {
             is_untried(node, profile)
                 && profile.resources.can_run(&template.needs)

@@ -1,0 +1,11 @@
+# attempts-9: a last try waits for ever for a node that an actor fills
+
+**Found by** a tester of attempts and workers.
+
+**How it showed.** After one killed worker, a task with `max_retries=1` waited beside an idle node.
+
+**Cause.** A last try was kept for any untried node that was large enough, whatever held its CPUs.
+
+**Fix.** A runner tells its submitters how much CPU its actors hold, and a node with too little left is not waited for. A named resource that an actor holds is still waited for.
+
+**Test.** `test_a_last_try_ends_though_an_actor_fills_the_other_node`.
