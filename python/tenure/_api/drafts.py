@@ -12,6 +12,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import shutil
 import stat
 import warnings
@@ -127,11 +128,15 @@ def _move_into_place(draft: Path, target: Path) -> None:
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
+    stem = draft.name.lstrip(".").partition(".")[0]
     for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
         # One that is named after the draft may be a scratch file, and must not replace a file of the user's.
-        if draft.name.lstrip(".").partition(".")[0] in name:
+        if re.match(rf"\.?{re.escape(stem)}([\W_]|$)", name):
             message = f"tenure.output drops {name!r}, which was left beside the draft of {target}. "
             warnings.warn(message + "Give it a tenure.output of its own, or remove it.", stacklevel=5)
+        elif os.path.lexists(other := target.with_name(name)):  # The block may have meant to append to it.
+            message = "a file beside the draft of tenure.output may not replace this; use its own path"
+            raise FileExistsError(errno.EEXIST, message, str(other))
         else:
             _replace(draft.with_name(name), target.with_name(name))
     _replace(draft, target)
@@ -160,10 +165,6 @@ def _lost_drafts(own: Path) -> Iterator[Path]:
 
 
 def _replace(draft: Path, target: Path) -> None:
-    if draft.is_dir() and not draft.is_symlink() and target.is_dir():
-        for part in list(draft.iterdir()):
-            _replace(part, target / part.name)
-        return
     if draft.is_file():
         with contextlib.suppress(FileNotFoundError):
             _keep_private(draft, target)

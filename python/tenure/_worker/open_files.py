@@ -76,24 +76,25 @@ def _flush_all() -> None:
                 raise
 
 
-def _discard_buffers(paths: set[str]) -> None:
+def _discard_buffers(reopened: dict[str, set[int]]) -> None:
     """The caller's own import has appended these bytes already, as it would a table's header."""
+    of_import = {it for path, older in reopened.items() for it in file_guard.descriptors_of(path) - older}
     with _flushing:
         _find_files()
         for file in _alive(_to_flush):
             with contextlib.suppress(OSError, ValueError):
-                number = file.fileno()
-                is_appending = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND
-                if is_appending and os.readlink(f"/proc/self/fd/{number}") in paths:
-                    _flush_to_nowhere(file, number)
+                if file.fileno() in of_import and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND:
+                    _flush_to_nowhere(file)
 
 
-def _flush_to_nowhere(file: Any, number: int) -> None:
-    with contextlib.ExitStack() as stack, open(os.devnull, "wb", 0) as nowhere:
-        stack.callback(os.close, saved := os.dup(number))
-        stack.callback(os.dup2, saved, number, os.get_inheritable(number))
-        os.dup2(nowhere.fileno(), number, inheritable=False)
+def _flush_to_nowhere(file: Any) -> None:
+    """It leaves the descriptor alone, since closing any copy of that would end the process's locks."""
+    raw = getattr(file, "buffer", file).raw
+    raw.write = len
+    try:
         file.flush()
+    finally:
+        del raw.write
 
 
 def _is_new_failure(file: Any) -> bool:

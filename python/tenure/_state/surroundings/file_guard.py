@@ -33,15 +33,15 @@ class _Guarded(threading.local):
         self.plugin: str | None = None
         self.set_up: str | None = None
         """The function of that module which is being repeated, if it is not the import."""
-        self.reopened: set[str] = set()
+        self.reopened: dict[str, set[int]] = {}
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
 
 
 _thread = _Guarded()
 
-after_import: Callable[[set[str]], None] | None = None
-"""It is given the existing files that a repeated import has opened to add to."""
+after_import: Callable[[dict[str, set[int]]], None] | None = None
+"""It gets the existing files that a repeated import has opened to add to, with their older descriptors."""
 
 
 @contextlib.contextmanager
@@ -55,7 +55,7 @@ def guarding(
     ):
         module = None
     outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
-    outer_reopened, _thread.reopened = _thread.reopened, set()
+    outer_reopened, _thread.reopened = _thread.reopened, {}
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
     try:
         if module is not None:
@@ -159,9 +159,13 @@ def _check_change(path: str, event: str) -> None:
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
         is_lock = is_data and _thread.set_up and event == "open" and _may_be_lock(path)
         if event == "update" and not _thread.set_up:
-            _thread.reopened.add(path)
+            _thread.reopened.setdefault(path, descriptors_of(path))
         if is_data and event in _HARMS and not is_lock:
             _refuse(f"{_HARMS[event]} {path}")
+
+
+def descriptors_of(path: str) -> set[int]:
+    return {int(it) for it in os.listdir("/proc/self/fd") if os.path.realpath(f"/proc/self/fd/{it}") == path}
 
 
 def _may_be_lock(path: str) -> bool:
