@@ -101,13 +101,20 @@ def test_control_kept_results_outlive_two_drains(sandboxed):
     sandboxed(drain_two_nodes_20_s_apart, False)
 
 
+def closest_partners(fleet: Fleet, refs: list) -> list[list]:
+    """The nodes of the two machines that have both copies of the most results."""
+    pairs = [it for it in fleet.places(refs) if len(it) == 2 and None not in it]
+    return [fleet.machines[machine] for machine in max(pairs, key=pairs.count)]
+
+
 def lose_a_machine_after_a_drain_that_the_driver_missed():
     fleet = Fleet(3, nodes_each=2, driver_disk_mib=400)
     refs = [draw(MIB) for _ in range(400)]
     before = checksums(refs)
-    leaving, dying = (" ".join(str(node.process.pid) for node in fleet.machines[it]) for it in (0, 1))
+    partners = closest_partners(fleet, refs)
+    leaving, dying = (" ".join(str(node.process.pid) for node in nodes) for nodes in partners)
     pause_this_driver(0, meanwhile=f"sleep 21; kill {leaving}; sleep 20; kill -KILL {dying}")
-    assert [node.process.wait() for node in fleet.machines[0]] == [0, 0]
+    assert [node.process.wait() for node in partners[0]] == [0, 0]
     assert_unchanged(refs, before)
 
 
@@ -122,8 +129,7 @@ def pause_both_machines_of_kept_results():
     fleet = Fleet(3, nodes_each=1, driver_disk_mib=200)
     refs = [draw(MIB) for _ in range(200)]
     before = checksums(refs)
-    assert {0, 1} in fleet.places(refs)
-    paused = fleet.machines[0] + fleet.machines[1]
+    paused = [node for nodes in closest_partners(fleet, refs) for node in nodes]
     pause_all(paused)
     threading.Timer(12, lambda: [node.resume() for node in paused]).start()
     assert_unchanged(refs, before)
