@@ -1,0 +1,64 @@
+"""A value that the driver has been given outlives one fault."""
+
+import os
+import signal
+
+import pytest
+
+import tenure
+from support.tasks import finish, get
+from support.trace import eventually
+
+
+def test_a_put_that_has_returned_outlives_damage_to_its_owners_disk(cluster, script):
+    """No node has joined yet, so it has no mirror. It would also be right for `put` to raise."""
+    program = script(f"""
+        import glob, os, tenure
+        tenure.init(address={cluster.address!r}, object_store_memory=50_000_000)
+        try:
+            refs = [tenure.put(bytes([n]) * 10_000_000) for n in range(10)]
+        except tenure.exceptions.ObjectStoreFullError:
+            raise SystemExit
+        links = (os.path.realpath(link) for link in glob.glob("/proc/self/fd/*"))
+        os.truncate(next(link for link in links if link.endswith("tenure.spill")), 0)
+        for n, ref in enumerate(refs):
+            assert tenure.get(ref, timeout=30) == bytes([n]) * 10_000_000
+        """)
+    program.succeed()
+
+
+def test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker(local):
+    pid, handle = get(tenure.remote(lambda: (os.getpid(), tenure.put(bytes(1_000_000)))).remote())
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not os.path.exists(f"/proc/{pid}"), "the worker to be reaped")
+    finish(tenure.remote(int).remote())
+    assert len(get(handle)) == 1_000_000
+
+
+@pytest.mark.parametrize("options", [{}, {"keep": True}], ids=["default", "control"])
+def test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat(cluster, options):
+    @tenure.remote(resources={"model": 1}, **options)
+    def describe():
+        try:
+            raise ValueError
+        except ValueError as error:
+            return repr(error.__traceback__).encode().hex() * 20_000
+
+    node = cluster.start_model()
+    described = describe.remote()
+    finish(described)
+    cluster.replace_model(node)
+    assert get(described)
+
+
+OPEN_CASES = {
+    "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk": "known-4",
+    "test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker": "known-14",
+    "test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat[default]": "known-7",
+}
+
+EXPECTED_ERRORS = {
+    "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk": "ObjectLostError",
+    "test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker": "has died or left",
+    "test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat": "returned a different one",
+}

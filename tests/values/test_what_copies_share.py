@@ -1,0 +1,110 @@
+"""A value has what it would have in one process, whichever way it takes to a task, or the call is refused."""
+
+import textwrap
+
+import pytest
+
+
+def printed(script, source: str) -> str:
+    body = textwrap.indent(textwrap.dedent(source), "    ")
+    start = "import pickle, time, tenure\ntenure.init(num_cpus=2)\n"
+    program = script(f"{start}try:{body}\nexcept tenure.exceptions.StateError:\n    print('refused')")
+    return program.succeed().strip()
+
+
+ROUTES = {
+    "name": ("pickle.dumps(model)", "pickle.loads(it)"),
+    "actor": ("keeper", "tenure.get(it.give.remote())[0]"),
+    "control": ("[model]", "it[0]"),
+}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call(script, route):
+    given, fetched = ROUTES[route]
+    source = f"""
+        RATE = 1
+
+        class Model:
+            def price(self):
+                return 100 * RATE
+
+        @tenure.remote
+        class Keeper:
+            def keep(self, handles):
+                self.handles = handles
+
+            def give(self):
+                return self.handles
+
+        model = tenure.put(Model())
+        keeper = Keeper.remote()
+        tenure.get(keeper.keep.remote([model]))
+        given = {given}
+        RATE = 2
+        print(tenure.get(tenure.remote(lambda it: tenure.get({fetched}).price()).remote(given)))
+        """
+    assert printed(script, source) in ("200", "refused")
+
+
+CALLS = {
+    "executor": "tenure.Executor(2).submit(use, pair).result()",
+    "control": "use(pair)",
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_an_array_and_its_slice_stay_together_in_an_argument(script, call):
+    source = f"""
+        import numpy as np
+
+        def use(pair):
+            pair[1][:] = 1
+            return pair[0].sum()
+
+        pair = (weights := np.zeros((3, 4))), weights[:, 0]
+        print({CALLS[call]})
+        """
+    assert printed(script, source) in ("3.0", "refused")
+
+
+def test_tasks_do_not_repeat_the_draws_of_the_scripts_seeded_generator(script, tmp_path):
+    (arrivals := tmp_path / "tmp" / "arrivals").mkdir()
+    source = f"""
+        import os, random
+        rng = random.Random(42)
+
+        @tenure.remote
+        def draw(name):
+            os.makedirs(os.path.join({str(arrivals)!r}, name), exist_ok=True)
+            while len(os.listdir({str(arrivals)!r})) < 2:
+                time.sleep(0.01)
+            return rng.random()
+
+        print(len(set(tenure.get([draw.remote("a"), draw.remote("b")]))))
+        """
+    assert printed(script, source) in ("2", "refused")
+
+
+def test_a_task_with_no_per_worker_object_sees_no_fixings_of_a_builder(script):
+    source = """
+        import QuantLib as ql
+
+        def build():
+            ql.Euribor6M().addFixing(ql.Date(2, 1, 2024), 0.04)
+            return 1
+
+        tenure.get(tenure.remote(lambda market: market).remote(tenure.per_worker(build)))
+        count = tenure.remote(lambda: len(ql.Euribor6M().timeSeries()))
+        print(max(tenure.get(count.remote()) for _ in range(8)))
+        """
+    assert printed(script, source) in ("0", "refused")
+
+
+OPEN_CASES = {
+    "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[name]": "values-24",
+    "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[actor]": "values-24",
+    "test_an_array_and_its_slice_stay_together_in_an_argument[executor]": "values-25",
+    "test_tasks_do_not_repeat_the_draws_of_the_scripts_seeded_generator": "values-26",
+    "test_a_task_with_no_per_worker_object_sees_no_fixings_of_a_builder": "values-27",
+}
