@@ -58,6 +58,10 @@ pub struct UnfinishedCall(());
 static UNFINISHED_CALLS: LazyLock<Mutex<(usize, Subprocesses)>> = LazyLock::new(Mutex::default);
 
 impl UnfinishedCall {
+    pub fn count() -> usize {
+        UNFINISHED_CALLS.lock().0
+    }
+
     pub fn begin() -> Self {
         UNFINISHED_CALLS.lock().0 += 1;
         Self(())
