@@ -51,13 +51,38 @@ def test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repea
     assert get(described)
 
 
+def test_a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes(cluster, script, trace):
+    nodes = cluster.add_nodes(2)
+    cluster.wait_for_nodes()
+    program = script(f"""
+        import os, resource, signal, time, tenure
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        tenure.init(address={cluster.address!r}, object_store_memory=20_000_000)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (20_000_000,) * 2)
+        kept = tenure.remote(keep=True)(lambda: os.urandom(30_000_000)).remote()
+        size = tenure.remote(lambda value: len(value))
+        print("ready", tenure.get(size.remote(kept)), flush=True)
+        while not os.path.exists("{trace.folder}/gate.open"):
+            time.sleep(0.02)
+        assert tenure.get(size.remote(kept)) == 30_000_000
+        """)
+    program.wait_for_output("ready 30000000")
+    for node in nodes:
+        node.kill()
+    cluster.add_nodes(1)
+    trace.open("gate")
+    program.succeed(within_s=120)
+
+
 OPEN_CASES = {
+    "test_a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes": "known-3",
     "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk": "known-4",
     "test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker": "known-14",
     "test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat[default]": "known-7",
 }
 
 EXPECTED_ERRORS = {
+    "test_a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes": "every copy of this one",
     "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk": "ObjectLostError",
     "test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker": "has died or left",
     "test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat": "returned a different one",

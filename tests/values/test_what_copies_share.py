@@ -101,7 +101,17 @@ def test_a_task_with_no_per_worker_object_sees_no_fixings_of_a_builder(script):
     assert printed(script, source) in ("0", "refused")
 
 
+def test_a_task_has_the_setting_that_a_library_keeps_inside_itself(script):
+    source = """
+        import calendar
+        calendar.setfirstweekday(6)
+        print(tenure.get(tenure.remote(lambda: calendar.firstweekday()).remote()))
+        """
+    assert printed(script, source) in ("6", "refused")
+
+
 OPEN_CASES = {
+    "test_a_task_has_the_setting_that_a_library_keeps_inside_itself": "known-26",
     "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[name]": "values-24",
     "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[actor]": "values-24",
     "test_an_array_and_its_slice_stay_together_in_an_argument[executor]": "values-25",
