@@ -95,5 +95,5 @@ OPEN_CASES = {
 }
 
 EXPECTED_ERRORS = {
-    "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "GetTimeoutError",
+    "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "is running or queued in its actor",
 }
