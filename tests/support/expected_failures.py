@@ -3,7 +3,7 @@
 A case is marked with `xfail`, or listed in its file's `OPEN_CASES`, which gives the bug's id for each case's name.
 It shows its bug if it comes as far as its own comparison, with no error on the way, and that comparison fails.
 If the bug is itself an error, or the case runs in a sandbox, the file's `EXPECTED_ERRORS` has the text that shows
-it, for a case or for a test with all its cases. Any other failure fails the run.
+it, for a case or for a test with all its cases. A tuple has alternatives. Any other failure fails the run.
 
 A case that passes fails the run too, unless its mark says `strict=False` or its id ends in `?`.
 Those are for races alone.
@@ -30,7 +30,7 @@ class Expectation(NamedTuple):
     bug: str
     strict: bool
     raises: type[Exception] = AssertionError
-    text: str = ""
+    text: str | tuple[str, ...] = ""
 
 
 EXPECTATION = pytest.StashKey[Expectation]()
@@ -71,11 +71,12 @@ def pytest_runtest_call(item):
         raise
 
 
-def shows_the_bug(item, error: Exception, text: str) -> bool:
+def shows_the_bug(item, error: Exception, text: str | tuple[str, ...]) -> bool:
     drivers = item.funcargs["site"].drivers if "site" in item.funcargs else []
     output = "\n".join(driver.output() for driver in drivers)
     if text:
-        return text in str(error) or text in output
+        shown = f"{type(error).__name__}: {error}\n{output}"
+        return any(it in shown for it in ([text] if isinstance(text, str) else text))
     return is_comparison(error) and not CAUGHT_ERROR.search(output)
 
 
