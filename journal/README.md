@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [task-state](task-state.md) | A worker proves that its modules equal the caller's, or the task raises. |
 | [state-digests](state-digests.md) | The digests, the exact check at each call, and their fuzzer. |
 | [cost-of-the-check](cost-of-the-check.md) | One native check for each call, the kernel's list of written pages, and the first call beside a large package. |
+| [the-manifest](the-manifest.md) | The pickler says what it wrote, and every check reads that. |
 | [script-copies](script-copies.md) | What is checked of the copies of a script's globals. |
 | [surroundings](surroundings.md) | The environment, the directory, libraries' settings, and the guard on repeated imports. |
 | [checked-copies](checked-copies.md) | The same rule for the script's globals, classes and arguments. |
@@ -18,6 +19,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [bounded-steps](bounded-steps.md) | Bound the work of each turn, so that a busy node is not declared dead. |
 | [second-copies](second-copies.md) | Send second copies to other machines when the owner cannot keep up. |
+| [copies-on-two-machines](copies-on-two-machines.md) | A kept result is on its owner's node, or on two machines. |
+| [saved-runs-2](saved-runs-2.md) | A saved value is used only if all its inputs were read and are equal. |
 | [disrupted-attempts](disrupted-attempts.md) | A disrupted attempt does not count, and its worker goes. |
 | [confined-attempts](confined-attempts.md) | The kernel ends an attempt at its lease, and confines one that overlaps. |
 | [frozen-subprocesses](frozen-subprocesses.md) | A loopback connection kills the subprocesses of a frozen attempt. |
