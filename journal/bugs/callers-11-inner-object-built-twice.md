@@ -1,4 +1,4 @@
-# callers-11: a per-worker object is evicted while one that was built from it stays (open)
+# callers-11: a per-worker object is evicted while one that was built from it stays
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

@@ -1,4 +1,4 @@
-# callers-13: a builder that is the first to import QuantLib is refused (open)
+# callers-13: a builder that is the first to import QuantLib is refused
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "other promise".
 

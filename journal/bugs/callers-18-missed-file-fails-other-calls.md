@@ -1,4 +1,4 @@
-# callers-18: one call's missed file fails an Executor's later calls (open)
+# callers-18: one call's missed file fails an Executor's later calls
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "other promise".
 

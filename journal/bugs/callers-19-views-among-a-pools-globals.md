@@ -1,4 +1,4 @@
-# callers-19: globals that are views of each other are parted in joblib, Dask and builders (open)
+# callers-19: globals that are views of each other are parted in joblib, Dask and builders
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

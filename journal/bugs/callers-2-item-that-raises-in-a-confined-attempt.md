@@ -1,4 +1,4 @@
-# callers-2: an item's exception counts although its attempt overlapped another (open)
+# callers-2: an item's exception counts although its attempt overlapped another
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

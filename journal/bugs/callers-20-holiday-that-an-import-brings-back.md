@@ -1,4 +1,4 @@
-# callers-20: a task's import brings back a QuantLib holiday that the driver has removed (open)
+# callers-20: a task's import brings back a QuantLib holiday that the driver has removed
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

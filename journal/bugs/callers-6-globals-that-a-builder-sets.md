@@ -1,4 +1,4 @@
-# callers-6: a second function misses what a builder has set in the script (open)
+# callers-6: a second function misses what a builder has set in the script
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

@@ -1,4 +1,4 @@
-# callers-7: the fallback for an unsent file is kept, and later tasks use it (open)
+# callers-7: the fallback for an unsent file is kept, and later tasks use it
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

@@ -1,4 +1,4 @@
-# callers-9: joblib, Dask and builders miss an argument that is a key in a module (open)
+# callers-9: joblib, Dask and builders miss an argument that is a key in a module
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 

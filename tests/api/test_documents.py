@@ -72,3 +72,12 @@ def test_the_files_that_the_architecture_names_are_there():
     paths = [f"python/{top}/{rest}" if top == "tenure" else f"crates/{top}/src/{rest}" for top, rest in names]
     assert paths
     assert [path for path in paths if not (ROOT / path).exists()] == []
+
+
+def test_the_known_issues_have_a_row_for_each_open_case():
+    sources = "\n".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
+    tables = "\n".join(re.findall(r"^OPEN_CASES\b.*?(?=^\w|\Z)", sources, re.DOTALL | re.MULTILINE))
+    bugs = set(re.findall(r'[:,]\s+"([a-z]+-\d+)[?:"]', tables))
+    first_cells = re.findall(r"^\|(.*?)\|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    assert bugs
+    assert bugs - set(re.findall(r"[a-z]+-\d+", " ".join(first_cells))) == set()
