@@ -1,0 +1,9 @@
+# clients-14: `PYTHONPATH` hides the package that a job asked for (open)
+
+**Found by** a tester of batches, packages and replays.
+
+**How it showed.** The job asked for version 2.0. Its task imported 1.0 from the `PYTHONPATH` of the node or the driver, with no error.
+
+**Cause**, as the tester gave it. `_activate` in `_environments/installation.py` puts the job's packages before `site-packages`, but behind those folders.
+
+**Test.** `tests/code/test_included_requirements.py` has `test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath`. That file's `OPEN_CASES` lists what still fails.
