@@ -1,0 +1,9 @@
+# resume-28: a path in a submitted job's own folder stops it from resuming (open)
+
+**Found by** a tester of saved runs.
+
+**How it showed.** The job had such a path among its `env_vars`. After its driver's death, the second launch was refused.
+
+**Cause**, as the tester gave it. Every launch gets a new folder, and `Manifest` records the absolute path.
+
+**Test.** `tests/resuming/test_endings_of_submissions.py` has `test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes`. That file's `OPEN_CASES` lists what still fails.
