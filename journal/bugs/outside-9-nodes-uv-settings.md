@@ -7,3 +7,7 @@
 **Cause**, as the tester gave it. `_build` in `_environments/installation.py` lets uv read those settings, and does not check where the packages went.
 
 **Test.** `tests/code/test_locked_packages.py` has `test_a_nodes_uv_settings_do_not_leave_a_task_with_the_nodes_package`. That file's `OPEN_CASES` lists what still fails.
+
+## An unfinished attempt
+
+[A patch](../patches/install-a-lock-as-it-stands.patch) exports a `uv.lock` without resolving it again, and fails a build that lacks a locked package. Its only test run was cut off after 55 s, with no failure until then. Its filter of other platforms' wheels has no test.

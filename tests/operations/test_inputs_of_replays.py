@@ -98,5 +98,5 @@ OPEN_CASES = {
 }
 
 EXPECTED_ERRORS = {
-    "test_replay_loads_a_handle_among_large_arguments": "ValueError",
+    "test_replay_loads_a_handle_among_large_arguments": "Only tenure itself can load this pickle",
 }

@@ -103,7 +103,10 @@ class Launch:
         try:
             if self.is_resumed:
                 self._check_the_manifest()
-            return self._checkpoints.load_or_call(name, function, args, kwargs)
+            try:
+                return self._checkpoints.load_or_call(name, function, args, kwargs)
+            finally:
+                self._manifest.check_modules()  # The function may have put a module's folder on the path.
         except BaseException as error:
             self._names.discard(name)
             if isinstance(error, ResumeError) and error.differences:
