@@ -25,11 +25,13 @@ def fetch_all(cache):
     return sum(tenure.get([run(fetch, key) for key in range(300)], timeout=45))
 
 
-def test_nested_tasks_finish_that_call_an_actor_which_runs_a_task(local):
+def test_nested_tasks_finish_that_call_an_actor_which_runs_a_task(local, only_own_module_checked):
     assert tenure.get(run(fetch_all, start(Cache)), timeout=45) == 89_700
 
 
-def test_control_the_drivers_tasks_finish_that_call_an_actor_which_runs_a_task(local):
+def test_control_the_drivers_tasks_finish_that_call_an_actor_which_runs_a_task(
+    local, only_own_module_checked
+):
     assert fetch_all(start(Cache)) == 89_700
 
 
