@@ -11,6 +11,7 @@ from cluster import wait_until
 from support.marks import REPRODUCTION
 from support.processes import is_running
 from support.remedies import as_set_up, cases, edit, send, setup
+from support.trace import eventually
 
 pytestmark = REPRODUCTION
 
@@ -224,7 +225,6 @@ LIBRARY = """
 
 
 LIMITS = {
-    "loop_of_graphs_that_draw": 1,  # Every worker starts a module's seeded generator alike.
     "generator_of_a_fitted_model": 1,
     "global_that_a_module_looks_up_in_main": 1,  # A worker does not run the script.
 }
@@ -246,7 +246,7 @@ def run_alone_and_on_a_cluster(site, name):
     return expected, site.start(f"{ON_A_CLUSTER}{script}report(seen)")
 
 
-@pytest.mark.parametrize("name", [it for it in PROGRAMS if it not in LIMITS])
+@pytest.mark.parametrize("name", [it for it in PROGRAMS if it not in (*LIMITS, "loop_of_graphs_that_draw")])
 def test_a_cluster_agrees_with_one_process_about(site, name):
     expected, driver = run_alone_and_on_a_cluster(site, name)
     assert driver.read() == expected, driver.output()
@@ -256,6 +256,12 @@ def test_a_cluster_agrees_with_one_process_about(site, name):
 def test_several_processes_differ_from_one_about(site, name):
     alone, driver = run_alone_and_on_a_cluster(site, name)
     assert driver.read() == LIMITS[name] != alone, driver.output()
+
+
+def test_graphs_that_would_repeat_each_others_draws_are_refused(site):
+    _, driver = run_alone_and_on_a_cluster(site, "loop_of_graphs_that_draw")
+    refusal = "StateError: This task and another have drawn from model.DICE"
+    eventually(lambda: refusal in driver.output(), "the refusal")
 
 
 # Each has its classes, an expression, that expression's value, and the error if the script has the classes.
