@@ -12,7 +12,7 @@ Only extension modules made a worker doubted, and `ctypes` loads none for the li
 
 ## Fix
 
-A worker is doubted once code outside the trusted packages has looked up a function through `ctypes`. Its results then take twice the room. A function that a preloaded library looked up in the fork server is not seen. Neither is plain Python that differs from run to run, which only a copy of every result would cover.
+A worker is doubted once code outside the trusted packages has looked up a function through `ctypes`. The interpreter's own functions do not count: at first they did, and fsspec's import sent all of Dask's results to the driver. A doubted worker's results take twice the room. A function that a preloaded library looked up in the fork server is not seen. Neither is plain Python that differs from run to run, which only a copy of every result would cover.
 
 ## Test
 

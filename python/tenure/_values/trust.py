@@ -90,7 +90,7 @@ def watch_libraries(keep: bool | None) -> None:
         keep_by_default(keep)
     # This event names a file only as an extension module is loaded.
     add_audit_hook(["import"], lambda _, args: _note_extension(args[0]) if args[1] else None)
-    add_audit_hook(["ctypes.dlsym"], lambda *_: _note_foreign_function(sys._getframe().f_back))
+    add_audit_hook(["ctypes.dlsym"], lambda _, args: _note_foreign_function(args[0], sys._getframe().f_back))
     # The fork server may have imported some. A module that loads lazily must not be woken by this.
     for module in [it for it in sys.modules.values() if issubclass(type(it), ModuleType)]:
         spec = object.__getattribute__(module, "__dict__").get("__spec__")
@@ -103,8 +103,10 @@ def _note_extension(module: str) -> None:
         note_native_library(module)
 
 
-def _note_foreign_function(frame: FrameType | None) -> None:
+def _note_foreign_function(library: object, frame: FrameType | None) -> None:
     """Nothing is known of a function that `ctypes` has looked up, unless a trusted package asked for it."""
+    if library is getattr(sys.modules.get("ctypes"), "pythonapi", None):  # fsspec's import looks there.
+        return
     while frame is not None:
         package = str(frame.f_globals.get("__name__")).partition(".")[0]
         if package != "ctypes":
