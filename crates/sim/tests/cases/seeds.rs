@@ -56,6 +56,12 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// A driver fetches a doubted value 42 s after it has dropped it.
+#[test]
+fn a_dropped_value_that_is_fetched_late_does_not_stay_in_shared_memory() {
+    passes(&Plan::from_seed(2449));
+}
+
 /// `journal/outliers.md` explains each.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {

@@ -292,6 +292,10 @@ pub(super) fn on_fetched(state: &mut OwnerState, copy: CopyId, extent: Extent, s
     } else {
         services.store.keep_as_second(copy, extent, state.results.job);
     }
+    if !state.results.is_held(seq) {
+        // It may have been dropped long ago, so it leaves shared memory as soon as the pin has ended.
+        services.cx.send(me, Message::Park(vec![copy]));
+    }
     replace_second(state, copy, me, &mut services.cx);
     finish(state, seq, services);
 }
