@@ -15,6 +15,9 @@ from support.processes import command
 from support.tasks import get
 from support.trace import eventually
 
+# This process is the driver, and what other tests leave in it may keep a job from preloaded modules.
+pytestmark = pytest.mark.own_process
+
 # Its first lines note each import on a node.
 COUNTED = """
 import os
