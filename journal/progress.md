@@ -1,68 +1,75 @@
 # Progress
 
+This is the state after the first of four landings of a round of fixes. [The known issues](../docs/known-issues.md) list what is open, and `bugs/` has a page for each id. [The earlier state](progress-to-0.2.md) is kept.
+
 ## Where the issues stand
 
-[The figures](../docs/performance.md) has the measurements from a quiet machine.
+Of the testers' ids, old and new, 281 are fixed and 76 are open or only narrowed. With the older bugs, the known issues have 204 rows, and 40 of those have no test. Kinds are model-labelled.
 
-| Issue | Landed | Left |
+| Kind | Ids fixed | Ids open | Rows open |
+|---|---|---|---|
+| Lost data | 64 | 8 | 19 |
+| Wrong answers | 120 | 24 | 47 |
+| Security | 13 | 4 | 7 |
+| Crashes and hangs | 25 | 9 | 19 |
+| Other | 59 | 31 | 112 |
+
+| Issue | Landed | Left, worst first |
 |---|---|---|
-| 57, faults | [Orphans have leases](orphans.md), and most [steps are bounded](bounded-steps.md). [A frozen attempt's subprocesses are killed](frozen-subprocesses.md): none of 3,459 files was wrong on real machines. | **35 of 1,305 files were wrong where a subprocess had left its worker's group.** Three kinds of step are unbounded. A computing task that raises waits for the lease. R18, R14 and R5 keep their rows. |
-| 58, structure | [The Python packages are layers](python-layers.md), with a test. | The folders in `owner/` have cycles. CI takes 23 minutes for a goal of 20, and only a sample has run on 2 cores. The tests have duplicates. |
-| 59, overnight | Checkpoints, `submit` and history. On real machines a destroyed driver resumed in 29 s. | Checkpoints cost a job of 30 s 6%, and the bound of 3% on a job of three minutes is not measured. A change in place, an unreadable object and an actor's state are not compared. |
-| 60, sharing | The batch loses 2.5 to 4.1% beside urgent work. | Version 2 of control groups has not been run. |
-| 61, pricing | The QuantLib book takes 1.09 to 1.16 times its least time, for a goal of 1.2. | `replay` lacks a large argument that was passed by value, if the task failed or returned a number. The bound of 2% on observation is within the noise. |
-| 62, speed | Latency, reference data with no declaration, and the mean against Ray. [The profiles](what-bounds-speed.md) show what bounds most of the rest. | The main job has 0.89 of its limit, for goals of 0.93 with a kill and 0.90 with a pause. Short steps have 0.50 for 0.60, empty tasks 131,000 for 250,000, and `constant` 1.18 for 1.15. Five cases are slower than Ray. |
-| 63, scale | [Lost machines](lost-machines.md), [146 bytes a result](owner-memory.md), [sites](sites.md), [10,000 simulated nodes](ten-thousand-nodes.md), and [4,000 real ones](four-thousand-nodes.md) with every answer right. | The real fleet reached 0.59 of its limit, since one driver's loop bounds the largest job. Nested tasks under one root take twice their limit, and the handover is not built. Three sites cost a short job 15 to 42%. The bound of 2% on protection from losses is not measured. |
-| 64, actors | [Actors](actors.md), [generators](generators.md), and [GPUs and options](resource-options.md). | No real GPU was to be had. Actors have four rows among the wrong answers. |
-| 65, release | Version 0.2.0, its changelog, and [the checks of upgrading and installing](release-0.2.md). [The promises](release-promises.md) include the new features. | [Several checks](release-checks.md) did not run or did not finish. The last check failed. Seventeen seeds and about 18 other open bugs have no expected-failure test. The figures are from a few commits before the last. |
+| 71, kept results | The first list, [copies on two machines](copies-on-two-machines.md), dropped inputs, provisional errors, merged rebuilds | keeping-7, keeping-8, known-4, parts of known-2, 3, 5 and 7, polling-1, the drains, the 30 s and 10 s. `BothCopiesLost` is barely narrower. The load of 100 nodes has not run. |
+| 72, resumed runs | The first list, but for one case of resume-3, as [version 2](saved-runs-2.md) | known-16, user-6, the rest of resume-3, 5 and 9, relaunch-13, known-12, resume-27, 28 and 31. The second walker remains, and the generated test is not written. |
+| 73, commands | The first list, and nearly all the rest | Half of known-13. Names are resolved in three places. The recorded check does not judge the commands. |
+| 74, other users | The first list, tokens, shown text | Packages' hashes, operator-22, known-42. The test under a umask of 0 does not cover every feature. |
+| 75, values | The first list, and [the manifest](the-manifest.md). No cell of the matrix is wrong. | known-6, 25, 27 to 30, 35, 37 and 38, callers-3, 8 and 12, values-24 to 27. No gate in the worker yet. The Python layer grew from 34,362 lines to over 39,000. |
+| 76, actors | The first list, and most of the rest | keeping-6, known-21 to 23, known-32, actors-10, ledger-4. The four-way scenes and generators in the main simulator are not built. |
+| 77, attempts | The first list, but for parts of user-3 and attempts-4. The filter, and fenced scripts. | leads-9, aftermath-9, the rest of leads-8, known-19, 36 and 46, the hangs. A tester had no wrong file in 1,235, and 2,000 are asked for. |
+| 78, outside tools | The list of open bugs, later Pythons | Locked packages (an unfinished patch), outside-7, the 40 missing tests, the documents' contradictions. |
+| 79, checks | The recorded check has its rule back, and has lost the excuses under K1 and A8. | All the owed checks. The recorded check has not run since, and may object to longer drains and waits. |
 
-Empty tasks ran at 155,000 a second at ea6acfc9, beside 42,400 for c2763174. The latest series has 131,000 beside 32,600, so the fall is probably the machine's.
+`patches/` has three unfinished or failed attempts.
+
+## What the testers found
+
+| Tester of | Ids | Finds |
+|---|---|---|
+| [The core, with a record of 93,916 requests](finds/ledger.md) | ledger | 11, all about actors or their handles. The record itself showed none. |
+| [Clients and connectors](finds/callers.md) | callers | 20 |
+| [The operator's tools](finds/operators-tools.md) | tools | 23 |
+| [The fixes to saved runs](finds/relaunches.md) | relaunch | 18 |
+| [The fixes to commands and storage](finds/outcomes.md) | outcome | 8 |
+| [The fixes to values](finds/fixes-to-callers-values.md) | arrival | 10 |
+| [The fixes to attempts](finds/remains.md), and [their mends](finds/fixes-to-open-files-and-drafts.md) | remains, aftermath | 13 and 9 |
+| [The fixes to copies and actors](finds/keeping.md) | keeping | 8 |
+
+Most of the 66 finds in fixes were regressions, and most of those are mended. These are kept, since the old bugs were worse: **relaunch-13, a silent wrong answer**, relaunch-7 and 18, arrival-8, remains-6 and 10, and aftermath-8. The known issues mark all ten rows that are regressions.
+
+## Fixes that no tester has tried
+
+- The mends of the relaunch, outcome, arrival, keeping and aftermath finds, and of the tools and ledger finds.
+- The later fixes of issue 71 (provisional errors, leads-5, leads-11, merged rebuilds, `ctypes`, seed 2449), and attempts-9.
+- The mend of keeping-1 may break promise 4, since errors now wait for a verdict. A tester read that, and did not run it.
+
+[A review](review-of-changed-tests.md) covers the changed tests, and lists those that became weaker. Three later changes have had none: the fixture of actors-9's test, the refusal that replaced the limit `loop_of_graphs_that_draw`, and the mark on `test_imports.py`.
+Several new generated tests and simulator cases were not run without their fixes.
+
+## Flaky tests
+
+- **Three cases of `test_imports.py` failed in one full run, and the cause is not known.** A job did not get the preloaded module. They ran in two of 32 pytest processes, so an earlier test has probably left something in the driver. The file now runs in a process of its own.
+  Adding data to the module `cython_runtime` gives the same failure, but no library was seen to do that, so a fix for it was dropped.
+- `old_contents_of_a_data_file` failed once and then passed 91 times. values-23 is one possible cause, and is fixed.
+- The test of actors-9 timed out once. Its workers started slowly because they checked the suite's helper modules. The timeout was not reproduced.
+- One pytest process ran out of address space while making stores, in a run of `ray_core` on four processes. The cause is not known.
+
+## Costs
+
+[The figures](../docs/performance.md#since-020) compare the whole landing with e24b8baa. No fix was timed against its own parent.
+Saving 50,000 names went from 8 s (5 to 8) to 15 s (12 to 15), and resuming past them from 2.4 s (2.3 to 2.5) to 12.4 s (11.2 to 12.4). So `overnight.py million` will miss its goal of 30 s.
+A tester timed a checkpoint of a map over 500,000 dataclasses once, at 28 s for 2.5 s. CI went from 25 to 31 minutes, and `make durations` is due.
 
 ## Stored formats
 
 | Format | Version | Commit |
 |---|---|---|
 | Saved runs | 1 | 744e3bb9, with submissions from c5339ff2 and batches from 808cb08b |
+| Saved runs | 2, which is frozen when the round ends | dc34dec6, amended in 78f9ca09. Submissions gained two optional fields in 9d85ff0c, and have no new sample yet. |
 | History | 1 | 8c6fe9b5 |
-
-## An earlier comparison on the quiet machine
-
-| | 0496515b | 0cb4632c |
-|---|---|---|
-| `nightly`: million tasks an hour | 29.9 (16.4 to 34.9) | 34.3 (33.6 to 35.3) |
-| `nightly`: share of the limit | 0.74 (0.52 to 0.94) | 0.88 (0.85 to 0.91) |
-| The same with `--fault pause` | 0.87 (0.83 to 0.91) | 0.93 (0.92 to 0.94) |
-| The same with `--task-ms 0.2` | 0.23 (0.22 to 0.24) | 0.48 (0.45 to 0.50) |
-| `tasks`: empty tasks a second | 35,300 (21,500 to 39,600) | 113,000 (112,000 to 132,000) |
-| `latency`: one call, median | 0.49 ms (0.41 to 0.61) | 0.10 ms (0.10 to 0.12) |
-| `latency`: slowest 1% | 0.94 ms (0.74 to 1.99) | 0.87 ms (0.84 to 0.88) |
-| `reference_data.py`: times its limit | | 1.25 (1.24 to 1.26) |
-
-The ranges of the first two rows overlap, so they show no gain. The host took CPU time from the earlier commit's first run, and the limit itself varies by about 10% between runs.
-
-## Costs that are kept
-
-- A task that writes waits up to 25 s for a silent node, and so does one whose confined attempt raises.
-- In a fleet of over 256 nodes it waits for a killed node too, if that node had tasks with children.
-- A worker that is stopped alone for 25 s, on a node that has work, is killed.
-- Backups are confined, and on by default for a slow node, so a task's appends can repeat there.
-- `remote` waits once a driver has a million unfinished tasks.
-- Tiny items of a batch are two or three times slower with a mutable fixed argument.
-- Without the kernel's list of written pages, a job beside 50,000 objects takes 2.6 to 3.7 times its limit unless they are `constant`. With it, [one race](cost-of-the-check.md) with a native thread can hide a write from a call.
-
-## What was checked
-
-- [The promises](release-promises.md), [the simulator and the models](release-checks.md), and [real machines](four-thousand-nodes.md), each with its failed runs.
-- Ten chaos runs passed on ea6acfc9, with seeds 70601 to 70610.
-- Three late mends of the core have had no independent review: a batch that announces a rejoin, a node that passes its trial, and a lease that stops covering children. Only the second has a test.
-- Nobody else has read the changed tests of state and values, or the two corrected benchmarks.
-- Actors and generators have simulations of their own, and are not in the main one. Nor are sites, or the routing of `per_worker`.
-- No change was timed against its own parent on a quiet machine.
-- The fuzzers, the soak and the audit have not run since the protocol changed.
-
-## Next
-
-1. [The result that stayed unreadable](release-promises.md#the-runs) in the last check. Then [the unfinished mends](unfinished-mends.md) of four wrong answers, which are on the branch `unfinished-mends`.
-2. The failing seeds, a test for each late mend, and fuzzers for the new decoders. The branch `release-leftover-tests` has tests for four old bugs, which have run only once.
-3. Subprocesses that leave their group, which a control group for each worker could end.
-4. The owner's loop, which bounds both empty tasks and the largest job of a fleet.
