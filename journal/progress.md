@@ -54,8 +54,7 @@ Several new generated tests and simulator cases were not run without their fixes
 
 ## Flaky tests
 
-- **Three cases of `test_imports.py` failed in one full run, and the cause is not known.** A job did not get the preloaded module. They ran in two of 32 pytest processes, so an earlier test has probably left something in the driver. The file now runs in a process of its own.
-  Adding data to the module `cython_runtime` gives the same failure, but no library was seen to do that, so a fix for it was dropped.
+- Cases of `test_imports.py` failed in both full runs, three and then four or more. [The cause](bugs/preload-1-a-flag-of-cythons.md) was in the product, and is fixed. No full run has followed that fix.
 - `old_contents_of_a_data_file` failed once and then passed 91 times. values-23 is one possible cause, and is fixed.
 - The test of actors-9 timed out once. Its workers started slowly because they checked the suite's helper modules. The timeout was not reproduced.
 - One pytest process ran out of address space while making stores, in a run of `ray_core` on four processes. The cause is not known.

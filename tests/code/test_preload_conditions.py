@@ -29,6 +29,12 @@ def in_new_job(site, script):
     return answer
 
 
+def test_a_flag_that_cython_leaves_in_the_driver_costs_no_preloaded_module(site):
+    add_node(site, "")
+    flag = "import numpy.random, cython_runtime; cython_runtime.cline_in_traceback = False"
+    assert in_new_job(site, f"import book; {flag}; report({IS_PRELOADED})") is True
+
+
 def test_only_a_job_that_imports_a_preloaded_module_has_its_patches(site):
     add_node(site, "import math\nmath.tau = 6")
     assert in_new_job(site, "report(run(lambda: __import__('math').tau))") > 6

@@ -325,6 +325,8 @@ def _is_made_by_hand(module: object) -> bool:
     """With data or code of its own. Cython and SWIG make modules too, with nothing but native objects."""
     if type(module) is not ModuleType or "__file__" in vars(module):
         return False
+    if module is sys.modules.get("cython_runtime"):  # Cython may add a flag for its tracebacks there.
+        return False
     values = (it for name, it in vars(module).copy().items() if name[:1] != "_")
     return any(
         type(it) is FunctionType or not (callable(it) or type(it).__name__ in _NOT_DATA) for it in values
