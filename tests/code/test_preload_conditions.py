@@ -31,7 +31,7 @@ def in_new_job(site, script):
 
 def test_a_flag_that_cython_leaves_in_the_driver_costs_no_preloaded_module(site):
     add_node(site, "")
-    flag = "import numpy.random, cython_runtime; cython_runtime.cline_in_traceback = False"
+    flag = "import numpy.random, sys; vars(sys.modules['cython_runtime']).update(cline_in_traceback=False)"
     assert in_new_job(site, f"import book; {flag}; report({IS_PRELOADED})") is True
 
 
