@@ -54,7 +54,7 @@ Several new generated tests and simulator cases were not run without their fixes
 
 ## Flaky tests
 
-- Cases of `test_imports.py` failed in both full runs, three and then four or more. [The cause](bugs/preload-1-a-flag-of-cythons.md) was in the product, and is fixed. No full run has followed that fix.
+- Cases of `test_imports.py` failed in both full runs, three and then four. [The cause](bugs/preload-1-a-flag-of-cythons.md) was in the product, and is fixed. No full run has followed that fix.
 - `old_contents_of_a_data_file` failed once and then passed 91 times. values-23 is one possible cause, and is fixed.
 - The test of actors-9 timed out once. Its workers started slowly because they checked the suite's helper modules. The timeout was not reproduced.
 - One pytest process ran out of address space while making stores, in a run of `ray_core` on four processes. The cause is not known.
@@ -63,7 +63,7 @@ Several new generated tests and simulator cases were not run without their fixes
 
 [The figures](../docs/performance.md#since-020) compare the whole landing with e24b8baa. No fix was timed against its own parent.
 Saving 50,000 names went from 8 s (5 to 8) to 15 s (12 to 15), and resuming past them from 2.4 s (2.3 to 2.5) to 12.4 s (11.2 to 12.4). So `overnight.py million` will miss its goal of 30 s.
-A tester timed a checkpoint of a map over 500,000 dataclasses once, at 28 s for 2.5 s. CI went from 25 to 31 minutes, and `make durations` is due.
+A tester timed a checkpoint of a map over 500,000 dataclasses once, at 28 s for 2.5 s. The two full runs took 31 and 27 minutes, and `make durations` is due.
 
 ## Stored formats
 
