@@ -1,4 +1,4 @@
-# relaunch-13: a name that is computed again rewrites the file of saved names (open)
+# relaunch-13: a name that is computed again rewrites the file of saved names
 
 Found by a tester of version 2 of saved runs. It is a wrong answer (model-labelled). The release does not have it.
 
@@ -10,14 +10,18 @@ A checkpoint drew from a generator with no seed, wrote a file and returned its p
 
 A name that takes its source by value is loaded if that value is equal, though the source was set aside.
 
-## Proposed fix
+## Fix
 
-That of relaunch-1.
+`reads.py` notes each name whose value this launch or an earlier one has replaced. Once the script has waited for any result after that, every saved name that comes up is computed again, unless it was saved before the old value.
+Any wait counts, since a later task may hand the path on.
 
-## Test
+A value that has only numbers and dates is left out, because it can name no file. A function that reads a file at a fixed path, and is given nothing that leads there, stays under the stated limit.
+A value of version 1 may also have plain words. Without that, one batch of the names of desks had the rest of a sample of version 1 computed again.
 
-See `has_rewritten_its_file` in `tests/resuming/test_sound_relaunches.py`.
+## Cost
 
-## Outcome
+One value with text that is computed again early in a script can now have the rest computed again. Each `get` and `wait` makes one more call of a Python function.
 
-The fix that caused it is kept, since it closed many more wrong answers. Left to try: note which set-aside values the driver reads, and compute again every name that comes up after such a read.
+## Tests
+
+See `has_rewritten_its_file` and `that_a_task_rewrote` in `tests/resuming/test_sound_relaunches.py`.

@@ -46,6 +46,32 @@ def test_a_name_follows_a_source_that_has_rewritten_its_file(night, path):
     assert night.succeed(DESKS="ab") == "1 shock"
 
 
+READS = {
+    "get": "tenure.get(drawn)",
+    "future": "drawn.future().result()",
+    "of_a_later_task": "tenure.get(same.remote(drawn))",
+    "wait": "tenure.wait([drawn]) and RUN",
+    "as_completed": "next(tenure.as_completed([drawn])) and RUN",
+}
+
+
+@pytest.mark.parametrize("read", READS)
+def test_a_name_follows_a_file_that_a_task_rewrote_in_a_launch_that_never_reached_it(night, read):
+    night.write(f"""{UNSEEDED}
+        @tenure.remote
+        def write(stem, shock):
+            pathlib.Path(stem + ".txt").write_text(str(shock))
+            return stem
+        read = tenure.remote(lambda path: pathlib.Path(path).read_text())
+        rng.seed(env("SEED"))
+        drawn = tenure.checkpoint("shock", lambda: write.remote(RUN, rng.random()))
+        path = ({READS[read]}) + ".txt"
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote, path) for desk in env("DESKS")]))))
+    """)
+    launches = [("1", "a"), ("2", ""), ("2", "ab")]
+    assert [night.succeed(SEED=seed, DESKS=desks) for seed, desks in launches] == ["1", "0", "1"]
+
+
 @pytest.mark.parametrize("curve", ["lambda: 1", "1"], ids=["cannot_be_saved", "control"])
 def test_a_name_follows_a_source_that_its_function_names(night, curve):
     night.write(f"""
@@ -309,6 +335,5 @@ def test_format_1_is_used_for_a_frame(tmp_path, frame):
 
 OPEN_CASES = {
     "test_sources_that_cannot_be_saved_still_run_side_by_side[in_one_loop]": "relaunch-7",
-    "test_a_name_follows_a_source_that_has_rewritten_its_file[by_value]": "relaunch-13",
     "test_names_that_seed_for_themselves_are_loaded_in_any_order[another_order]": "relaunch-18",
 }

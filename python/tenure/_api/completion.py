@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
-from tenure._api import session
+from tenure._api import runs, session
 from tenure._api.composite import Composite
 from tenure._api.results import wait
 from tenure._native import Completions, ObjectRef
@@ -63,6 +63,7 @@ def _watch(refs: Iterable[ObjectRef[Any]], fetch: bool) -> Completions:
         if not isinstance(handle, ObjectRef):
             raise TypeError(f"Expected ObjectRefs, but one is a {type(handle).__name__}.")
         handle._check_usable()
+    runs.note_wait()
     pending = session.client().completions(fetch)
     for handle in handles:
         pending.add(handle)

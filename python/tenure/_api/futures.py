@@ -15,7 +15,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
-from tenure._api import session, waiting
+from tenure._api import runs, session, waiting
 from tenure._native import Client, ObjectRef
 from tenure.exceptions import OutOfMemoryError, TaskError, TaskTimeoutError, WorkerCrashedError
 
@@ -156,6 +156,7 @@ class Resolver:
 
     def watch(self, ref: ObjectRef[T], *, fetch: bool = True) -> Future[T]:
         """Without `fetch`, the future gets `None` once the result is ready or has failed."""
+        runs.note_wait()
         future: Future[T] = _TaskHandleFuture(self.client) if self.client.is_worker else _HandleFuture()
         interruptible(future)
         try:

@@ -21,6 +21,8 @@ class Launch(Protocol):
         self, name: str, function: Callable[..., T], args: tuple[object, ...], kwargs: Mapping[str, object]
     ) -> T: ...
 
+    def note_wait(self) -> None: ...
+
     def finish(self) -> None: ...
 
     def close(self) -> None: ...
@@ -31,6 +33,12 @@ launch: Launch | None = None
 
 begin: Callable[[Client, RuntimeEnv, Resume, Sequence[str]], Launch | None]
 """`tenure._resume` sets it as it is imported."""
+
+
+def note_wait() -> None:
+    """The program is about to read a result, or to wait for one."""
+    if (current := launch) is not None:
+        current.note_wait()
 
 
 def end() -> None:

@@ -17,6 +17,7 @@ from tenure._resume.inputs import InputReader, Inputs, Reach
 from tenure._resume.loader import Loader
 from tenure._resume.maps import ITEMS, Maps
 from tenure._resume.notices import Reasons
+from tenure._resume.reads import Reads
 from tenure._resume.saver import Named, Saver, script_class
 from tenure._resume.stems import Stems
 
@@ -49,6 +50,7 @@ class Checkpoints:
         self._comparer, self._loader, self._saver = comparer, loader, saver
         self._stems = Stems(index, marks, comparer.is_same)
         self._sequences = draws.Sequences(index.draw_starts)
+        self.reads = Reads(index, loader.has_only_numbers)
         self.puts = set[int]()
         self._changed_by_calls = set[str]()
         """Variables such as a list of the calls made, which differ once calls are skipped."""
@@ -85,6 +87,8 @@ class Checkpoints:
                 f"{agreement.reordered} has a set whose order differs in each process. Use a sorted list, or "
                 "set PYTHONHASHSEED"
             )
+        if (source := self.reads.source_of(stamp)) is not None:
+            raise OutdatedError(f"the script may have read {source!r}, which has been computed again")
         self._check_sources(reach.sources, saved)
         if self._stems.may_follow_a_change(stamp):
             for variable in sorted(self._reader.changed_in_place(reach) - self._changed_by_calls):
@@ -111,6 +115,7 @@ class Checkpoints:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
         draws.repeat(entry.draws or {}, reach.generators, states)
+        self.reads.note_name(entry.name, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
 
@@ -206,6 +211,7 @@ class Checkpoints:
                 )
             )
         self._stems.note_call(name, results, sets_aside)
+        self.reads.note_name(name, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

@@ -140,6 +140,8 @@ class Index:
         self.imports = set[str]()
         self.replacements: dict[str, Stamp] = {}
         """By launch, the earliest place that has a value which it computed again."""
+        self.replaced_by: dict[tuple[str, int], str] = {}
+        """By name and generation, the launch that computed it again."""
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
         self.damage: str | None = None
@@ -198,6 +200,7 @@ class Index:
             self.count -= len(replaced := self.latest(record.name))
             earliest = self.replacements.get(stamp.launch, stamp)
             self.replacements[stamp.launch] = min([earliest, *(it.stamp for it in replaced)])
+            self.replaced_by[record.name, self.generations.get(record.name, 0)] = stamp.launch
             self.generations[record.name] = record.generation
 
     def _segment(self, place: tuple[str, int]) -> tuple[Segment, bool]:

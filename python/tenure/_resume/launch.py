@@ -119,6 +119,9 @@ class Launch:
             self._check_a_worker()
         self._manifest.check_modules()
 
+    def note_wait(self) -> None:
+        self._checkpoints.reads.note_wait()
+
     def finish(self) -> None:
         self._check_not_stopped()
         if self._client.was_killed:

@@ -5,7 +5,10 @@ the globals and the search path of that moment. One task reads the bytes of smal
 request to the storage for each of a million numbers would take far longer than the script's own loop.
 """
 
+import datetime
 import functools
+import numbers
+import sys
 import threading
 from typing import Any
 
@@ -17,6 +20,7 @@ from tenure._resume.index import Entry, File, Found
 from tenure._resume.saver import script_class
 
 _GROUP_NAMES, _GROUP_BYTES = 128, 1 << 20
+_INSPECTED_BYTES = 64 << 20
 
 
 class Loader:
@@ -47,10 +51,35 @@ class Loader:
             data = self._unclaimed.pop((file.path, position))
         return self._unpickle.remote(data, entry.items is not None, classes)
 
+    def has_only_numbers(self, found: Found) -> bool:
+        """Dates count as numbers. A value that the driver cannot look at may have anything.
+
+        So do plain words in format 1, whose names are computed again for no more than the upgrade.
+        """
+        if (entry := found.entry).size > _INSPECTED_BYTES:
+            return False
+        try:
+            value = values.load(self._folder, entry.name, found.file.path, entry.place, False, {})
+            return _has_only_numbers(value, or_words=found.stamp.is_format_1)
+        except Exception:
+            return False
+
     def parts(self, saved: list[Found]) -> dict[range, ObjectRef[Any]]:
         """Those of a batch, in order, by their items."""
         found = {range(*items[:2]): self.handle(it) for it in saved if (items := it.entry.items)}
         return dict(sorted(found.items(), key=lambda it: it[0].start))
+
+
+def _has_only_numbers(value: Any, or_words: bool) -> bool:
+    if type(value) is str:
+        return or_words and value.isalpha()
+    if type(value) is dict:
+        value = [*value.items()]
+    if type(value) in (list, tuple):
+        return all(_has_only_numbers(it, or_words) for it in value)
+    if type(value) is getattr(sys.modules.get("numpy"), "ndarray", None):
+        return value.dtype.kind in "biufcmM"
+    return isinstance(value, numbers.Number | datetime.date)
 
 
 def _group_of(file: File, position: int) -> tuple[int, list[Entry]]:

@@ -1,0 +1,46 @@
+"""The values that were computed again, and that the script may since have read.
+
+Such a value may be the path of a file, or the name of a table, which its call has written again. A name
+that is given that text then has equal inputs and another source. Nothing shows where the script has passed
+the text, so every saved name that comes up after the read is computed again.
+"""
+
+import threading
+from collections import deque
+from collections.abc import Callable
+
+from tenure._resume.index import Found, Index, Stamp
+
+
+class Reads:
+    def __init__(self, index: Index, has_only_numbers: Callable[[Found], bool]) -> None:
+        """Numbers name nothing, so the comparison of a later name's inputs shows all that they change."""
+        self._index, self._has_only_numbers = index, has_only_numbers
+        self._named = deque[tuple[int, str | None, Found]]()
+        """Each replaced value, after the count of waits when its name came up and the launch that did so."""
+        self._waits, self._lock = 0, threading.Lock()
+        self._earliest: dict[str | None, Found] = {}
+        """Of those that may have been read, by the launch that replaced them. This one is `None`."""
+
+    def note_name(self, name: str, sets_aside: bool) -> None:
+        for found in self._index.entries.get(name, ()):
+            by = self._index.replaced_by.get((name, found.entry.generation))
+            if by or sets_aside:
+                self._named.append((self._waits, by, found))
+
+    def note_wait(self) -> None:
+        """Any wait counts, since its result may stem from the value."""
+        self._waits += 1
+
+    def source_of(self, stamp: Stamp) -> str | None:
+        """One whose old value may have gone into a value that was saved there."""
+        with self._lock:
+            while self._named and self._named[0][0] < self._waits:
+                _, by, found = self._named.popleft()
+                known = self._earliest.get(by)
+                if (known is None or found.stamp < known.stamp) and not self._has_only_numbers(found):
+                    self._earliest[by] = found
+        for by, found in self._earliest.copy().items():
+            if found.stamp <= stamp and (by is None or stamp.is_before(by)):
+                return found.entry.name
+        return None
