@@ -1,0 +1,13 @@
+# desk-5: A base market has a stressed one's fixing if both made as many writes (open)
+
+Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
+
+**How it showed.** A set-up adds fixings of 1%. One per-worker market shifts SONIA's by 4%, and another shifts Euribor's by 0. A task with the second read 5% for SONIA if its worker had built the first, and otherwise 1%. It is what the fix of user-5 left.
+
+**Promise.** `docs/per-worker.md` says that objects whose builders add different fixings do not share a worker.
+
+**Cause.** `Worker._note_additions` in `_state/surroundings/quantlib.py` takes a build that changes nothing for a repeat of the worker's only addition, if it made the same number of writes.
+
+**Proposed fix.** Compare which entries were written, and not how many.
+
+**Test.** `test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes`.

@@ -1,0 +1,37 @@
+"""What finished tasks have written to a module's open log is there after the job."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[frozen]": "desk-8",
+    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[fsspec]": "desk-8",
+    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[subclass]": "desk-8",
+}
+
+HANDLER = """
+import logging.handlers
+class Own(logging.handlers.MemoryHandler): pass
+logging.getLogger("audit").addHandler({}(100, target=logging.FileHandler(PATH)))
+def note(row): logging.getLogger("audit").warning(row)
+"""
+PRINT = "\ndef note(row): print(row, file=LOG)\n__tenure_local__ = ['LOG']"
+LOGS = {
+    "plain": f"LOG = open(PATH, 'a'){PRINT}",
+    "frozen": f"import gc\nLOG = open(PATH, 'a')\ngc.freeze(){PRINT}",
+    "fsspec": f"import fsspec\nLOG = fsspec.open(PATH, 'a').open(){PRINT}",
+    "handler": HANDLER.format("logging.handlers.MemoryHandler"),
+    "subclass": HANDLER.format("Own"),
+}
+
+
+@pytest.mark.parametrize("log", LOGS)
+def test_a_tasks_rows_are_flushed_however_its_log_was_opened(script, tmp_path, log):
+    (tmp_path / "audit_log.py").write_text(f"PATH = {str(tmp_path / 'rows')!r}\n{LOGS[log]}\n")
+    script("""
+        import tenure, audit_log
+
+        tenure.init(num_cpus=1)
+        for row in "abc":
+            tenure.get(tenure.remote(audit_log.note).remote(row))
+    """).succeed()
+    assert (tmp_path / "rows").read_text().split() == ["a", "b", "c"]

@@ -1,0 +1,58 @@
+"""Overlapping slices of one array stay apart between calls, and cost no more than their own cells."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_a_call_does_not_write_to_the_window_in_anothers_closure[joblib-10]": "desk-1",
+    "test_a_call_does_not_write_to_the_window_in_anothers_closure[executor-10]": "desk-1",
+    "test_two_slices_of_a_column_travel_without_their_matrix[view-argument]": "desk-10",
+    "test_two_slices_of_a_column_travel_without_their_matrix[view-result]": "desk-10",
+}
+
+POOLS = {
+    "joblib": 'joblib.Parallel(backend="tenure", n_jobs=2, batch_size=SIZE)((it, (), {}) for it in calls)',
+    "executor": "list(tenure.Executor(2).map(operator.call, calls, chunksize=SIZE))",
+}
+
+
+@pytest.mark.parametrize("size", [1, 10])
+@pytest.mark.parametrize("pool", POOLS)
+def test_a_call_does_not_write_to_the_window_in_anothers_closure(script, pool, size):
+    source = f"""
+        import operator, joblib, numpy, tenure
+
+        def deviation_of(window):
+            return lambda: float(numpy.subtract(window, window.mean(), out=window)[0])
+
+        SIZE, history = {size}, numpy.arange(50.0)
+        calls = [deviation_of(history[day : day + 5]) for day in range(40)]
+        tenure.init(num_cpus=2)
+        print({POOLS[pool]})
+    """
+    assert script(source).succeed().strip() == str([-2.0] * 40)
+
+
+CALLS = {
+    "argument": "tenure.remote(lambda it: len(it)).remote(days_of(numpy.zeros(SHAPE)))",
+    "result": "tenure.remote(len).remote(tenure.remote(lambda: days_of(numpy.zeros(SHAPE))).remote())",
+}
+
+
+@pytest.mark.parametrize("place", CALLS)
+@pytest.mark.parametrize("taken_as", ["view", "copy"])
+def test_two_slices_of_a_column_travel_without_their_matrix(script, taken_as, place):
+    source = f"""
+        import numpy, tenure
+
+        SHAPE = 2500, 4000
+
+        def days_of(prices):
+            return prices[1:, 0].{taken_as}(), prices[:-1, 0].{taken_as}()
+
+        tenure.init(num_cpus=1, object_store_memory=64 << 20)
+        try:
+            print(tenure.get({CALLS[place]}))
+        except tenure.exceptions.ObjectStoreFullError:
+            print("too large")
+    """
+    assert script(source).succeed().strip() == "2"

@@ -1,0 +1,65 @@
+"""A set-up may remove its own scratch file, and a driver may use a module's models before its tasks do."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[arrow]": "desk-12",
+    "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[command]": "desk-12",
+    "test_a_driver_may_use_a_model_with_a_mutable_column[mutable]": "desk-15",
+}
+
+WRITERS = {
+    "python": 'open(path, "w").close()',
+    "arrow": "import pyarrow; pyarrow.OSFile(path, 'w').close()",
+    "command": 'subprocess.run(["touch", path], check=True)',
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_set_up_may_remove_the_scratch_file_that_it_has_made(script, tmp_path, writer):
+    source = f"""
+        import os, subprocess, tenure
+
+        def fetch_quotes():
+            path = f"{tmp_path}/quotes-{{os.getpid()}}"
+            {WRITERS[writer]}
+            os.remove(path)
+
+        tenure.init(num_cpus=1)
+        tenure.setup(fetch_quotes)
+        try:
+            print(tenure.get(tenure.remote(abs).remote(-1)))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() == "1"
+
+
+MODEL = """
+from sqlalchemy import JSON, Column, Integer, orm
+from sqlalchemy.ext.mutable import MutableDict
+
+class Base(orm.DeclarativeBase): pass
+
+class Trade(Base):
+    __tablename__ = "trades"
+    id = Column(Integer, primary_key=True)
+    terms = Column({})
+"""
+COLUMNS = {"plain": "JSON", "mutable": "MutableDict.as_mutable(JSON)"}
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_a_driver_may_use_a_model_with_a_mutable_column(script, tmp_path, column):
+    (tmp_path / "book.py").write_text(MODEL.format(COLUMNS[column]))
+    source = """
+        import tenure, book
+
+        book.Trade(id=0)
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(tenure.remote(lambda: book.Trade(id=1).id).remote()))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() == "1"
