@@ -1,4 +1,4 @@
-# clients-13: some hashes of requirements are not enforced (open)
+# clients-13: some hashes of requirements are not enforced
 
 **Found by** a tester of batches, packages and replays.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `_hashes_by_package` in `_environments/lock.py` looks only for `sha256` in the first file. `_check` treats a package with no match as having no hash.
 
-**Test.** `tests/code/test_included_requirements.py` has `test_a_hash_in_an_included_file_or_of_another_kind_is_enforced`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_included_requirements.py` has `test_a_hash_in_an_included_file_or_of_another_kind_is_enforced`.
+
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

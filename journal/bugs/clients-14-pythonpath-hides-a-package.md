@@ -1,4 +1,4 @@
-# clients-14: `PYTHONPATH` hides the package that a job asked for (open)
+# clients-14: `PYTHONPATH` hides the package that a job asked for
 
 **Found by** a tester of batches, packages and replays.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `_activate` in `_environments/installation.py` puts the job's packages before `site-packages`, but behind those folders.
 
-**Test.** `tests/code/test_included_requirements.py` has `test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_included_requirements.py` has `test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath`.
+
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# outside-14: requirements that name tenure are refused (open)
+# outside-14: requirements that name tenure are refused
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `_compile` in `_environments/lock.py` passes `--no-emit-package`, which omits a package only after resolving it.
 
-**Test.** `tests/code/test_locked_packages.py` has `test_requirements_may_name_tenure_though_no_index_has_it`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_locked_packages.py` has `test_requirements_may_name_tenure_though_no_index_has_it`.
+
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# outside-15: a right hash is refused (open)
+# outside-15: a right hash is refused
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `_check` in `_environments/lock.py` compares hashes as text, and demands one for every wheel.
 
-**Test.** `tests/code/test_locked_packages.py` has `test_a_right_hash_is_accepted`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_locked_packages.py` has `test_a_right_hash_is_accepted`.
+
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# outside-5: a locked package comes from the wrong index (open)
+# outside-5: a locked package comes from the wrong index
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,8 +6,6 @@
 
 **Cause**, as the tester gave it. `_resolve` in `_environments/lock.py` keeps only the lock's names and versions, and resolves them again.
 
-**Test.** `tests/code/test_locked_packages.py` has `test_a_locked_package_comes_from_its_explicit_index`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_locked_packages.py` has `test_a_locked_package_comes_from_its_explicit_index`.
 
-## An unfinished attempt
-
-[A patch](../patches/install-a-lock-as-it-stands.patch) exports a `uv.lock` without resolving it again, and fails a build that lacks a locked package. Its only test run was cut off after 55 s, with no failure until then. Its filter of other platforms' wheels has no test.
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# outside-6: an override replaces a locked version (open)
+# outside-6: an override replaces a locked version
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,8 +6,6 @@
 
 **Cause**, as the tester gave it. `_resolve` in `_environments/lock.py` resolves the lock again, as in outside-5, and the override then applies to the pin.
 
-**Test.** `tests/code/test_locked_packages.py` has `test_a_lock_with_an_override_keeps_its_version_after_a_new_release`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_locked_packages.py` has `test_a_lock_with_an_override_keeps_its_version_after_a_new_release`.
 
-## An unfinished attempt
-
-[A patch](../patches/install-a-lock-as-it-stands.patch) exports a `uv.lock` without resolving it again, and fails a build that lacks a locked package. Its only test run was cut off after 55 s, with no failure until then. Its filter of other platforms' wheels has no test.
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

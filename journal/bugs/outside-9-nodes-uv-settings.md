@@ -1,4 +1,4 @@
-# outside-9: a node's settings of uv leave a job without its packages (open)
+# outside-9: a node's settings of uv leave a job without its packages
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,8 +6,6 @@
 
 **Cause**, as the tester gave it. `_build` in `_environments/installation.py` lets uv read those settings, and does not check where the packages went.
 
-**Test.** `tests/code/test_locked_packages.py` has `test_a_nodes_uv_settings_do_not_leave_a_task_with_the_nodes_package`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/code/test_locked_packages.py` has `test_a_nodes_uv_settings_do_not_leave_a_task_with_the_nodes_package`.
 
-## An unfinished attempt
-
-[A patch](../patches/install-a-lock-as-it-stands.patch) exports a `uv.lock` without resolving it again, and fails a build that lacks a locked package. Its only test run was cut off after 55 s, with no failure until then. Its filter of other platforms' wheels has no test.
+**Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

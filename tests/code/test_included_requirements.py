@@ -10,11 +10,11 @@ import pytest
 # A job has the packages that it asks for
 
 
-def wheel_of_curves(folder, version, source=""):
+def wheel_of_curves(folder, version, source="", module="__init__"):
     folder.mkdir(exist_ok=True)
     info = f"curves-{version}.dist-info"
     files = {
-        "curves/__init__.py": f"__version__ = {version!r}\n{source}",
+        f"curves/{module}.py": f"__version__ = {version!r}\n{source}",
         f"{info}/METADATA": f"Metadata-Version: 2.1\nName: curves\nVersion: {version}\n",
         f"{info}/WHEEL": "Wheel-Version: 1.0\nRoot-Is-Purelib: true\nTag: py3-none-any\n",
     }
@@ -40,7 +40,13 @@ def versions(cluster, script, tmp_path, offline):
     def run(has_libs):
         zipfile.ZipFile(wheel_of_curves(tmp_path / "wheels", "1.0")).extractall(tmp_path / "libs")
         wheel_of_curves(tmp_path / "wheels", "2.0")
-        paths = {it: str(tmp_path / "libs") if it == has_libs else "" for it in ("node", "driver")}
+        paths = {it: str(tmp_path / "libs") if it == has_libs else "" for it in ("node", "driver", "job")}
+        if has_libs == "hook":
+            (folder := tmp_path / "site-packages").mkdir()
+            (folder / "hook.pth").write_text("import hook")
+            (folder / "hook.py").write_text(HOOK.format(str(tmp_path / "libs")))
+            paths["node"] = str(folder)
+        variables = {"PYTHONPATH": paths["job"]} if paths["job"] else {}
         cluster.add_nodes(1, cpus=1, prefix=["env", f"PYTHONPATH={paths['node']}"])
         cluster.wait_for_nodes()
         source = f"""
@@ -54,7 +60,7 @@ def versions(cluster, script, tmp_path, offline):
 
             wanted = ["--no-index", "--find-links {tmp_path}/wheels", "curves==2.0"]
             try:
-                tenure.init(runtime_env={{"uv": wanted}})
+                tenure.init(runtime_env={{"uv": wanted, "env_vars": {variables}}})
                 print(json.dumps(tenure.get(tenure.remote(versions).remote())))
             except tenure.exceptions.RuntimeEnvSetupError:
                 print(json.dumps("refused"))
@@ -65,9 +71,40 @@ def versions(cluster, script, tmp_path, offline):
     return run
 
 
-@pytest.mark.parametrize("has_libs", ["node", "driver"])
+@pytest.mark.parametrize("has_libs", ["node", "driver", "job"])
 def test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath(versions, has_libs):
-    assert versions(has_libs) in (["2.0", "2.0"], "refused")
+    assert versions(has_libs) == ["2.0", "2.0"]
+
+
+HOOK = """
+import sys
+from importlib.machinery import PathFinder
+
+class Editable:
+    def find_spec(self, name, path=None, target=None):
+        return PathFinder.find_spec(name, [{!r}]) if name == "curves" else None
+
+sys.meta_path.insert(0, Editable())
+"""
+
+
+def test_a_jobs_package_hides_a_version_that_an_import_hook_of_the_nodes_gives(versions):
+    assert versions("hook") == ["2.0", "2.0"]
+
+
+def test_a_namespace_package_that_the_nodes_would_hide_raises(cluster, script, tmp_path, offline):
+    zipfile.ZipFile(wheel_of_curves(tmp_path / "old", "1.0")).extractall(tmp_path / "libs")
+    (tmp_path / "libs/curves/zero.py").write_text("__version__ = '1.0'")
+    wheel_of_curves(tmp_path / "wheels", "2.0", module="zero")
+    cluster.add_nodes(1, cpus=1, prefix=["env", f"PYTHONPATH={tmp_path}/libs"])
+    source = f"""
+        import importlib, pytest, tenure
+
+        tenure.init(runtime_env={{"uv": ["--no-index", "--find-links {tmp_path}/wheels", "curves"]}})
+        with pytest.raises(ImportError, match="hides the package curves"):
+            tenure.get(tenure.remote(lambda: importlib.import_module("curves.zero").__version__).remote())
+    """
+    script(source, TENURE_ADDRESS=cluster.address).succeed()
 
 
 def test_control_a_job_has_its_package_with_nothing_on_pythonpath(versions):
@@ -106,11 +143,3 @@ def test_a_hash_in_an_included_file_or_of_another_kind_is_enforced(replaced_whee
 
 def test_control_a_sha256_hash_in_the_file_itself_is_enforced(replaced_wheel):
     assert replaced_wheel("curves==1.0 --hash=sha256:{sha256}") == "refused"
-
-
-OPEN_CASES = {
-    "test_a_hash_in_an_included_file_or_of_another_kind_is_enforced[-r base.txt]": "clients-13",
-    "test_a_hash_in_an_included_file_or_of_another_kind_is_enforced[curves==1.0 --hash=sha512:{sha512}]": "clients-13",
-    "test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath[driver]": "clients-14",
-    "test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath[node]": "clients-14",
-}

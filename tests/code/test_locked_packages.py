@@ -1,16 +1,21 @@
 """A task has the packages that its job pins, or the job fails."""
 
+import hashlib
 import os
 import subprocess
 import sys
 import threading
+import tomllib
 import zipfile
 
+import psutil
 import pytest
 from test_environments import Index, sha256
 from uv import find_uv_bin
 
 import tenure
+from tenure._environments import lock
+from tenure.exceptions import RuntimeEnvSetupError
 
 # A job's own packages. The node has a real psutil, and the job asks for a small package of that name.
 
@@ -227,21 +232,61 @@ def test_control_requirements_that_do_not_name_tenure(desk):
     assert desk.version_from_a_file("psutil==0.1\n") == "0.1"
 
 
-OPEN_CASES = {
-    "test_a_lock_with_an_override_keeps_its_version_after_a_new_release[hashes]": "outside-6",
-    "test_a_lock_with_an_override_keeps_its_version_after_a_new_release[no_hashes]": "outside-6",
-    "test_a_locked_package_comes_from_its_explicit_index[hashes]": "outside-5",
-    "test_a_locked_package_comes_from_its_explicit_index[no_hashes]": "outside-5",
-    "test_a_nodes_uv_settings_do_not_leave_a_task_with_the_nodes_package[prefix]": "outside-9",
-    "test_a_nodes_uv_settings_do_not_leave_a_task_with_the_nodes_package[target]": "outside-9",
-    "test_a_right_hash_is_accepted[capitals]": "outside-15",
-    "test_a_right_hash_is_accepted[later_wheel]": "outside-15",
-    "test_a_task_has_a_listed_package_that_needs_a_patch_release_of_python[marker]": "outside-2",
-    "test_a_task_has_a_listed_package_that_needs_a_patch_release_of_python[pin]": "outside-2",
-    "test_a_task_has_a_locked_package_that_needs_a_patch_release_of_python": "outside-2",
-    "test_a_wrong_hash_is_refused_however_it_is_written[capitals]": "outside-10",
-    "test_a_wrong_hash_is_refused_however_it_is_written[tab]": "outside-10",
-    "test_a_wrong_hash_is_refused_however_it_is_written[two_spaces]": "outside-10",
-    "test_a_wrong_hash_is_refused_however_it_is_written[url]": "outside-10",
-    "test_requirements_may_name_tenure_though_no_index_has_it": "outside-14",
-}
+@pytest.mark.parametrize(
+    "wanted",
+    ["psutil>=0.1 {hash}", "psutil\n-c pins.txt", "-r pins.txt", "-r {url}/pins.txt", "-r ${{PINS}}"],
+    ids=["range", "constraint", "included", "included_by_url", "included_by_variable"],
+)
+def test_a_hash_counts_wherever_it_stands(desk, monkeypatch, wanted):
+    def lock_with(digest):
+        option = f"--hash=sha256:{digest}"
+        for folder in desk.folder, desk.public.folder:
+            (folder / "pins.txt").write_text(f"psutil==0.1 {option}\n")
+        return locked(wanted.format(hash=option, url=desk.public.url).splitlines())
+
+    monkeypatch.chdir(desk.folder)
+    monkeypatch.setenv("PINS", "pins.txt")
+    digest = sha256(desk.publish("0.1"))
+    assert lock_with(digest)["psutil"]["version"] == "0.1"
+    with pytest.raises(RuntimeEnvSetupError, match=f"psutil with the SHA-256 hash {digest}"):
+        lock_with("0" * 64)
+
+
+def locked(wanted):
+    return {it["name"]: it for it in tomllib.loads(lock.decode(lock.of({"uv": wanted})).decode())["packages"]}
+
+
+def test_hashes_of_a_kind_that_the_index_does_not_give_choose_the_wheel(desk):
+    digest = hashlib.sha512(desk.publish("0.1").read_bytes()).hexdigest()
+    desk.publish("0.1", "the later wheel", tag=f"cp3{sys.version_info.minor}-none-any")
+    assert desk.version_from_a_file(f"psutil==0.1 --hash=sha512:{'0' * 128} --hash=sha512:{digest}") == "0.1"
+
+
+def test_a_node_checks_a_locks_hashes_whatever_its_settings(desk):
+    desk.publish("0.1")
+    desk.lock()
+    desk.publish("0.1", "replaced")
+    os.environ["UV_NO_VERIFY_HASHES"] = "1"
+    assert desk.version_in_a_task("uv.lock") == "refused"
+
+
+def test_a_lock_loses_the_wheels_of_other_machines(desk):
+    for tag in "py3-none-win_amd64", "py3-none-macosx_11_0_arm64", "py3-none-any":
+        wheel = desk.publish("0.1", tag=tag)
+    desk.lock()
+    [kept] = locked(desk.folder / "uv.lock")["psutil"]["wheels"]
+    assert kept["hashes"] == {"sha256": sha256(wheel)}
+
+
+def test_a_lock_may_take_its_wheels_from_a_folder(desk):
+    desk.publish("0.1")
+    desk.lock('[tool.uv]\nno-index = true\nfind-links = ["../index0/psutil"]\n')
+    assert desk.version_in_a_task("uv.lock") == "0.1"
+
+
+@needs_a_patch_release
+def test_only_an_earlier_patch_release_gets_what_only_it_needs(desk):
+    desk.publish("0.1")
+    wanted = [f"psutil; python_full_version < '{PATCH_RELEASE}'"]
+    assert PATCH_RELEASE in locked(wanted)["psutil"]["marker"]
+    assert desk.version_in_a_task(wanted) == psutil.__version__

@@ -17,6 +17,7 @@ from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._environments import precedence
 from tenure._interpreter import worker_environment
 from tenure._native import Client, FolderWatch
 
@@ -108,6 +109,7 @@ class Setup(NamedTuple):
             for path, identity in self.import_paths
         ]
         sys.path[:] = dict.fromkeys([*fetched, *sent, *filter(None, paths), *sys.path])
+        precedence.establish(guard.is_sent)
         _forget({*self.replaced_modules, *_stale_startup_modules(importer)})
         sys.meta_path.insert(0, importer)
         importer.note_start()

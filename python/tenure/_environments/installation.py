@@ -9,12 +9,11 @@ import json
 import os
 import site
 import sys
-import sysconfig
 import time
 from pathlib import Path
 
 from tenure._code import cache, packages
-from tenure._environments import lock, uv_command
+from tenure._environments import lock, precedence, uv_command
 from tenure._native import checksum, die_with_node
 from tenure.exceptions import RuntimeEnvSetupError
 
@@ -72,21 +71,26 @@ class Installation:
         cache.evict(slot.root, int(limit_gib * (1 << 30)))
         slot.write("pylock.toml", self._lock)
         create = ("venv", "--no-project", f"--python={self._node_python}", prefix)
-        install = ("pip", "install", "--compile-bytecode", f"--python={prefix}", "--requirements=pylock.toml")
-        for arguments in (create, install):
+        install = ("pip", "install", f"--python={prefix}", "--requirements=pylock.toml")
+        check = "find the packages that it had installed. Settings such as `target` in a uv.toml cause that"
+        for purpose, arguments, project in (
+            ("create it", create, Path("/")),
+            ("install its packages", (*install, "--compile-bytecode", "--verify-hashes"), Path("/")),
+            (check, (*install, "--check", "--offline"), None),
+        ):
             # uv's own cache would grow without a limit.
             uv_command.run(
-                "install its packages",
+                purpose,
                 "--no-cache",
                 *arguments,
-                project=Path("/"),
+                project=project,
                 scratch=slot.path,
                 folder=slot.path,
                 in_child=die_with_node,
             )
-        folder = _site_packages(prefix)
+        folder = precedence.site_packages(prefix)
         lines = (f"import site; site.addsitedir({path!a})\n" for path in self._node_packages)
-        Path(folder, "zz-tenure-node.pth").write_text("".join(lines))
+        Path(folder, "zz-tenure-node.pth").write_text("".join(lines) + precedence.add_finder(folder))
         _let_numpy_1_read_arrays(folder)
         tops = [str(path) for pattern in ("*", "*/__init__.py") for path in Path(folder).glob(pattern)]
         slot.write("built", json.dumps([_boot_id(), tops]).encode())
@@ -95,13 +99,14 @@ class Installation:
         """Leaves this process as if the environment's interpreter had started it."""
         if sys.prefix == prefix:
             return
-        folder, programs = _site_packages(prefix), os.path.join(prefix, "bin")
+        folder, programs = precedence.site_packages(prefix), os.path.join(prefix, "bin")
         self.hides_loaded_modules = not packages.modules_installed_in(folder).isdisjoint(sys.modules)
         sys.path.insert(min(map(sys.path.index, self._node_packages), default=len(sys.path)), folder)
         site.addsitedir(folder)
         sys.prefix = sys.exec_prefix = os.environ["VIRTUAL_ENV"] = prefix
         sys.executable = os.path.join(programs, "python")
         os.environ["PATH"] = os.pathsep.join([programs, *os.get_exec_path()])
+        precedence.establish()
 
 
 def _let_numpy_1_read_arrays(folder: str) -> None:
@@ -124,10 +129,6 @@ def _is_whole(slot: cache.Slot) -> bool:
 
 def _prefix(slot: cache.Slot) -> str:
     return os.path.join(slot.path, "venv")
-
-
-def _site_packages(prefix: str) -> str:
-    return sysconfig.get_path("purelib", "venv", {"base": prefix})
 
 
 def _boot_id() -> str:

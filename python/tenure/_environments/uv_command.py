@@ -5,12 +5,13 @@ import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import IO
 
 from tenure.exceptions import RuntimeEnvSetupError
 
+NOT_INSTALLED = "It is not installed. Install tenure[uv] for the driver and for each node."
 _TIME_LIMIT_S = 1800
 _OPTIONS = "--quiet", "--color=never", "--no-python-downloads"
 
@@ -18,25 +19,36 @@ _OPTIONS = "--quiet", "--color=never", "--no-python-downloads"
 def run(
     purpose: str,
     *arguments: str,
-    project: Path,
+    project: Path | None,
     scratch: str | None = None,
     given: str = "",
+    excluded: Sequence[str] = (),
     folder: str | None = None,
     in_child: Callable[[], None] | None = None,
 ) -> str:
     """Returns what uv prints. `purpose` completes the sentence "uv could not ...".
 
-    uv looks for settings in `project` and above. Its temporary files go to a private folder in `scratch`.
+    uv looks for settings in `project` and above. With none, it takes none from its environment either.
+    Its temporary files go to a private folder in `scratch`. It resolves as if nothing needed the `excluded`.
     """
+    environment = {key: it for key, it in os.environ.items() if project or not key.startswith("UV_")}
+    options = [*_OPTIONS, f"--project={project}" if project else "--no-config"]
     try:
         from uv import find_uv_bin
 
         with (
             _file_of(given) as source,
+            _file_of("\n".join(excluded)) as names,
             tempfile.TemporaryDirectory(dir=scratch, ignore_cleanup_errors=True) as temporary,
             subprocess.Popen(
-                [find_uv_bin(), *_OPTIONS, f"--project={project}", *arguments],
-                env=os.environ | {"TMPDIR": temporary},
+                [
+                    find_uv_bin(),
+                    *options,
+                    *arguments,
+                    *[f"--excludes=/dev/fd/{names.fileno()}"] * bool(excluded),
+                ],
+                env=environment | {"TMPDIR": temporary},
+                pass_fds=[names.fileno()],
                 stdin=source,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
@@ -53,7 +65,7 @@ def run(
         if process.returncode == 0:
             return printed
     except ImportError:
-        why = "It is not installed. Install tenure[uv] for the driver and for each node."
+        why = NOT_INSTALLED
     except OSError as error:
         why = str(error)
     raise RuntimeEnvSetupError(f"uv could not {purpose}:\n{why.strip()}")

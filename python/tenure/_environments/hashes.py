@@ -1,0 +1,83 @@
+"""Takes out of a lock the files whose hashes the requirements do not list, since uv resolves without them.
+
+pip reads the requirements, since it defines their format. It changes the logging and the warnings of whoever
+imports it, so this file runs as a program of its own. It reads JSON, and prints the lock's packages as JSON.
+"""
+
+import hashlib
+import json
+import sys
+from collections import defaultdict
+from typing import Any
+from unittest import mock
+
+from packaging.utils import canonicalize_name
+from pip._internal.exceptions import PipError
+from pip._internal.network.session import PipSession
+from pip._internal.req import req_file
+from pip._internal.req.constructors import install_req_from_parsed_requirement
+
+Hashes = set[tuple[str, str]]
+"""Each is an algorithm and a digest."""
+
+
+def _listed(source: str, text: str, session: PipSession) -> dict[str, Hashes]:
+    """By the package's name. As for uv, the source "-" stands for `text`, in the working folder."""
+    read = req_file.get_file_content
+
+    def content(url: str, *arguments: Any, **options: Any) -> tuple[str, str]:
+        return (url, text) if url == "-" else read(url, *arguments, **options)
+
+    found: dict[str, Hashes] = defaultdict(set)
+    with mock.patch.object(req_file, "get_file_content", content):
+        for line in req_file.parse_requirements(source, session):
+            for algorithm, digests in (line.options or {}).get("hashes", {}).items():
+                if (name := install_req_from_parsed_requirement(line).name) is None:
+                    sys.exit(
+                        f"{line.line_source} has a hash, and names no package. Write it as `name @ URL`."
+                    )
+                found[canonicalize_name(name)].update((algorithm, it.lower()) for it in digests)
+    return found
+
+
+def _narrow(package: dict[str, Any], listed: Hashes, session: PipSession) -> None:
+    wheels = package.pop("wheels", [])
+    others = {key: package.pop(key) for key in ("sdist", "archive") if key in package}
+    files = [*wheels, *others.values()]
+    algorithms = {"sha256"} | {algorithm for algorithm, _ in listed}
+    for file in files:
+        if listed.isdisjoint(file.setdefault("hashes", {}).items()) and algorithms - file["hashes"].keys():
+            file["hashes"] = _download(file["url"], algorithms, session)
+    package.update({key: it for key, it in others.items() if listed & it["hashes"].items()})
+    if kept := [it for it in wheels if listed & it["hashes"].items()]:
+        package["wheels"] = kept
+    elif not others.keys() & package.keys():
+        found = f" with the SHA-256 hash {files[0]['hashes']['sha256']}" if files else ""
+        sys.exit(f"uv found {package['name']}{found}, and no file of it that has a listed hash.")
+
+
+def _download(url: str, algorithms: set[str], session: PipSession) -> dict[str, str]:
+    digests = {it: hashlib.new(it) for it in algorithms}
+    with session.get(url, stream=True, headers={"Accept-Encoding": "identity"}, timeout=60) as response:
+        response.raise_for_status()
+        for chunk in response.iter_content(1 << 20):
+            for digest in digests.values():
+                digest.update(chunk)
+    return {algorithm: digests[algorithm].hexdigest() for algorithm in sorted(digests)}
+
+
+def main() -> None:
+    source, text, packages = json.load(sys.stdin)
+    try:
+        with PipSession() as session:
+            listed = _listed(source, text, session)
+            for package in packages:
+                if package["name"] in listed:
+                    _narrow(package, listed[package["name"]], session)
+    except (PipError, OSError) as error:
+        sys.exit(str(error))
+    json.dump(packages, sys.stdout)
+
+
+if __name__ == "__main__":
+    main()
