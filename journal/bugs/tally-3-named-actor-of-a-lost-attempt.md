@@ -1,0 +1,17 @@
+# tally-3: A second attempt meets the named actor of the first (open)
+
+A tester of the core found it. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
+
+**How it showed.** One ordinary fault: a task's parent loses its node. The task has created a named actor that has a long call, such as a loop, and its own children have found that by its name.
+The actor outlives the attempt, since its unfinished call holds it. With `get_if_exists=True` the next attempt gets the old state, and returned each of four parts twice with no error. Without it, that attempt fails with `ActorAlreadyExistsError`. A task that meets its `timeout` leaves its actor too.
+
+**The promise.** docs/guarantees.md: a fault "costs time, never a right answer", and the unfinished descendants of an attempt that is given up are cancelled.
+
+**The cause.** Since the fix of ledger-2, the handler of `NameMessage::Check` in `node/names.rs` takes an actor from its creator whoever has looked it up, even that creator or its descendants.
+That comes from reading the code, and no patch has confirmed it.
+
+**A proposed fix.** Count an actor as shared only if the process that finds it is not the creating attempt or one of its descendants. Let a given-up attempt's calls not hold its own actor.
+
+**A way round it.** Pass the actor's handle to children, and not its name.
+
+**The test.** See `test_a_second_attempt_does_not_meet_the_named_actor_of_the_first` in `tests/ray_core/test_actors_that_are_left_behind.py`.

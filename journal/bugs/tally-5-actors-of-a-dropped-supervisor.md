@@ -1,0 +1,17 @@
+# tally-5: A dropped supervisor's actors keep their CPUs for ever (open)
+
+A tester of the core found it. Its kind is "crash or hang" (model-labelled). It is a regression: the test passes on 0.2.0.
+
+**How it showed.** Plain use: an actor creates workers that hold CPUs, and either gives them each other's handles or starts a loop in each. The program then drops the supervisor.
+The supervisor exits, and its workers run on, though the program cannot reach them. The next supervisor's workers never get CPUs, so its first call hangs.
+
+**The promise.** docs/actors.md: an actor "also dies with the process that created it".
+
+**The cause.** Since the fix of ledger-3, `kill` in `node/failures.rs` has the node inherit a retired actor's whole table, which includes the lives of the actors that it has created.
+That comes from reading the code, and no patch has confirmed it.
+
+**A proposed fix.** End those lives when the table is inherited, and keep only its tasks and results.
+
+**A way round it.** End the supervisor with `tenure.kill`.
+
+**The test.** See `test_a_dropped_supervisors_actors_leave_their_cpus_to_the_next` in `tests/ray_core/test_actors_that_are_left_behind.py`.

@@ -1,0 +1,187 @@
+"""An error that may pass reaches a task through an actor's call, or makes a call wait beside others."""
+
+import os
+import pickle
+import signal
+import time
+
+import pytest
+
+import tenure
+from support import PATIENCE_S
+from support.actors import Log, start
+from support.tasks import get
+from tenure.exceptions import ActorUnavailableError, GetTimeoutError, OwnerLostError, TenureError
+
+FALLBACK = -1
+
+
+def await_note(trace, event, within_s=16):
+    """A pause lasts until its error has been caught, if there is to be one."""
+    deadline = time.monotonic() + within_s
+    while not trace.count(event) and time.monotonic() < deadline:
+        time.sleep(0.05)
+
+
+def settled(handle):
+    """The value, or the class of an error that has not passed."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return get(handle)
+        except TenureError as error:
+            if time.monotonic() > deadline:
+                return type(error).__name__
+        time.sleep(0.2)
+
+
+def is_answered(call, within_s) -> bool:
+    try:
+        tenure.get(call, timeout=within_s)
+    except GetTimeoutError:
+        return False
+    return True
+
+
+def lend_five(cluster, script):
+    """Another job's driver, and a handle of its."""
+    lender = script(f"""
+        import pickle, time, tenure
+        tenure.init({cluster.address!r})
+        five = tenure.put(5)
+        print(pickle.dumps(five).hex(), "lent")
+        time.sleep(600)
+    """)
+    lender.wait_for_output("lent")
+    return lender.process.pid, pickle.loads(bytes.fromhex(lender.stdout.split()[0]))
+
+
+def read_or_fall_back(trace, handles):
+    try:
+        return tenure.get(handles[0])
+    except (ActorUnavailableError, OwnerLostError):
+        trace.note("caught")
+        return FALLBACK
+
+
+# tally-1
+
+
+@tenure.remote
+def ask_for_five(trace, actor, childs_options):
+    trace.stop_at("begun")
+    call = actor.call.remote(int, 5)
+    if childs_options:
+        return tenure.get(tenure.remote(**childs_options)(read_or_fall_back).remote(trace, [call]))
+    return read_or_fall_back(trace, [call])
+
+
+@pytest.mark.parametrize("case", ["no_pause", "with_a_head", "no_head_and_a_child_reads"])
+def test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value(cluster, trace, case):
+    sound, paused = cluster.start(2)
+    actor = start(Log, max_restarts=-1, **paused.pin)
+    get(actor.pid.remote())
+    has_child = case == "no_head_and_a_child_reads"
+    task = ask_for_five.options(**sound.pin).remote(trace, actor, has_child and sound.pin)
+    trace.wait_for("begun")
+    if has_child:
+        cluster.head.kill()
+    if case != "no_pause":
+        paused.pause()
+    trace.open("begun")
+    if case != "no_pause":
+        await_note(trace, "caught", 25)
+        paused.resume()
+    assert settled(task) != FALLBACK
+
+
+# tally-2
+
+
+@tenure.remote
+def read_through(trace, actor, handles):
+    trace.stop_at("begun")
+    return read_or_fall_back(trace, [actor.call.remote(lambda: tenure.get(handles[0]))] if actor else handles)
+
+
+@pytest.mark.parametrize("reader", ["the_task", "a_method"])
+def test_a_pause_of_a_lender_does_not_decide_a_tasks_value(cluster, trace, script, reader):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    actor = start(Log)
+    get(actor.pid.remote())
+    task = read_through.remote(trace, actor if reader == "a_method" else None, [five])
+    trace.wait_for("begun")
+    os.kill(lender, signal.SIGSTOP)
+    trace.open("begun")
+    await_note(trace, "caught")
+    os.kill(lender, signal.SIGCONT)
+    assert settled(task) == 5
+
+
+# tally-6
+
+
+def raise_once(trace):
+    if not trace.count("called"):
+        trace.stop_at("called")
+        raise KeyError
+
+
+@tenure.remote
+def call_with_retries(trace, actor, retries):
+    return tenure.get(
+        actor.call.options(max_task_retries=retries, retry_exceptions=True).remote(raise_once, trace)
+    )
+
+
+@pytest.mark.parametrize("retries", [0, 2])
+def test_an_actor_serves_on_with_no_head_after_a_caller_has_died(cluster, trace, retries):
+    sound, doomed = cluster.start(2)
+    actor = start(Log, **sound.pin)
+    _task = call_with_retries.options(**doomed.pin).remote(trace, actor, retries)
+    trace.wait_for("called")
+    cluster.head.kill()
+    doomed.kill()
+    trace.open("called")
+    assert is_answered(actor.pid.remote(), 30)
+
+
+# tally-7
+
+
+class Service:
+    async def ping(self):
+        return True
+
+    async def read(self, trace, handles, wraps):
+        trace.stop_at("begun")
+        try:
+            return await handles[0]
+        except OwnerLostError as error:
+            trace.note("caught")
+            if wraps:
+                raise RuntimeError("no market data") from error
+            raise
+
+
+@pytest.mark.parametrize("error", ["as_it_is", "wrapped"])
+def test_an_async_actor_serves_on_while_one_call_waits_for_a_lender(cluster, trace, script, error):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    service = start(Service, max_task_retries=1)
+    _call = service.read.remote(trace, [five], error == "wrapped")
+    trace.wait_for("begun")
+    os.kill(lender, signal.SIGSTOP)
+    trace.open("begun")
+    trace.wait_for("caught")
+    assert is_answered(service.ping.remote(), 30)
+
+
+OPEN_CASES = {
+    "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[with_a_head]": "tally-1",
+    "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[no_head_and_a_child_reads]": "tally-1",
+    "test_a_pause_of_a_lender_does_not_decide_a_tasks_value[a_method]": "tally-2",
+    "test_an_actor_serves_on_with_no_head_after_a_caller_has_died[2]": "tally-6",
+    "test_an_async_actor_serves_on_while_one_call_waits_for_a_lender[wrapped]": "tally-7",
+}
