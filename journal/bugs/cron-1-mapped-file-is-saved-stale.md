@@ -1,0 +1,18 @@
+# cron-1: A file that a script fills through a memory map is saved half-written (open)
+
+A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 saves the whole result.
+
+**What it takes.** A submitted script fills a file in its folder through `numpy.memmap` or `mmap`, for over a second. It takes no fault.
+
+**How it showed.** The job succeeds, and the saved file has zeros where the later results belong. The script had called `flush`.
+
+**The promise.** `docs/overnight.md`: what a script writes in its folder is saved.
+
+**The cause**, from reading the code. `WrittenFiles.save` in `_submit/written_files.py` skips a file whose size and times are those of an early save.
+A store to a mapped page that is already dirty changes none of them.
+
+**A way round it.** Call `os.utime` on the file at the script's end.
+
+**A proposed fix.** At the last save, compare the contents of each file that was saved early, or save it again.
+
+**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k saved_as_the_script_left_it`.
