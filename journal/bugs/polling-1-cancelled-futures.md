@@ -1,4 +1,4 @@
-# polling-1: cancelled futures grow the driver (open)
+# polling-1: cancelled futures grow the driver
 
 Found from a public report about another tool.
 
@@ -8,8 +8,13 @@ Ten tasks sleep. The driver wraps their handles in futures, waits 0.1 ms and can
 
 ## Cause
 
-It has not been traced. A cancelled future stays in `Resolver._pending` until the resolving thread takes it, and that thread probably falls behind a busy event loop.
+A cancelled future stays in `Resolver._pending` until the resolving thread takes it. For each one, that thread asked its node why the value was late, to word a timeout that nobody would see.
+It also let go of the GIL twice more, though the reply was at hand. Each time it had to wait for a busy event loop, which made ten more futures meanwhile.
+
+## Fix
+
+The thread keeps the GIL when a reply is at hand, and asks nothing about a cancelled future. The two changes were not measured apart.
 
 ## Tests
 
-`test_polling_with_futures_does_not_grow_the_driver`, which is expected to fail.
+`test_polling_with_futures_does_not_grow_the_driver`.

@@ -21,8 +21,3 @@ def test_polling_with_futures_does_not_grow_the_driver(script):
         print(asyncio.run(growth_mib()))
     """)
     assert int(program.succeed(within_s=150)) < 20
-
-
-OPEN_CASES = {
-    "test_polling_with_futures_does_not_grow_the_driver": "polling-1?",
-}

@@ -10,13 +10,14 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{
-    Cancellation, Cover, Hint, JobOutcome, NodeId, ReadMode, Reply, Request, RequestId, SiteId, Whereabouts,
-    WorkerGroup,
+    Cancellation, Cover, Got, Hint, JobOutcome, NodeId, ReadMode, Reply, Request, RequestId, SiteId,
+    Whereabouts, WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
 
+use crate::actors::disturbances;
 use crate::channel::{Channel, SIGNAL_CHECK, Topic};
 use crate::completions::Completions;
 use crate::driver::{self, Embedded};
@@ -29,7 +30,7 @@ use crate::session::Session;
 use crate::template::{Code, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
-use crate::{doubt, errors, insight, reads, sites, text};
+use crate::{disruption, doubt, errors, insight, reads, sites, text};
 
 /// How long a driver that is leaving waits for other nodes to report unread failures.
 const LAST_WARNINGS_PATIENCE: Duration = Duration::from_secs(1);
@@ -391,7 +392,9 @@ impl Client {
     /// Waits until a watched request can be collected. `None` if the session is over.
     fn next_watched(&self, py: Python<'_>) -> Option<u64> {
         let channel = &self.session.channel;
-        let reply = py.detach(|| channel.receive_for_certain(Topic::Watched))?;
+        // Getting the GIL back from a busy thread takes milliseconds, in which that thread may watch hundreds more.
+        let at_hand = channel.mailbox().wait(Topic::Watched, Some(Duration::ZERO)).ok()?;
+        let reply = at_hand.or_else(|| py.detach(|| channel.receive_for_certain(Topic::Watched)))?;
         let (Reply::Got { request, .. } | Reply::Waited { request, .. }) = reply else {
             unreachable!("{reply:?} was watched")
         };
@@ -402,7 +405,15 @@ impl Client {
     /// A list of the one value. It is empty if the value was unreadable on disk, and the request is watched again.
     fn collect<'py>(&self, request: u64, handle: Bound<'py, ObjectRef>) -> PyResult<Vec<Bound<'py, PyAny>>> {
         let (py, request, handles) = (handle.py(), RequestId(request), [handle]);
-        let reply = self.session.channel.answer(py, request, None)?;
+        let channel = &self.session.channel;
+        let at_hand = channel.mailbox().wait(Topic::Answer(request), Some(Duration::ZERO))?;
+        let reply = at_hand.map_or_else(|| channel.answer(py, request, None), Ok)?;
+        if matches!(reply, Reply::Got { got: Got::Expired, .. }) {
+            // The node is not asked why the value is late, since nobody would see the answer.
+            disruption::note_timed_out_read();
+            disturbances::on_got(py, &self.session, request, &handles, &Got::Expired)?;
+            return Err(errors::GetTimeoutError::new_err("The future was cancelled."));
+        }
         if matches!(reply, Reply::Waited { .. }) {
             return Ok(vec![py.None().into_bound(py)]);
         }
