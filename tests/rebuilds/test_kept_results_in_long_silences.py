@@ -70,14 +70,3 @@ def test_a_task_runs_once_its_kept_input_is_back_from_a_pause_of_a_minute(sandbo
 
 def test_control_a_task_runs_once_its_kept_input_is_back_from_a_pause_of_12_s(sandboxed):
     sandboxed(submit_during_a_pause, 12)
-
-
-OPEN_CASES = {
-    "test_a_silent_drivers_kept_results_outlive_two_deaths_25_s_apart": "keeping-7",
-    "test_a_task_runs_once_its_kept_input_is_back_from_a_pause_of_a_minute": "keeping-8",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_silent_drivers_kept_results_outlive_two_deaths_25_s_apart": "results are lost",
-    "test_a_task_runs_once_its_kept_input_is_back_from_a_pause_of_a_minute": "has failed for good",
-}

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::copies::{Cursor, Kind};
 use super::object_table::ObjectTable;
 use crate::context::Context;
-use crate::{IrreplaceableMessage, Message, OwnerId, Time};
+use crate::{CopyId, IrreplaceableMessage, Message, OwnerId, Time};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Irreplaceable {
@@ -55,9 +55,7 @@ impl Irreplaceable {
     fn report_next(&mut self, objects: &mut ObjectTable, cx: &mut Context) -> bool {
         let Some(mut pass) = self.reports.first_entry() else { return false };
         if let Some(id) = objects.copies.next_irreplaceable_of(*pass.key(), pass.get_mut()) {
-            // Its owner is asked before it gives way, and may then say that it is the first copy.
-            objects.copies.set_kind(id, Kind::Second);
-            cx.send(id.result.owner.node, Message::Irreplaceable(IrreplaceableMessage::Report(id)));
+            report(id, objects, cx);
         } else {
             pass.remove();
         }
@@ -72,4 +70,10 @@ impl Irreplaceable {
         }
         true
     }
+}
+
+pub(super) fn report(id: CopyId, objects: &mut ObjectTable, cx: &mut Context) {
+    // Its owner is asked before it gives way, and may then say that it is the first copy.
+    objects.copies.set_kind(id, Kind::Second);
+    cx.send(id.result.owner.node, Message::Irreplaceable(IrreplaceableMessage::Report(id)));
 }

@@ -13,7 +13,7 @@ pub enum IrreplaceableMessage {
     },
     /// To an owner, after either node has outlived a verdict: the sender has this copy.
     Report(CopyId),
-    /// From a node that cannot keep a copy whose owner is silent: fetch it from the sender. `Answer` follows.
+    /// Fetch this copy from the sender, since its owner is silent. The sender keeps its own only if it is the partner. `Answer` follows.
     HandOver(Box<Handover>),
     Answer(CopyId, HeirAnswer),
 }

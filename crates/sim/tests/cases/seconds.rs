@@ -125,6 +125,28 @@ fn draining_nodes_find_heirs_for_the_copies_of_a_silent_driver() {
     }
 }
 
+/// The first pause ends within the driver's grace period.
+#[test]
+fn a_silent_drivers_lost_copy_is_replaced_before_the_next_node_dies() {
+    for (pause, first, gap) in [(16, 12.0, 4.0), (60, 30.0, 5.0)] {
+        let script = with_a_small_driver(3, read_twice(20, LARGE, 10.0));
+        let script = script.at(5.0, Fault::Pause(Place::Node(0), Duration::from_secs(pause)));
+        let deaths = (1..=3).map(|slot| (first + gap * (slot - 1) as f32, crash(slot, Manner::Plain)));
+        deaths.fold(script, |script, (at, death)| script.at(at, death)).check(|it| saw(it, "error", ..1));
+    }
+}
+
+#[test]
+fn a_task_waits_for_a_kept_input_whose_nodes_are_paused_for_minutes() {
+    let made = (0..8).flat_map(|place| [submit(doubted(step(0.01)), &[], &[]), finish(place)]);
+    let readers = (0..8).map(|place| submit(Task::new([], vec![value(SMALL, &[])]), &[place], &[]));
+    let steps = made.chain([sleep(20.0)]).chain(readers).chain([sleep(150.0)]).chain((8..16).map(get));
+    let mut script = with_a_small_driver(3, steps.chain((0..8).map(release)));
+    script.0.nodes[3].starts_after = Duration::from_secs(6);
+    let pause = |slot| Fault::Pause(Place::Node(slot), Duration::from_secs(120));
+    script.at(5.0, pause(1)).at(5.0, pause(2)).check(|report| saw(report, "error", ..1));
+}
+
 #[test]
 fn both_copies_outlast_the_verdicts_on_their_nodes() {
     let script = with_a_small_driver(2, read_twice(20, LARGE, 30.0));

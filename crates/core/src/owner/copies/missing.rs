@@ -3,17 +3,20 @@
 //! A node keeps its irreplaceable copies through its own verdict, and hands them to an heir while their owner is silent
 //! (`store/irreplaceable.rs`). The owner hears of either only afterwards. **So it remembers which bytes it has lost, and takes
 //! them back when a node reports them.** A rebuild is tried at once. But if that differs, its readers wait a while for such a report.
+//! After that the error is provisional for as long as a node that was only silent is expected back, so tasks that need the value stall.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::{promote_next, requests, seconds};
+use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stage, Stored, Value};
 use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::owner::timers::Timers;
 use crate::services::Services;
-use crate::{Checksum, CopyId, Digest, Failure, Map, Message, NodeId, Seq, Time};
+use crate::timing::EXPECTED_BACK_FOR;
+use crate::{Checksum, CopyId, Digest, Failure, Map, Message, NodeId, Seq, Time, Verdict};
 
 /// That a rebuild has differed is not shown to readers for this long after the loss.
 const AWAITED_FOR: Duration = Duration::from_secs(30);
@@ -23,6 +26,8 @@ pub(in crate::owner) struct Missing {
     values: Map<Seq, Loss>,
     /// When to show each failure that has been withheld.
     timers: Timers<Seq>,
+    /// Until when a node that had a doubted value's copy, and was declared dead only for its silence, is expected back.
+    expected_until: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -40,14 +45,17 @@ impl Missing {
         self.values.get(&seq).is_some_and(|loss| loss.withheld.is_some())
     }
 
-    /// A rebuild has differed. Returns whether readers are not to be told yet.
-    pub fn withholds(&mut self, seq: Seq, failure: &Arc<Failure>, now: Time) -> bool {
-        let Some(loss) = self.values.get_mut(&seq).filter(|loss| now < loss.awaited_until) else {
-            return false;
-        };
-        loss.withheld = Some(failure.clone());
-        self.timers.push(loss.awaited_until, seq);
-        true
+    /// A rebuild has differed. Returns what readers are to be told, or `None` if they are to wait.
+    pub fn on_differed(&mut self, seq: Seq, failure: &Arc<Failure>, now: Time) -> Option<Arc<Failure>> {
+        match self.values.get_mut(&seq) {
+            Some(loss) if now < loss.awaited_until => {
+                loss.withheld = Some(failure.clone());
+                self.timers.push(loss.awaited_until, seq);
+                None
+            }
+            Some(_) if now < self.expected_until => Some(Failure::clone(failure).provisional().into()),
+            _ => Some(failure.clone()),
+        }
     }
 
     pub fn forget(&mut self, seq: Seq) {
@@ -60,8 +68,12 @@ impl Missing {
 }
 
 /// The node's copy is about to be struck from the list.
-pub(super) fn note_if_last(state: &mut OwnerState, copy: CopyId, node: NodeId, now: Time) {
-    let seq = copy.result.seq;
+pub(super) fn note_loss(state: &mut OwnerState, copy: CopyId, node: NodeId, cx: &Context) {
+    let (seq, now) = (copy.result.seq, cx.now);
+    let was_silent = cx.roster.get(node).is_some_and(|it| it.verdict == Some(Verdict::Silent));
+    if was_silent && state.results.needs_precaution(seq) {
+        state.missing.expected_until = now + EXPECTED_BACK_FOR;
+    }
     if let Some(entry @ &Entry { stage: Stage::Finished(Some(digest)), .. }) = state.results.get(seq)
         && let Some(&Stored { checksum, size, ref copies, .. }) = entry.stored()
         && entry.needs_precaution()

@@ -105,7 +105,7 @@ fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
 
 pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
     let was_first = is_first(state, copy.result.seq, node);
-    missing::note_if_last(state, copy, node, services.cx.now);
+    missing::note_loss(state, copy, node, &services.cx);
     if state.results.remove_copy(copy, node) {
         if was_first {
             promote_next(state, copy.result.seq, &mut services.cx);
@@ -164,7 +164,7 @@ pub(super) fn lose_next(state: &mut OwnerState, services: &mut Services) -> bool
     };
     let Some(copy) = state.results.copy_on(seq, node) else { return true };
     let was_first = is_first(state, seq, node);
-    missing::note_if_last(state, copy, node, services.cx.now);
+    missing::note_loss(state, copy, node, &services.cx);
     state.results.remove_copy(copy, node);
     services.cx.note(copy.result, Happening::LostWith(node));
     state.waiters.wake(seq);

@@ -396,7 +396,10 @@ pub(in crate::owner) fn fail_rebuild(
     let has_differed = matches!(failure.cause, Cause::Nondeterministic { .. }) && !failure.is_provisional;
     match entry.stored_mut() {
         Some(stored) => stored.is_irreplaceable = true,
-        None if has_differed && state.missing.withholds(result, failure, services.cx.now) => return,
+        None if has_differed => match state.missing.on_differed(result, failure, services.cx.now) {
+            Some(shown) => entry.value = Value::Failed(shown),
+            None => return,
+        },
         None => entry.value = Value::Failed(failure.clone()),
     }
     if entry.stored().is_none() || !has_differed {

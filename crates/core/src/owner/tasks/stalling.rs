@@ -245,6 +245,7 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
         Cause::OwnerLost if is_call && !is_away(failure.node, cx) => CALL_AWAITS_FAULT_FOR,
+        Cause::Nondeterministic { was_kept: true, .. } if is_call => CALL_AWAITS_FAULT_FOR,
         // Its caller's later calls wait behind it.
         _ if is_call => Duration::ZERO,
         // Only a head may decide that an owner is lost.
