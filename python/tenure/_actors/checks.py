@@ -4,6 +4,7 @@ from tenure._actors import call_classes
 from tenure._code.unsent import missing
 from tenure._functions import loaded
 from tenure._inspection import refusal
+from tenure._state import turns
 from tenure._values import classes
 
 
@@ -18,6 +19,7 @@ def begin_serving() -> None:
 
 def confirm() -> None:
     """Raises if an answer or an item must not count. Unlike a task's check, it is safe on any thread."""
+    turns.wait_for_changes()
     refusal.raise_if_refused()
     if missing.missed:
         missing.check_missed(missing.missed.copy())

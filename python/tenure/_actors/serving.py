@@ -22,6 +22,7 @@ from tenure._actors.handles import ActorHandle
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
+from tenure._state import turns
 from tenure._state.surroundings import options
 from tenure._streams.methods import Wait, send_items, wait_here
 from tenure.exceptions import ObjectLostError
@@ -136,6 +137,7 @@ class Actor:
         """Runs the exit handlers, and waits to be killed."""
         self.is_ending = True
         self._ending.acquire()
+        turns.wake(threading.current_thread())
         for step in self._shut_down, self.end_tasks, self._finalize:
             try:
                 step()
@@ -210,7 +212,7 @@ def _serve_in_turn(actor: Actor, server: ActorServer) -> None:
 
 
 def _serve_on_threads(actor: Actor, server: ActorServer, concurrency: int) -> None:
-    turns: SimpleQueue[int] = SimpleQueue()
+    queued: SimpleQueue[int] = SimpleQueue()
     waiting: dict[int, IncomingCall] = {}
     idle, threads = threading.Semaphore(0), 0
     constructors_options = options.read()
@@ -218,17 +220,21 @@ def _serve_on_threads(actor: Actor, server: ActorServer, concurrency: int) -> No
     def work() -> None:
         options.write(options.for_this_thread(constructors_options, options.read()))
         while not actor.is_ending:
-            if (call := waiting.pop(turns.get(), None)) is not None:
+            if (call := waiting.pop(queued.get(), None)) is not None:
+                turns.wake(thread := threading.current_thread())
                 actor.run(call)
+                turns.rest(thread)
             idle.release()
         actor.end()
 
+    turns.rest(threading.current_thread())
     while (call := server.next()) is not None:
         if isinstance(call, IncomingCall):
             waiting[turn := call.turn] = call
-            turns.put(turn)
+            queued.put(turn)
             if threads < concurrency and not idle.acquire(blocking=False):
                 threads += 1
-                threading.Thread(target=work, name=f"actor-{threads}", daemon=True).start()
+                turns.rest(thread := threading.Thread(target=work, name=f"actor-{threads}", daemon=True))
+                thread.start()
         elif (cancelled := waiting.pop(call, None)) is not None:
             cancelled.abandon()

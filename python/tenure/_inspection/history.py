@@ -12,7 +12,7 @@ import threading
 import traceback
 from collections.abc import Iterator
 from types import BuiltinFunctionType, FrameType, FunctionType, ModuleType, NoneType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from cloudpickle import cloudpickle
 
@@ -64,7 +64,18 @@ _as_imported: dict[str, dict[str, tuple[int, int]]] = {}
 """By module and path, the `id` of the object that an import or a set-up gave each variable, and the time."""
 
 
+class Earlier(Protocol):
+    """The variables as a repeated import is to see them, while other threads see their last values."""
+
+    def read(self, place: Place) -> tuple[object, ...]:
+        """It is empty if the module's own value is the right one."""
+
+    def write(self, place: Place, value: object) -> bool:
+        """Returns `False` if the module itself is to get the value."""
+
+
 class _Thread(threading.local):
+    earlier: Earlier | None = None
     is_repeated = False
     """Whether this thread runs code that workers run too, so that its assignments need not travel."""
 
@@ -88,6 +99,15 @@ def set_repeated(is_repeated: bool) -> bool:
 
 def is_repeated() -> bool:
     return _thread.is_repeated
+
+
+def earlier() -> Earlier | None:
+    return _thread.earlier
+
+
+def set_earlier(variables: Earlier | None) -> Earlier | None:
+    before, _thread.earlier = _thread.earlier, variables
+    return before
 
 
 def note_start(name: str) -> None:
@@ -154,11 +174,15 @@ class Watched(ModuleType):
     """The class of a job's module. Its own code writes to its namespace, so this sees only other code."""
 
     def __setattr__(self, name: str, value: object) -> None:
+        if _thread.earlier and _thread.earlier.write((self.__name__, name), value):
+            return
         before = vars(self).get(name, ABSENT)
         super().__setattr__(name, value)
         _note(self, name, before, value)
 
     def __delattr__(self, name: str) -> None:
+        if _thread.earlier and _thread.earlier.write((self.__name__, name), ABSENT):
+            return
         before = vars(self).get(name, ABSENT)
         super().__delattr__(name)
         _note(self, name, before, ABSENT)

@@ -29,6 +29,12 @@ version = 0
 lazy: list[ModuleType] = []
 """Those that `importlib.util.LazyLoader` has yet to run. They become the job's with no import."""
 
+held: dict[int, set[threading.Thread]] = {}
+"""By `id`, the modules whose repeated import has yet to end, each with the only threads that may use it."""
+
+covered: dict[int, dict[str, Any]] = {}
+"""By `id`, the classes of such modules, each with its own attributes that are replaced meanwhile."""
+
 _checked_packages: set[str] = set()
 _checked_modules: set[str] = set()
 _verdicts: dict[str, tuple[int, bool]] = {}
@@ -99,11 +105,16 @@ def is_lazy(module: ModuleType) -> bool:
     return type(module).__name__ == "_LazyModule"
 
 
+def is_held(module: object) -> bool:
+    threads = held.get(id(module))
+    return threads is not None and threading.current_thread() not in threads
+
+
 def is_ready(module: ModuleType) -> bool:
     """Whether its import has ended, and other processes are to import it too."""
     if is_lazy(module) or getattr(namespace_of(module).get("__spec__"), "_initializing", False):
         return False
-    return not cloudpickle._is_registered_pickle_by_value(module)
+    return not is_held(module) and not cloudpickle._is_registered_pickle_by_value(module)
 
 
 def namespace_of(module: object) -> dict[str, Any]:

@@ -6,23 +6,25 @@ import traceback
 from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import FrameType, ModuleType
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from tenure._inspection import history, modules, refusal
+from tenure._inspection.modules import Place
 from tenure._native import NativeFiles
-from tenure._state import surroundings
+from tenure._state import surroundings, turns
 from tenure._state.proof import worker
+from tenure._state.surroundings import library_values
 
 _F = TypeVar("_F", bound=Callable[..., Any])
 
 _bootstrap: Any = sys.modules["_frozen_importlib"]
 _find_and_load, _load_unlocked, _exec = _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec
+_module_from_spec = _bootstrap.module_from_spec
 
 
 class _Thread(threading.local):
     def __init__(self) -> None:
-        self.wanted: str | None = None
-        """The module that the program has asked for, while its import is being repeated."""
+        self.is_repeating = False
         self.times: list[int] = []
         """Those of the repeated imports that are running, the innermost last."""
 
@@ -33,31 +35,49 @@ _thread = _Thread()
 def watch() -> None:
     surroundings.watch()
     _bootstrap._find_and_load, _bootstrap._load_unlocked, _bootstrap._exec = _find, _load, _reload
+    _bootstrap.module_from_spec = _create
     history.note_unseen(modules.job_modules())
 
 
-def _show(time: int) -> None:
-    """Variables are not set back while another thread could see that.
+class _Earlier(NamedTuple):
+    """A module's own functions still see the last values. The comparison shows if that matters."""
 
-    The import then sees their last values. If that changes its outcome, the comparison refuses the task.
-    """
-    others = (top for ident, top in sys._current_frames().items() if ident != threading.get_ident())
-    worker.receiver.show(history.LAST + 1 if any(map(_runs_job_code, others)) else time)
+    turn: turns.Turn
+    time: int
+
+    def read(self, place: Place) -> tuple[object, ...]:
+        return worker.receiver.read_at(place, self.time)
+
+    def write(self, place: Place, value: object) -> bool:
+        if place[1] == "__class__":
+            self.turn.guard(value)
+        return worker.receiver.write_at(place, self.time, value)
+
+
+def _begin(turn: turns.Turn) -> None:
+    assert worker.snapshot is not None
+    # This comes first, so that an actor's thread either waits or is counted.
+    turn.holds_calls = bool(worker.snapshot.values or library_values.wanted())
+    others = turns.other_threads()
+    if not worker.has_started_a_task:  # Only imports and set-ups have started threads, as in the caller.
+        tops = sys._current_frames()
+        others = {it for it in others if it in tops and _runs_job_code(tops[it])}
+    turn.is_alone = not others and (turn.holds_calls or threading.active_count() == 1)
+    turn.holds_calls = turn.is_alone
 
 
 def _runs_job_code(top: FrameType) -> bool:
-    """Not if the thread is waiting, with no time limit, for another thread or for an import."""
-    home = top.f_globals.get("__name__")
-    if home == "threading" and top.f_locals.get("timeout", 0) in (None, -1):
-        return False
-    if top.f_globals is vars(_bootstrap) and top.f_code.co_name == "acquire":
-        return False
-    homes = {
-        str(it.f_globals.get("__name__"))
-        for it, _ in traceback.walk_stack(top)
-        if it.f_code.co_name != "<module>"
-    }
+    homes = {str(it.f_globals.get("__name__")) for it, _ in traceback.walk_stack(top)}
     return any(it == "__main__" or modules.is_job(it) for it in homes)
+
+
+def _gets_more(name: str) -> bool:
+    """Whether a module has values that travel, or plugins."""
+    snapshot = worker.snapshot
+    assert snapshot is not None
+    return any(it[0] == name for it in snapshot.values) or not snapshot.plugins.isdisjoint(
+        snapshot.needs(name)
+    )
 
 
 def _as_part_of_importlib(function: _F) -> _F:
@@ -69,16 +89,32 @@ def _as_part_of_importlib(function: _F) -> _F:
 @_as_part_of_importlib
 def _find(name: str, import_: object) -> Any:
     """It comes before the module's lock is taken, so other modules can be imported first."""
-    if _thread.wanted is not None or not worker.is_due(name):
+    if _thread.is_repeating or not (worker.is_due(name) or modules.is_held(sys.modules.get(name))):
         return _find_and_load(name, import_)
-    _thread.wanted = name
-    try:
-        with surroundings.importing_together(), worker:
-            worker.import_all(worker.before(name))
-            module = _find_and_load(name, import_)
-    finally:
-        _thread.wanted = None
-    worker.end_import()
+    with turns.taking(name) as turn:
+        if turn is not None:
+            _begin(turn)
+        _thread.is_repeating = True
+        try:
+            with surroundings.importing_together(), worker:
+                try:
+                    worker.import_all(worker.before(name))
+                    module = _find_and_load(name, import_)
+                finally:
+                    if turn is not None and worker.receiver.will_withhold():
+                        turn.holds_calls = True
+        finally:
+            _thread.is_repeating = False
+        worker.end_import()
+    return module
+
+
+@_as_part_of_importlib
+def _create(spec: ModuleSpec) -> Any:
+    module = _module_from_spec(spec)
+    if (turn := turns.own()) is not None and not turn.is_alone and worker.is_due(spec.name):
+        turn.is_incomplete = turn.is_incomplete or _gets_more(spec.name)
+        turn.hold(module)
     return module
 
 
@@ -89,35 +125,30 @@ def _load(spec: ModuleSpec) -> Any:
     if is_job:
         history.note_start(name)
     if time is not None:
-        _show(time)
+        worker.receiver.show(time)
         _thread.times.append(time)
-    is_shared = is_job and time is not None and name == _thread.wanted and threading.active_count() > 1
-    was_repeated = history.set_repeated(history.is_repeated() or time is not None)
+    was_repeated, outer = history.set_repeated(history.is_repeated() or time is not None), history.earlier()
+    if time is not None and (turn := turns.own()) is not None and not turn.is_alone:
+        history.set_earlier(_Earlier(turn, time))
     try:
         with surroundings.importing(spec, is_job):
             module = _load_unlocked(spec)
-            if is_shared:  # Other threads go on waiting for the module's lock.
-                vars(spec)["_initializing"] = True
     except Exception:
         if time is not None and (unknown := worker.receiver.unknown_at(time)):
             refusal.note_import_without(name, unknown)
         raise
     finally:
         history.set_repeated(was_repeated)
+        history.set_earlier(outer)
         modules.note_import(name)
         if time is not None:
             _thread.times.pop()
-    if is_shared:
-        try:
-            worker.receiver.show_in(name)
-        finally:
-            vars(spec)["_initializing"] = False
     if isinstance(spec.loader, ExtensionFileLoader):
         NativeFiles.note_new_library()
     if modules.is_job(name):
         history.note_end(name)
     if time is not None and _thread.times:
-        _show(_thread.times[-1])
+        worker.receiver.show(_thread.times[-1])
     return module
 
 

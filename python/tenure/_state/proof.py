@@ -29,6 +29,7 @@ class Worker:
         self.receiver = received.Receiver(self.scope)
         self.is_loading = False
         """Whether a task is still being loaded. Its error then waits, so that it can name every variable."""
+        self.has_started_a_task = False
         self._proven: dict[str, digests.ModuleDigest] = {}
         self._reader = digests.Reader(watches=False)
         self._before: dict[str, digests.ModuleDigest] | None = None
@@ -64,7 +65,7 @@ class Worker:
 
     def check(self) -> None:
         """Raises if a module differs. It is called before a task's code runs."""
-        self.is_loading = False
+        self.is_loading, self.has_started_a_task = False, True
         self.finish_loading_function()
         if (snapshot := self.snapshot) is not None:
             if self._stamp != _stamp():

@@ -1,7 +1,8 @@
 """The worker's side of the variables that travel. It puts in each the value that it had at a given time.
 
 A repeated import must see the assignments that came before the caller's import, and no others. Afterwards
-each variable gets back what the task had, which the task may have changed.
+each variable gets back what the task had, which the task may have changed. A variable that other threads can
+see is never set back. The import then reads and writes the earlier value beside it.
 """
 
 import functools
@@ -13,7 +14,7 @@ from typing import NamedTuple
 from tenure._inspection import digests, history, modules
 from tenure._inspection.history import LAST
 from tenure._inspection.modules import ABSENT, Place
-from tenure._state import copies, filling
+from tenure._state import copies, filling, turns
 from tenure._state.sent import Values, Version
 from tenure._values import references
 
@@ -67,14 +68,25 @@ class Receiver:
         if self._busy:
             self._time = outer
 
-    def show_in(self, module: str) -> None:
-        """Gives their last values to the variables of a module whose code has run, but which is not ready."""
-        if self._busy:  # A variable's value has asked for the import.
-            return
-        self._time = LAST + 1
-        for place in self._values:
-            if place[0] == module:
-                self._show(place, has_run=True)
+    def read_at(self, place: Place, time: int) -> tuple[object, ...]:
+        """What the variable had at that time, if it has another object now. The module is left as it is."""
+        if (version := self._other_version(place, time)) is None:
+            return ()
+        put_aside = self._variables[place].put_aside
+        if version.key not in put_aside:
+            self._busy.add(place)
+            try:
+                put_aside[version.key] = self._load(place, version)
+            finally:
+                self._busy.discard(place)
+                self._unproven.pop(place, None)
+        return (put_aside[version.key].value,)
+
+    def write_at(self, place: Place, time: int, value: object) -> bool:
+        """Returns whether the caller has assigned the variable since, so that the module keeps its value."""
+        if (version := self._other_version(place, time)) is not None:
+            self._variables[place].put_aside[version.key] = _Held(value)
+        return version is not None
 
     def copy_after_all(self, differing: Callable[[], Collection[str]]) -> bool:
         """An equal value may still share other objects than the caller's. Returns whether it copied any."""
@@ -96,6 +108,10 @@ class Receiver:
         seen = {place: [it for it in each if it.time < time] for place, each in self._values.items()}
         return [".".join(it) for it in seen if it[0] in sys.modules and seen[it] and seen[it][-1].is_unknown]
 
+    def will_withhold(self) -> bool:
+        """Whether a variable may be about to lose its value, since its author is being imported."""
+        return any(each[-1].author and self.has_shown(place) for place, each in self._values.items())
+
     def has_shown(self, place: Place) -> bool:
         return place in self._variables and self._variables[place].shown is not None
 
@@ -112,14 +128,25 @@ class Receiver:
         """Whether the variable still has the object that it was given."""
         return place in self._variables and modules.read(place) is self._variables[place].value
 
-    def _show(self, place: Place, has_run: bool = False) -> None:
-        module = sys.modules.get(place[0])
-        if module is None or place in self._busy or not (has_run or modules.is_ready(module)):
-            return
+    def _other_version(self, place: Place, time: int) -> Version | None:
+        if place not in self._variables or place in self._busy:
+            return None
+        version = self._version_at(place, time)
+        return None if version.key == self._variables[place].shown else version
+
+    def _version_at(self, place: Place, time: int) -> Version:
         # Code that can run here too may have assigned a flag that says that a set-up has run.
-        due = [it for it in self._values[place] if it.time < self._time and it.author not in sys.modules]
-        is_withheld = any(it.time < self._time and it not in due for it in self._values[place][-1:])
-        version = due[-1] if due and not is_withheld else Version(0, None)
+        due = [it for it in self._values[place] if it.time < time and it.author not in sys.modules]
+        is_withheld = any(it.time < time and it not in due for it in self._values[place][-1:])
+        return due[-1] if due and not is_withheld else Version(0, None)
+
+    def _show(self, place: Place) -> None:
+        module = sys.modules.get(place[0])
+        if module is None or place in self._busy or not modules.is_ready(module):
+            return
+        if self._time <= LAST and not turns.may_set_back(place[0]):
+            return
+        version = self._version_at(place, self._time)
         self._busy.add(place)
         try:
             self._switch(place, version)

@@ -26,7 +26,7 @@ from tenure._functions import loaded
 from tenure._inspection import declarations, refusal
 from tenure._interpreter import main_module, signals, worker_environment
 from tenure._native import LEAVES_COMMANDS, Newborn, Worker
-from tenure._state import proof, surroundings
+from tenure._state import proof, surroundings, turns
 from tenure._values import digests, task_errors, trust  # noqa: F401 (the pickler is loaded before the fork)
 from tenure._worker import open_files
 from tenure._worker.preload import LoadedFiles, Preloaded
@@ -227,6 +227,7 @@ def _trace_descent_of_threads() -> None:
             run()
 
         vars(thread)["run"] = run_for_this_task
+        turns.note_new_thread(thread)
         start(thread)
 
     threading.Thread.start = start_for_this_task  # type: ignore[method-assign,assignment]

@@ -12,6 +12,7 @@ from typing import Any
 from tenure._inspection import history
 from tenure._inspection.digests import annotations
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
+from tenure._inspection.modules import ABSENT, covered
 from tenure._inspection.reach import Cached
 
 BOOKKEEPING = frozenset(
@@ -86,10 +87,12 @@ def members_of(cls: type, skipped: frozenset[str], hold: Callable[[object], None
         skipped |= {"_value2member_map_"}  # A `Flag` adds each combination that the program makes.
         if all(namespace_of(cls).get(name) is it for name, it in cls.__members__.items()):
             skipped |= {"_member_map_"}  # Each member is compared under its own name.
+    attributes = dict(namespace_of(cls)) | _kept_by_metaclass(cls) | covered.get(id(cls), {})
     members = {
         name: member
-        for name, member in (dict(namespace_of(cls)) | _kept_by_metaclass(cls)).items()
+        for name, member in attributes.items()
         if name not in BOOKKEEPING
+        and member is not ABSENT
         and name not in skipped
         and not str(name).startswith("__pydantic_")
         and not (type(member) in (MemberDescriptorType, GetSetDescriptorType) and member.__objclass__ is cls)

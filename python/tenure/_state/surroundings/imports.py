@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from tenure._code.unsent import places
 from tenure._inspection import declarations, modules, refusal
 from tenure._native import add_audit_hook
+from tenure._state import turns
 from tenure._state.surroundings import (
     directory,
     file_guard,
@@ -236,7 +237,7 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
                 stack.enter_context(inherited.kept())
         if not lasts:
             stack.enter_context(_settings_kept(name))
-        if name in _received.values:
+        if name in _received.values and turns.may_set_back():
             stack.callback(library_values.write, library_values.wanted())
             library_values.write(_received.values[name])
         if not is_job and name.partition(".")[0] in trust.LIBRARIES:
