@@ -6,6 +6,7 @@ OPEN_CASES = {
     "test_what_a_builder_appends_is_there_once[apart]": "desk-2",
     "test_objects_whose_class_counts_them_are_built_once[Model]": "desk-3",
     "test_a_built_object_holds_the_tasks_own_global[self.shifts]": "desk-4",
+    "test_a_function_in_a_built_object_has_the_tasks_globals[pricer]": "desk-4",
     "test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes[1]": "desk-5",
 }
 
@@ -80,6 +81,33 @@ def test_a_built_object_holds_the_tasks_own_global(script, table):
         model = tenure.per_worker(Model)
         for SIZE in 1, 2, 3:
             print(tenure.get(bumped.remote(model)))
+    """
+    assert script(source).succeed().split() == ["101", "102", "103"]
+
+
+@pytest.mark.parametrize("name", ["pricer", "price"])
+def test_a_function_in_a_built_object_has_the_tasks_globals(script, name):
+    source = f"""
+        import tenure
+
+        RATE = 0
+
+        def price():
+            return 100 + RATE
+
+        @tenure.remote
+        def bumped(pricer):
+            global RATE
+            RATE += SIZE
+            try:
+                return {name}()
+            finally:
+                RATE -= SIZE
+
+        tenure.init(num_cpus=1)
+        pricer = tenure.per_worker(lambda: price)
+        for SIZE in 1, 2, 3:
+            print(tenure.get(bumped.remote(pricer)))
     """
     assert script(source).succeed().split() == ["101", "102", "103"]
 

@@ -1,0 +1,13 @@
+# desk-17: A result's method misses a change to a global that it knows by another name (open)
+
+Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
+
+**How it showed.** The script has `EUR = MARKET["EUR"]`. A task bumps `MARKET["EUR"]["rate"]`, and prices another task's result, whose method reads `EUR`. It returned 1 for 2, with no error. So did a Dask task's input, and a `put` value that a call of joblib or Dask fetches. An argument is right.
+
+**Promise.** `docs/state.md` says that code in a result shares a global, or that reading it raises once the task has changed its own. Code in a `put` value shares it.
+
+**Cause.** From reading, `TasksGlobals._globals_for` in `_script_globals/result_globals.py` matches globals by name. `Pool._pickle_with_variables` in `_connectors/pool.py` gives `to_give` none of the call's own globals.
+
+**Proposed fix.** Send with a function the script's other names for parts of its globals.
+
+**Test.** `test_a_stored_values_method_sees_a_change_under_another_name`.

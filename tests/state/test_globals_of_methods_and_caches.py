@@ -1,0 +1,94 @@
+"""A task's change to a global shows through its other names, and a cache that the driver clears is cleared."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_an_arguments_method_sees_a_write_through_a_global_slice[LONG_END]": "desk-16",
+    "test_a_stored_values_method_sees_a_change_under_another_name[result-EUR]": "desk-17",
+    "test_a_stored_values_method_sees_a_change_under_another_name[joblib-EUR]": "desk-17",
+    "test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache[executor]": "desk-18",
+}
+
+
+@pytest.mark.parametrize("points", ["LONG_END", "CURVE"])
+def test_an_arguments_method_sees_a_write_through_a_global_slice(script, points):
+    source = f"""
+        import numpy, tenure
+
+        CURVE = numpy.zeros(5)
+        LONG_END = CURVE[2:]
+
+        class Swap:
+            def price(self):
+                return {points}.sum()
+
+        @tenure.remote
+        def bumped(swap):
+            CURVE[3] += 1
+            return swap.price()
+
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(bumped.remote(Swap())))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("1.0", "refused")
+
+
+READERS = {
+    "put": "tenure.get(tenure.remote(bumped).remote(tenure.put(Swap())))",
+    "result": "tenure.get(tenure.remote(bumped).remote(tenure.remote(lambda: Swap()).remote()))",
+    "joblib": '*joblib.Parallel(2, "tenure")([(lambda it: bumped(tenure.get(it)), [tenure.put(Swap())], {})])',
+}
+NAMES = {"EUR": "EUR", "MARKET": 'MARKET["EUR"]'}
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("reader", READERS)
+def test_a_stored_values_method_sees_a_change_under_another_name(script, reader, name):
+    source = f"""
+        import joblib, tenure
+
+        MARKET = dict(EUR=dict(rate=1))
+        EUR = MARKET["EUR"]
+
+        class Swap:
+            def price(self):
+                return {NAMES[name]}["rate"]
+
+        def bumped(swap):
+            MARKET["EUR"]["rate"] += 1
+            return swap.price()
+
+        tenure.init(num_cpus=1)
+        try:
+            print({READERS[reader]})
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("2", "refused")
+
+
+CALLS = {"executor": "pool.submit(price).result()", "task": "tenure.get(task.remote())"}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache(script, call):
+    source = f"""
+        import functools, tenure
+
+        @functools.cache
+        def growth():
+            return 100 + RATE
+
+        def price():
+            return growth()
+
+        tenure.init(num_cpus=1)
+        pool, task = tenure.Executor(1), tenure.remote(price)
+        for RATE in 1, 2:
+            growth.cache_clear()
+            print({CALLS[call]})
+    """
+    assert script(source).succeed().split() == ["101", "102"]
