@@ -6,6 +6,7 @@ OPEN_CASES = {
     "test_a_tasks_rows_are_flushed_however_its_log_was_opened[frozen]": "desk-8",
     "test_a_tasks_rows_are_flushed_however_its_log_was_opened[fsspec]": "desk-8",
     "test_a_tasks_rows_are_flushed_however_its_log_was_opened[subclass]": "desk-8",
+    "test_the_header_that_an_import_writes_comes_before_the_tasks_rows[False]": "desk-20",
 }
 
 HANDLER = """
@@ -35,3 +36,18 @@ def test_a_tasks_rows_are_flushed_however_its_log_was_opened(script, tmp_path, l
             tenure.get(tenure.remote(audit_log.note).remote(row))
     """).succeed()
     assert (tmp_path / "rows").read_text().split() == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("flush", [False, True])
+def test_the_header_that_an_import_writes_comes_before_the_tasks_rows(script, tmp_path, flush):
+    start = f"LOG = open({str(tmp_path / 'rows')!r}, 'a')\nif not LOG.tell(): print('id', file=LOG, {flush=})"
+    (tmp_path / "audit_log.py").write_text(f"{start}{PRINT}\n")
+    script("""
+        import tenure, audit_log
+
+        tenure.init(num_cpus=1)
+        for row in "abc":
+            tenure.get(tenure.remote(audit_log.note).remote(row))
+        audit_log.LOG.close()
+    """).succeed()
+    assert (tmp_path / "rows").read_text().split() == ["id", "a", "b", "c"]

@@ -10,6 +10,7 @@ OPEN_CASES = {
     "test_tasks_repeat_no_draws_after_the_driver_assigns_a_setting[rate]": "desk-7",
     "test_a_task_that_gives_the_imports_seed_may_then_import[42]": "desk-13",
     "test_a_task_runs_once_if_each_process_has_its_own_seed[random.seed()]": "desk-14",
+    "test_each_worker_may_build_the_same_scenarios[ROOT]": "desk-21",
 }
 
 DISTINCT_DRAWS = """
@@ -80,3 +81,20 @@ def test_a_task_runs_once_if_each_process_has_its_own_seed(script, tmp_path, sta
             tenure.get(simulate.remote(number))
     """).succeed()
     assert (tmp_path / "rows").read_text().split() == ["0", "1", "2", "3"]
+
+
+@pytest.mark.parametrize("generator", ["ROOT", "random.Random(1)"])
+def test_each_worker_may_build_the_same_scenarios(script, tmp_path, generator):
+    builder = f"def scenarios(): return [{generator}.random()]"
+    (tmp_path / "model.py").write_text(f"import random\nROOT = random.Random(1)\n{builder}\n")
+    source = """
+        import tenure, model
+
+        tenure.init(num_cpus=1)
+        total, scenarios = tenure.remote(max_calls=1)(sum), tenure.per_worker(model.scenarios)
+        try:
+            print({tenure.get(total.remote(scenarios)) for _ in range(2)} == {*model.scenarios()})
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() == "True"
