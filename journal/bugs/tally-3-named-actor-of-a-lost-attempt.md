@@ -4,6 +4,7 @@ A tester of the core found it. Its kind is "wrong answer" (model-labelled). It i
 
 **How it showed.** One ordinary fault: a task's parent loses its node. The task has created a named actor that has a long call, such as a loop, and its own children have found that by its name.
 The actor outlives the attempt, since its unfinished call holds it. With `get_if_exists=True` the next attempt gets the old state, and returned each of four parts twice with no error. Without it, that attempt fails with `ActorAlreadyExistsError`. A task that meets its `timeout` leaves its actor too.
+A few queued calls of half a second are enough: a sum came to 12 for 6. And if the actor was on the node that died, the next attempt starts about 25 s later than it did in the release.
 
 **The promise.** docs/guarantees.md: a fault "costs time, never a right answer", and the unfinished descendants of an attempt that is given up are cancelled.
 
@@ -14,4 +15,4 @@ That comes from reading the code, and no patch has confirmed it.
 
 **A way round it.** Pass the actor's handle to children, and not its name.
 
-**The test.** See `test_a_second_attempt_does_not_meet_the_named_actor_of_the_first` in `tests/ray_core/test_actors_that_are_left_behind.py`.
+**The test.** See `test_a_second_attempt_does_not_meet_the_named_actor_of_the_first` and `test_a_second_attempt_does_not_count_the_queued_calls_of_the_first` in `tests/ray_core/test_actors_that_are_left_behind.py`.

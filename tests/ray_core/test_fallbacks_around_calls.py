@@ -14,6 +14,7 @@ from support.tasks import get
 from tenure.exceptions import ActorUnavailableError, GetTimeoutError, OwnerLostError, TenureError
 
 FALLBACK = -1
+PAST_A_DRIVERS_VERDICT_S = 22
 
 
 def await_note(trace, event, within_s=16):
@@ -23,9 +24,9 @@ def await_note(trace, event, within_s=16):
         time.sleep(0.05)
 
 
-def settled(handle):
+def settled(handle, within_s=PATIENCE_S):
     """The value, or the class of an error that has not passed."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + within_s
     while True:
         try:
             return get(handle)
@@ -178,7 +179,61 @@ def test_an_async_actor_serves_on_while_one_call_waits_for_a_lender(cluster, tra
     assert is_answered(service.ping.remote(), 30)
 
 
+# tally-10
+
+
+@pytest.mark.parametrize("maker", ["task", "call"])
+def test_a_reader_ends_once_the_lender_of_an_argument_is_back(cluster, trace, script, maker):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    actor = start(Log)
+    get(actor.pid.remote())
+    os.kill(lender, signal.SIGSTOP)
+    made = actor.call.remote(int, five) if maker == "call" else tenure.remote(lambda it: it).remote(five)
+    time.sleep(PAST_A_DRIVERS_VERDICT_S)
+    tenure.wait([made], timeout=20)
+    os.kill(lender, signal.SIGCONT)
+    assert settled(five) == 5
+    assert settled(tenure.remote(read_or_fall_back).remote(trace, [made]), 30) in (5, FALLBACK)
+
+
+# tally-9
+
+
+@tenure.remote
+def write_part(trace, part, _market):
+    trace.note(part)
+
+
+@tenure.remote
+def count_parts(trace, handles, barrier):
+    trace.stop_at("begun")
+    parts = [write_part.remote(trace, part, handles[0]) for part in "abc"]
+    try:
+        tenure.wait(parts, num_returns=3) if barrier == "wait" else tenure.get(parts)
+        return sum(trace.count(part) > 0 for part in "abc")
+    finally:
+        trace.note("passed")
+
+
+@pytest.mark.parametrize("barrier", ["get", "wait"])
+def test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run(
+    cluster, trace, script, barrier
+):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    task = count_parts.remote(trace, [five], barrier)
+    trace.wait_for("begun")
+    os.kill(lender, signal.SIGSTOP)
+    trace.open("begun")
+    await_note(trace, "passed")
+    os.kill(lender, signal.SIGCONT)
+    assert settled(task) == 3
+
+
 OPEN_CASES = {
+    "test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run[wait]": "tally-9",
+    "test_a_reader_ends_once_the_lender_of_an_argument_is_back[call]": "tally-10",
     "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[with_a_head]": "tally-1",
     "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[no_head_and_a_child_reads]": "tally-1",
     "test_a_pause_of_a_lender_does_not_decide_a_tasks_value[a_method]": "tally-2",
