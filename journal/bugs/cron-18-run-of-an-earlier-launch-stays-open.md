@@ -1,0 +1,18 @@
+# cron-18: A success does not close a run that only an earlier launch opened (open)
+
+A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
+
+**What it takes.** A submitted script skips a stage whose report exists, and its driver dies after that stage.
+
+**How it showed.** The job succeeds with its run still open, so the next job at that address gets its saved values. Tuesday's report had Monday's
+curve.
+
+**The promise.** `docs/overnight.md`: with status 0, "The runs that it or its subprocesses had are closed".
+
+**The cause**, from reading the code. `Driver.runs_to_close` in `_submit/driver.py` reads notes that are in the folder of the last launch alone.
+
+**A way round it.** Give each night its own address.
+
+**A proposed fix.** Keep each launch's notes with the submission, and close the runs of all of them.
+
+**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k run_that_an_earlier_launch_had`.

@@ -1,0 +1,18 @@
+# cron-24: A submitted job whose nodes have all died cannot be killed (open)
+
+A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
+
+**What it takes.** A submitted job's nodes have all died, as with the whole cluster, and the operator no longer wants it.
+
+**How it showed.** `tenure kill ID` says that no such job is running, but the next `tenure wait ID` starts it again.
+
+**The promise.** `docs/overnight.md`: `tenure kill JOB` ends a submitted job, and `wait` then gives 137.
+
+**The cause**, from reading the code. `Survey::running_submissions` in `crates/insight/src/kill.rs` asks only the agents' memories, and `kill` has no
+`--run`.
+
+**A way round it.** Start `tenure wait ID`, and then kill the job.
+
+**A proposed fix.** Look a whole id up in the storage, as `wait` does, and record the kill there.
+
+**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k killed_after_its_nodes_have_died`.

@@ -1,0 +1,111 @@
+"""A later launch must not mix old and new values, however a name reaches its inputs."""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.processes import Program
+
+OPEN_CASES = {
+    "test_a_method_follows_a_source_that_its_object_has_gained[method]": "cron-12",
+    "test_a_name_follows_a_source_that_a_call_has_stored[in_a_dict]": "cron-13",
+    "test_a_name_follows_a_source_that_a_call_has_stored[on_a_function]": "cron-13",
+    "test_a_date_in_a_module_that_the_function_imports_is_compared[inside]": "cron-14",
+    "test_exempting_one_set_does_not_exempt_another[exempt]": "cron-15",
+    "test_a_list_over_a_set_in_format_1_keeps_each_result_with_its_item[another_order]": "cron-16",
+    "test_a_run_of_format_1_refuses_another_date[Tuesday]": "cron-17",
+}
+
+START = """
+        import random
+        rng = random.Random()
+        same = tenure.remote(lambda value: value)
+        init()
+"""
+
+
+@pytest.mark.parametrize("price", ["book.price", "lambda: book.price()"], ids=["method", "control"])
+def test_a_method_follows_a_source_that_its_object_has_gained(night, price):
+    night.write(f"""{START}
+        class Book:
+            def draw(self, rng):
+                return same.remote(rng.random())
+            def price(self):
+                return same.remote(self.shock)
+        book = Book()
+        book.shock = tenure.checkpoint("shock", book.draw, rng)
+        print(len(set(tenure.get([book.shock, tenure.checkpoint("price", {price})]))), "shock")
+    """)
+    night.succeed()
+    assert night.succeed() == "1 shock"
+
+
+@pytest.mark.parametrize(
+    "place", ["market['shock']", "price.shock", "shock"], ids=["in_a_dict", "on_a_function", "control"]
+)
+def test_a_name_follows_a_source_that_a_call_has_stored(night, place):
+    night.write(f"""{START}
+        def draw():
+            global shock
+            {place} = rng.random()
+            return same.remote({place})
+        def price():
+            return same.remote({place})
+        market, shock, price.shock = {{}}, None, None
+        both = [tenure.checkpoint("shock", draw), tenure.checkpoint("price", price)]
+        print(len(set(tenure.get(both))), "shock")
+    """)
+    night.succeed()
+    assert night.succeed() == "1 shock"
+
+
+@pytest.mark.parametrize("at_the_top", ["", "import market"], ids=["inside", "control"])
+def test_a_date_in_a_module_that_the_function_imports_is_compared(night, at_the_top):
+    night.write("import os\nTODAY = os.environ['CLOCK']", "market.py")
+    night.write(f"""{START}
+        {at_the_top}
+        def price():
+            import market
+            return same.remote(market.TODAY)
+        print(*tenure.get([tenure.checkpoint(desk, price) for desk in env("DESKS")]))
+    """)
+    night.succeed(CLOCK="Monday", DESKS="a")
+    (launch := night.start(CLOCK="Tuesday", DESKS="ab")).exit_code()
+    assert "ResumeError" in launch.stderr or launch.stdout == "Tuesday Tuesday\n"
+
+
+@pytest.mark.parametrize("despite", ["__main__.ALERTS", ""], ids=["exempt", "control"])
+def test_exempting_one_set_does_not_exempt_another(night, despite):
+    night.write(f"""{START}
+        ALERTS, DESKS = {{"aa", "bb", "cc", "dd"}}, {{"rates", "fx", "credit", "equity", "oil", "gas"}}
+        def prices():
+            print(len(ALERTS), file=sys.stderr)
+            return same.remote([*DESKS])
+        print(tenure.get(tenure.checkpoint("prices", prices)) == [*DESKS])
+    """)
+    night.succeed(PYTHONHASHSEED="1", DESPITE=despite)
+    assert night.succeed(PYTHONHASHSEED="2", DESPITE=despite) == "True"
+
+
+def resume_the_sample(tmp_path, seed="1", day="Monday"):
+    copy = shutil.copytree(
+        Path(__file__).with_name("samples") / "format-1-dates-and-lists", tmp_path / "copy"
+    )
+    return Program([sys.executable, copy / "script.txt"], tmp_path / "launch", PYTHONHASHSEED=seed, DAY=day)
+
+
+@pytest.mark.parametrize("seed", ["2", "1"], ids=["another_order", "control"])
+def test_a_list_over_a_set_in_format_1_keeps_each_result_with_its_item(tmp_path, seed):
+    desks = json.loads(resume_the_sample(tmp_path, seed).succeed())["desks"]
+    assert [*desks] == [*desks.values()]
+
+
+@pytest.mark.parametrize("day", ["Tuesday", "Monday"])
+def test_a_run_of_format_1_refuses_another_date(tmp_path, day):
+    launch = resume_the_sample(tmp_path, day=day)
+    assert (launch.exit_code(), "ResumeError" in launch.stderr) == (
+        (0, False) if day == "Monday" else (1, True)
+    )
