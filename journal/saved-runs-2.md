@@ -24,7 +24,7 @@ One restart could change a number with no error. The digests counted whatever th
 
 ## What is left
 
-A change in place (known-16), state that a call changes outside a known generator (resume-5, user-6), and the walker itself, which the pickler should replace.
+[The changes of skipped calls](changes-of-skipped-calls.md) has what came later: changes in place, and state outside known generators.
 
 ## Costs
 

@@ -1,4 +1,4 @@
-# resume-5: a seeded job drew its saved scenarios again (narrowed)
+# resume-5: a seeded job drew its saved scenarios again
 
 Found by a tester of saved runs.
 
@@ -12,7 +12,7 @@ Global generators counted only if the code had the word `random`. Local ones, an
 
 ## Fix
 
-Global generators are always watched, local variables are searched too, and a call whose import makes a generator is run again. Repeating a skipped call's imports was tried first, and caused relaunch-2. `SeedSequence.spawn` is still open, with user-6. It needs a record of what each call changes in place, and not a longer list of classes.
+Global generators are always watched, local variables are searched too, and a call whose import makes a generator is run again. Repeating a skipped call's imports was tried first, and caused relaunch-2. `SeedSequence.spawn`, and any other state, is covered by a record of what each call changes. [The changes of skipped calls](../changes-of-skipped-calls.md) has that design.
 
 [Version 2 of saved runs](../saved-runs-2.md) has the design and its costs.
 

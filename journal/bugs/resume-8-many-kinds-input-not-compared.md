@@ -12,7 +12,7 @@ Functions counted by name, the walk skipped parts of classes, and unreadable obj
 
 ## Fix
 
-Digests cover code, and say what they did not read. The walk reads all of a class but a list of derived attributes. It is still a walker of its own: taking the reach from the pickler is left, with known-16.
+Digests cover code, and say what they did not read. The walk reads all of a class but a list of derived attributes. It is still a walker of its own. [The changes of skipped calls](../changes-of-skipped-calls.md) says why.
 
 [Version 2 of saved runs](../saved-runs-2.md) has the design and its costs.
 

@@ -277,7 +277,6 @@ def test_another_value_behind_a_plain_handle_does_not_get_the_saved_result(night
     assert "The checkpoint 'area' was saved with other inputs: handles in" in other.stderr
 
 
-@pytest.mark.xfail(reason="A variable is read again only when it has another object.", strict=True)
 def test_a_variable_that_was_changed_in_place_does_not_get_the_saved_result(night):
     night.write("""
         init()

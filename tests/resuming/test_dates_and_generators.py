@@ -69,9 +69,3 @@ def test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_s
         """)
     assert night.succeed(NAMES="ab") == "2"
     assert answer(night, NAMES="abcd") in ("4", "refused")
-
-
-OPEN_CASES = {
-    "test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_see[behind_a_cache]": "user-6",
-    "test_a_resumed_job_does_not_repeat_the_draws_of_a_generator_that_it_cannot_see[sobol]": "user-6",
-}

@@ -152,8 +152,3 @@ def test_a_total_that_left_out_a_failed_checkpoint_follows_it_once_it_succeeds(n
         """)
     assert night.succeed(DOWN=down) == "True"
     assert answer(night, DOWN="") in ("True", REFUSED)
-
-
-OPEN_CASES = {
-    "test_a_seeded_job_does_not_draw_its_saved_scenarios_again[seed_sequence]": "resume-5",
-}

@@ -149,8 +149,3 @@ def test_control_the_first_saved_run_is_resumed_extended_and_resumed_again(tmp_p
     for called in 3, 0:
         launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch", COUNT="7")
         assert (launch.succeed(), launch.stderr) == (f"resumed, and called {called} functions\n", "")
-
-
-OPEN_CASES = {
-    "test_an_unchanged_program_resumes[dict_made_from_a_set]": "resume-27",
-}

@@ -335,5 +335,4 @@ def test_format_1_is_used_for_a_frame(tmp_path, frame):
 
 OPEN_CASES = {
     "test_sources_that_cannot_be_saved_still_run_side_by_side[in_one_loop]": "relaunch-7",
-    "test_names_that_seed_for_themselves_are_loaded_in_any_order[another_order]": "relaunch-18",
 }

@@ -161,6 +161,3 @@ def test_ordinary_definitions_and_libraries_are_read_alike_in_each_launch(night,
         launch = night.start()
         assert (launch.succeed(), launch.stderr) == ("0\n", ""), launch.stderr
     assert trace.count("square") == 26
-
-
-OPEN_CASES = {"test_a_value_that_follows_the_order_of_a_set_has_this_launchs_order[first]": "resume-3"}

@@ -9,10 +9,10 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import draws, handles
-from tenure._resume.comparison import Agreement, Comparer, OutdatedError
+from tenure._resume import changes, draws, handles
+from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
-from tenure._resume.index import Found, Index, Items
+from tenure._resume.index import Changes, Entry, Found, Index, Items
 from tenure._resume.inputs import InputReader, Inputs, Reach
 from tenure._resume.loader import Loader
 from tenure._resume.maps import ITEMS, Maps
@@ -20,6 +20,7 @@ from tenure._resume.notices import Reasons
 from tenure._resume.reads import Reads
 from tenure._resume.saver import Named, Saver, script_class
 from tenure._resume.stems import Stems
+from tenure._resume.tallies import Tallies, sizes_of
 
 
 class _Request(NamedTuple):
@@ -34,6 +35,9 @@ class _Called(NamedTuple):
     draws: draws.Draws | None
     imports: list[str]
     items: Marked | None
+    changes: Changes | None
+    afterwards: Marked | None
+    tallies: list[str]
 
 
 class Checkpoints:
@@ -45,15 +49,16 @@ class Checkpoints:
         comparer: Comparer,
         loader: Loader,
         saver: Saver,
+        tallies: Tallies,
     ) -> None:
         self._index, self._reader, self._marks = index, reader, marks
         self._comparer, self._loader, self._saver = comparer, loader, saver
         self._stems = Stems(index, marks, comparer.is_same)
         self._sequences = draws.Sequences(index.draw_starts)
-        self.reads = Reads(index, loader.has_only_numbers)
+        self.reads = Reads(index, loader)
         self.puts = set[int]()
-        self._changed_by_calls = set[str]()
-        """Variables such as a list of the calls made, which differ once calls are skipped."""
+        self._tallies = tallies
+        self._repeated = Reasons("has its function called again")
         self._outdated = Reasons("is computed again")
 
     def load_or_call(
@@ -62,7 +67,9 @@ class Checkpoints:
         saved = self._index.latest(name)
         read = functools.partial(self._reader.read, function, args, kwargs)
         request = _Request(name, functools.partial(function, *args, **kwargs), read)
-        states = self._sequences.look_at((reach := read()).generators)
+        self._tallies.check(name, reach := read())
+        variables = changes.states_of(reach) if self._index.draw_starts else {}
+        states = self._sequences.look_at(reach.generators, variables)
         if saved:
             try:
                 agreement = self._check(saved, reach, states)
@@ -70,7 +77,7 @@ class Checkpoints:
                 self._outdated.warn(name, str(error))
             else:
                 return self._use(request, saved, reach, states, agreement)
-        return self._keep(name, self._call(request, reach, bool(saved)), sets_aside=bool(saved))
+        return self._keep(name, self._call(request, reach), sets_aside=bool(saved))
 
     def _check(self, saved: list[Found], reach: Reach, states: Mapping[str, str]) -> Agreement:
         entry, stamp = saved[0].entry, saved[-1].stamp
@@ -80,9 +87,16 @@ class Checkpoints:
         )
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
-        if entry.draws and not self._sequences.are_in_step(entry.draws, states):
+        drawn = {name: it for name, it in (entry.draws or {}).items() if name not in reach.self_seeded}
+        if not self._sequences.are_in_step(drawn, states):
             raise OutdatedError("it comes at another place in the sequence of a seeded generator")
-        if agreement.reordered and entry.items is None and entry.kind != "record":
+        for name, change in self._changed_by(entry).items():
+            is_made_already = change[0] == changes.ABSENT != states.get(name, changes.ABSENT)
+            is_in_step = change[0] == changes.ANYTHING or self._sequences.are_in_step({name: change}, states)
+            if is_made_already or not is_in_step:
+                raise OutdatedError(f"it changes {name}, which is not as it was. {remedy(name)}")
+        may_show_order = entry.kind != "record" or reach.variables.runs_in_the_driver
+        if agreement.reordered and entry.items is None and may_show_order:
             raise OutdatedError(
                 f"{agreement.reordered} has a set whose order differs in each process. Use a sorted list, or "
                 "set PYTHONHASHSEED"
@@ -90,10 +104,11 @@ class Checkpoints:
         if (source := self.reads.source_of(stamp)) is not None:
             raise OutdatedError(f"the script may have read {source!r}, which has been computed again")
         self._check_sources(reach.sources, saved)
-        if self._stems.may_follow_a_change(stamp):
-            for variable in sorted(self._reader.changed_in_place(reach) - self._changed_by_calls):
-                raise OutdatedError(f"{variable} has been changed in place, perhaps by a new result")
         return agreement
+
+    def _changed_by(self, entry: Entry) -> dict[str, list[str]]:
+        changed = Changes(*entry.changes).variables if entry.changes else {}
+        return {name: it for name, it in changed.items() if name not in self._comparer.despite}
 
     def _check_sources(self, sources: list[frozenset[str]], saved: list[Found]) -> None:
         if (source := self._stems.changed(sources, {it.stamp for it in saved})) is not None:
@@ -107,14 +122,50 @@ class Checkpoints:
         states: Mapping[str, str],
         agreed: Agreement,
     ) -> Handle:
+        entry = saved[0].entry
+        if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
+            return self._complete(request, saved, reach, entry.items[2], agreed)
+        if missing := self._tallies.read_among(entry.tallies) or self._restore(request, entry, reach, states):
+            self._repeated.warn(
+                entry.name, f"its change to {missing[0]} cannot be restored. {remedy(missing[0])}"
+            )
+            return self._repeat(request, saved, reach, agreed)
+        draws.repeat(entry.draws or {}, reach.generators, states, reach.self_seeded)
+        self._tallies.note_call(entry.tallies, reach, is_skipped=True)
+        return self._load(saved, agreed)
+
+    def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
+        """Returns the variables if it cannot. A local one that has another state is left alone."""
+        names = [
+            it
+            for it, (then, _) in self._changed_by(entry).items()
+            if then in (changes.ANYTHING, states.get(it, changes.ABSENT))
+        ]
+        if not names or entry.changes is None:
+            return []
+        self._reader.note_call(changed=names)
+        return [] if changes.restore(Changes(*entry.changes), names, reach, request.read) else names
+
+    def _repeat(self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
+        """Calls the function for what it changes. If that is the same as before, the saved value stands."""
+        holding_back = functools.partial(completing.call_holding_back, request.call)
+        called = self._call(request._replace(call=holding_back), reach)
+        if (
+            (left := called.afterwards) is not None
+            and not self._tallies.read_among(called.tallies)
+            and not any(map(self._loader.has_paths, saved))  # The call may have written those files again.
+            and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
+            and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
+        ):
+            return self._load(saved, agreed)
+        return self._keep(request.name, called, sets_aside=True)
+
+    def _load(self, saved: list[Found], agreed: Agreement) -> Handle:
         if (entry := saved[0].entry).items is None:
             result: Handle = handles.after(agreed.verdict, self._loader.handle(saved[0]))
-        elif agreed.reordered or _items_in(saved) < entry.items[2]:
-            return self._complete(request, saved, reach, entry.items[2], agreed)
         else:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
-        draws.repeat(entry.draws or {}, reach.generators, states)
         self.reads.note_name(entry.name, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
@@ -134,7 +185,7 @@ class Checkpoints:
                 + self._comparer.run.how_to_start_afresh()
             )
         try:
-            if not self._comparer.has_same_items(saved[0], called.items.mark):
+            if not self._comparer.has_same(ITEMS, saved[0], called.items.mark):
                 raise OutdatedError("its maps are not known to have the same items and arguments as before")
             self._check_sources([called.items.sources], saved)
         except OutdatedError as error:
@@ -144,8 +195,8 @@ class Checkpoints:
         called = called._replace(result=completing.completed(batch, parts))
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
-    def _call(self, request: _Request, reach: Reach, sets_aside: bool = False) -> _Called:
-        changed = self._reader.changed_in_place(reach) if sets_aside or self._stems.has_changes else None
+    def _call(self, request: _Request, reach: Reach) -> _Called:
+        sizes = sizes_of(reach)
         before, maps, known_modules = (
             draws.states_of(reach.generators),
             Maps(self._marks, reach.variables),
@@ -164,18 +215,20 @@ class Checkpoints:
             )
         new = [*sys.modules][known_modules:] if len(sys.modules) > known_modules else []
         imports = [it for it in new if modules.is_job(it)]
-        if changed is not None:
-            self._changed_by_calls |= self._reader.changed_in_place(reach) - changed
-        self._reader.note_call(reach, imports)
-        inputs = reach.inputs
-        if imports:
-            inputs = inputs.with_those_of_imports(request.read().inputs)
+        inputs, changed, afterwards = reach.inputs, None, None
+        if imports or not self._reader.is_current(reach):
+            self._reader.note_call(imported=imports)
+            after = request.read()
+            inputs = inputs.with_those_of_imports(after.inputs) if imports else inputs
+            if changed := changes.between(reach, after, imports, self._comparer.despite):
+                self._reader.note_call(changed=changed.variables)
+                afterwards = changes.mark_of(changed, after, result)
+        tallies = [name for name, it in sizes_of(reach).items() if it != sizes.get(name)]
+        self._tallies.note_call(tallies, reach, is_skipped=False)
         items = maps.mark(result) if isinstance(result, Batch) else None
-        if items is not None and isinstance(items.mark, Digest):
-            inputs = inputs._replace(own=inputs.own | {ITEMS: items.mark})
-        elif items is not None and isinstance(items.mark, ObjectRef):
-            inputs = inputs._replace(pending={**inputs.pending, ITEMS: items.mark})
-        return _Called(result, inputs, draws.since(before, reach.generators), imports, items)
+        inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
+        drawn = draws.since(before, reach.generators)
+        return _Called(result, inputs, drawn, imports, items, changed, afterwards, tallies)
 
     def _keep(
         self,
@@ -205,6 +258,8 @@ class Checkpoints:
                     called.draws,
                     generation,
                     called.imports,
+                    called.changes,
+                    called.tallies,
                     is_put,
                     items,
                     is_nested,

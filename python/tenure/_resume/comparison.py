@@ -16,11 +16,14 @@ from tenure._native import Client, ObjectRef
 from tenure._resume import format_1, handles, manifest
 from tenure._resume.digests import Digest, Digests, Mark
 from tenure._resume.index import Found, Index, Stored
-from tenure._resume.inputs import ARGUMENT, GENERATOR, HANDLES, STATE, Reach
+from tenure._resume.inputs import ARGUMENT, FUNCTION, GENERATOR, HANDLES, STATE, Reach
 from tenure._resume.maps import ITEMS
 from tenure._resume.notices import Reasons
 from tenure._resume.run import Run
 from tenure.exceptions import GetTimeoutError, ResumeError, TenureError
+
+AFTERWARDS = "after the call"
+"""Stands among the inputs for what the call has changed."""
 
 _LEAST_PATIENCE_S = 60.0
 
@@ -40,7 +43,7 @@ class Comparer:
     def __init__(
         self, client: Client, run: Run, index: Index, despite: Container[str], code: manifest.Manifest
     ) -> None:
-        self.run, self._client, self._index, self._despite = run, client, index, despite
+        self.run, self._client, self._index, self.despite = run, client, index, despite
         self._manifest, self._compares_code = code, not code.allows_other_code()
         self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
         """For how much longer this launch waits for digests. In that time it could compute all again."""
@@ -53,21 +56,23 @@ class Comparer:
     def compare(self, found: Found, reach: Reach, may_refuse: bool, waits: bool) -> Agreement:
         """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once."""
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
-        then.pop(ITEMS, None)
+        ignored = {ITEMS, AFTERWARDS, *reach.variables.tallies, *(GENERATOR + it for it in reach.self_seeded)}
         if skipped := tuple(f"{it}." for it in self._index.imports if self._is_skipped(it)):
             then = {name: it for name, it in then.items() if it.unread or not name.startswith(skipped)}
         if is_format_1 := found.stamp.is_format_1:
             then |= format_1.implied_inputs(entry, reach)
         compares_code = self._compares_code and not is_format_1
         may_refuse &= not is_format_1 and found.stamp.launch not in self._index.refused_launches
-        pending = {name: it for name, it in inputs.pending.items() if not self._is_exempt(name)}
+        pending = {name: it for name, it in inputs.pending.items() if not self.is_exempt(name)}
         now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
+        then, now = ({name: it for name, it in side.items() if name not in ignored} for side in (then, now))
         self._check(entry.name, then, now, compares_code, may_refuse)
-        reordered = next((name for name, it in now.items() if then.get(name, it).order != it.order), None)
-        reordered = None if (is_format_1 and entry.items is None) or reordered in self._despite else reordered
+        orders = (name for name, it in now.items() if then.get(name, it).order != it.order)
+        reordered = next((it for it in orders if it not in self.despite), None)
+        reordered = None if is_format_1 and entry.items is None else reordered
         if not pending:
             return Agreement(None, reordered)
-        if may_refuse and not waits and not any(then[it].is_unstable for it in pending):
+        if may_refuse and not waits and not any(_is_unstable(it, then, now) for it in pending):
             expected = [(then[it], self._refusal(entry.name, [it])) for it in pending]
             self._new_verdicts.append(
                 verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
@@ -101,16 +106,17 @@ class Comparer:
             return isinstance(error, ResumeError)
         return False
 
-    def has_same_items(self, found: Found, mark: Mark) -> bool:
-        then = self._saved_inputs(found).get(ITEMS)
-        return ITEMS in self._despite or (then is not None and self.is_same(mark, then))
+    def has_same(self, input_: str, found: Found, mark: Mark) -> bool:
+        """For those that are known only once the function has been called."""
+        then = self._saved_inputs(found).get(input_)
+        return input_ in self.despite or (then is not None and self.is_same(mark, then))
 
     def is_same(self, mark: Mark, then: Digest) -> bool:
         return not then.unread and self._awaited(mark).equals(then, self._compares_code)
 
     def warn_of_unread(self, name: str, digests: Digests) -> None:
         for input_, digest in digests.items():
-            if digest.unread and input_ != ITEMS and not self._is_exempt(input_):
+            if digest.unread and input_ not in (ITEMS, AFTERWARDS) and not self.is_exempt(input_):
                 self._unread.warn(name, _cannot_compare(input_, digest.unread))
 
     def _is_skipped(self, module: str) -> bool:
@@ -131,14 +137,17 @@ class Comparer:
         unlike = {
             input_: sides
             for input_, sides in pairs.items()
-            if not (sides[1:] and sides[0].equals(sides[1], compares_code)) and not self._is_exempt(input_)
+            if not (sides[1:] and sides[0].equals(sides[1], compares_code)) and not self.is_exempt(input_)
         }
-        if may_refuse and (plain := [input_ for input_, sides in unlike.items() if _is_plain(input_, sides)]):
+        plain = [
+            it for it, sides in unlike.items() if _is_plain(it, sides) and not _is_unstable(it, then, now)
+        ]
+        if may_refuse and plain:
             raise self._refusal(name, plain)
         for input_, sides in unlike.items():
             if unread := max(it.unread for it in sides):
                 raise OutdatedError(_cannot_compare(input_, unread))
-            raise OutdatedError(f"{input_} is not known to be as it was. {_remedy(input_)}")
+            raise OutdatedError(f"{input_} is not known to be as it was. {remedy(input_)}")
 
     def _awaited(self, mark: Mark) -> Digest:
         if isinstance(mark, Digest):
@@ -153,8 +162,8 @@ class Comparer:
         self._patience_s -= time.monotonic() - start
         return digest
 
-    def _is_exempt(self, input_: str) -> bool:
-        return any(it in self._despite or declarations.is_local(it) for it in {input_, _variable_of(input_)})
+    def is_exempt(self, input_: str) -> bool:
+        return any(it in self.despite or declarations.is_local(it) for it in {input_, _variable_of(input_)})
 
     def _refusal(self, name: str, unlike: list[str]) -> ResumeError:
         problem = f"The checkpoint {name!r} was saved with other inputs: {'; '.join(unlike)}."
@@ -167,11 +176,18 @@ def _parsed(stored: Stored) -> Digests:
 
 def _is_plain(input_: str, sides: list[Digest]) -> bool:
     """Whether no sound job would differ so. A variable may be missing after a skipped call."""
-    if any(it.unread or it.is_unstable for it in sides):
+    if any(it.unread for it in sides):
         return False
     if len(sides) == 1:
         return input_.startswith(ARGUMENT) or sides[0].value.startswith(STATE)
-    return sides[0].value != sides[1].value
+    is_reordered = sides[0].unordered == sides[1].unordered != ""
+    return sides[0].value != sides[1].value and not is_reordered
+
+
+def _is_unstable(input_: str, *sides: Digests) -> bool:
+    """The handles in a variable are if the variable is."""
+    holder = FUNCTION if input_ == f"{HANDLES}the function" else input_.removeprefix(HANDLES)
+    return any(side[it].is_unstable for side in sides for it in (input_, holder) if it in side)
 
 
 def _variable_of(input_: str) -> str:
@@ -181,8 +197,8 @@ def _variable_of(input_: str) -> str:
 
 
 def _cannot_compare(input_: str, unread: str) -> str:
-    return f"{_variable_of(input_)} has {unread}, which cannot be compared. {_remedy(input_)}"
+    return f"{_variable_of(input_)} has {unread}, which cannot be compared. {remedy(input_)}"
 
 
-def _remedy(input_: str) -> str:
+def remedy(input_: str) -> str:
     return f'If no value depends on that, pass resume_despite=["{_variable_of(input_)}"] to init()'

@@ -45,6 +45,8 @@ class Digest(NamedTuple):
     has_functions: bool = False
     in_format_1: str = ""
     """What format 1 has as the first field, if it read all the same things in another way."""
+    unordered: str = ""
+    """That of its numbers and strings in any order. A list or a dict may have been made from a set."""
 
     @classmethod
     def from_json(cls, stored: str | list[Any]) -> "Digest":
@@ -78,6 +80,7 @@ class OnlyInWorkers(NamedTuple):
 
 
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
+RESOURCE = "resource"
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 _READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period")}
 """These have no pickle, and their `repr` is known to show all of them. Another's may be rounded or cut."""
@@ -141,7 +144,7 @@ class Digester:
         self.definitions: list[Any] = []
         """The job's own functions, classes and modules that it has met. They count only by their names."""
         self.generators: list[Any] = []
-        self.handles: list[Handle | str] = []
+        self.handles: list[Handle | Marked | str] = []
         """In the order in which it has met them. A text says which ones it met again at that point."""
         self._meetings = 0
         self._root, self._reads_generators = root, reads_generators
@@ -225,10 +228,10 @@ class Digester:
             return self._parts_of_tenures(value)
         if kind in _LOCKS:
             self._is_unstable = True  # What a lock guards is often a cache or a counter.
-            return ["resource"]
+            return [RESOURCE]
         if issubclass(kind, io.IOBase) and _is_only_written(value):
             self._is_unstable = True  # As above. A progress bar has its stream, and its times.
-            return ["resource"]
+            return [RESOURCE]
         if _is_generator(kind):
             self.generators.append(value)
             if not self._reads_generators or value in global_generators().values():

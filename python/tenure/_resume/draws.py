@@ -38,9 +38,13 @@ class Sequences:
         """`starts` has, for each generator, the digests of the states from which saved calls drew."""
         self._starts, self._seeded = starts, set[str]()
 
-    def look_at(self, generators: Mapping[str, Any]) -> dict[str, str]:
-        """It must be called before every call, skipped or not. Returns the digests of their states."""
+    def look_at(self, generators: Mapping[str, Any], variables: Mapping[str, str]) -> dict[str, str]:
+        """It must be called before every call, skipped or not. Returns the digests of their states.
+
+        A variable that calls change counts as a generator too.
+        """
         now = digests_of({name: generators[name] for name in self._starts.keys() & generators.keys()})
+        now |= {name: variables[name] for name in self._starts.keys() & variables.keys()}
         self._seeded.update(name for name, it in now.items() if it in self._starts[name])
         return now
 
@@ -49,10 +53,12 @@ class Sequences:
         return all(now.get(name) == before for name, (before, _) in draws.items() if name in self._seeded)
 
 
-def repeat(draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str]) -> None:
+def repeat(
+    draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str], self_seeded: set[str]
+) -> None:
     """A generator that has another state than it had then is not seeded, and is left alone."""
     for name, (before, after) in draws.items():
-        if now.get(name) == before:
+        if now.get(name) == before or name in self_seeded:
             generators[name].__setstate__(pickle.loads(base64.b64decode(after)))
 
 

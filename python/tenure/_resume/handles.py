@@ -17,7 +17,8 @@ from tenure._batches.parts import Failure
 from tenure._decorator import RemoteFunction, remote
 from tenure._native import ObjectRef
 from tenure._resume.digests import Digest, Digester, Handle, Mark, Marked, combine, joined
-from tenure._resume.readings import Marker, Readings
+from tenure._resume.live_digests import Marker
+from tenure._resume.readings import Readings
 from tenure._resume.variables import Variables
 from tenure.exceptions import ResumeError, TaskError, TenureError
 
@@ -41,7 +42,7 @@ class Marks:
         was_known = (key := _key(handle)) in self._named or key in self._plain
         self._named[key] = name, Digest(name, is_unstable=was_known) if verdict is None else verdict
 
-    def of(self, handles: Sequence[Handle | str]) -> Marked:
+    def of(self, handles: Sequence[Handle | Marked | str]) -> Marked:
         return merge([Marked(Digest(it)) if isinstance(it, str) else self._of_one(it) for it in handles])
 
     def outcome(self, handle: ObjectRef[Any], is_part: bool) -> ObjectRef[Digest]:
@@ -49,7 +50,9 @@ class Marks:
         digest: ObjectRef[Digest] = self._outcome.remote(is_part, handle)
         return digest
 
-    def _of_one(self, handle: Handle) -> Marked:
+    def _of_one(self, handle: Handle | Marked) -> Marked:
+        if isinstance(handle, Marked):
+            return handle
         if not (key := _key(handle)):
             return Marked(Digest("empty batch"))
         if (named := self._named.get(key)) is not None:
@@ -94,11 +97,13 @@ def with_variables(root: str, value: object, mark: Marker, apart_from: Variables
 
     `mark` must give digests, and not handles on them.
     """
-    readings = Readings(root, mark, reads_generators=True)
-    digest, definitions, _, marked, _ = readings.of("", value)
-    variables = Variables(definitions, readings, apart_from)
+    readings = Readings(root, mark)
+    reading = readings.of("", value)
+    variables = Variables(reading.definitions, readings, apart_from)
     marks = {name: cast(Digest, it.mark) for name, it in variables.marks.items()}
-    whole = combine(digest, cast(Digest, (marked or mark([])).mark), variables.of_script(), marks)
+    whole = combine(
+        reading.digest, cast(Digest, (reading.marked or mark([])).mark), variables.of_script(), marks
+    )
     return whole._replace(code=joined([whole.code, combine(variables.code()).code]), order="")
 
 

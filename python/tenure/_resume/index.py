@@ -41,6 +41,15 @@ class Stamp(NamedTuple):
         return int(self.launch.partition("-")[0]) < int(launch.partition("-")[0])
 
 
+class Changes(NamedTuple):
+    """See `changes`."""
+
+    variables: dict[str, list[str]]
+    """The digests of each before and after the call."""
+    patch: str | None
+    """A pickle in Base64, if it could be made."""
+
+
 class Entry(NamedTuple):
     name: str
     start: int
@@ -58,6 +67,12 @@ class Entry(NamedTuple):
     kind: Kind = ""
     classes: list[str] | None = None
     """Those of its file's that it needs. Format 1 does not say."""
+    changes: Sequence[Any] | None = None
+    """The fields of `Changes`."""
+    tallies: Sequence[str] = ()
+    """The variables to which its call only added."""
+    has_paths: bool | None = None
+    """Whether the value has a text that looks like a path, if that is known."""
 
     @property
     def place(self) -> values.Place:
@@ -106,6 +121,7 @@ class Segment:
     """For how long the launch had run."""
     is_refused: bool = False
     """Whether the launch has turned out to differ from its run."""
+    read_tallies: list[str] = dataclasses.field(default_factory=list)
 
     def extend(self, later: "Segment") -> None:
         self.files += later.files
@@ -115,6 +131,7 @@ class Segment:
         self.late_inputs |= later.late_inputs
         self.age_s = max(self.age_s, later.age_s)
         self.is_refused |= later.is_refused
+        self.read_tallies += later.read_tallies
 
 
 def segment_path(folder: str, number: int) -> str:
@@ -137,7 +154,8 @@ class Index:
         self.draw_starts: dict[str, set[str]] = {}
         self.refused_launches = set[str]()
         self.longest_launch_s = 0.0
-        self.imports = set[str]()
+        self.imports, self.read_tallies = set[str](), set[str]()
+        self.has_format_1 = False
         self.replacements: dict[str, Stamp] = {}
         """By launch, the earliest place that has a value which it computed again."""
         self.replaced_by: dict[tuple[str, int], str] = {}
@@ -186,12 +204,15 @@ class Index:
                 self.imports.update(entry.imports)
                 self.entries.setdefault(entry.name, []).append(Found(file, position, stamp))
                 self.count += 1
-                for generator, (before, _) in entry.draws.items() if entry.draws else ():
+                changed = entry.changes[0] if entry.changes else {}
+                for generator, (before, _) in (changed | (entry.draws or {})).items():
                     self.draw_starts.setdefault(generator, set()).add(before)
         for unsaved in segment.unsaved:
             self._note_generation(unsaved, stamp)
             self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
         self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
+        self.read_tallies.update(segment.read_tallies)
+        self.has_format_1 |= stamp.is_format_1
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
         self.longest_launch_s = max(self.longest_launch_s, segment.age_s)
 

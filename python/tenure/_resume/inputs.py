@@ -14,9 +14,10 @@ from typing import Any, NamedTuple
 from tenure import _state
 from tenure._inspection import declarations, modules
 from tenure._native import ObjectRef, checksum
-from tenure._resume import draws
+from tenure._resume import draws, seeding
 from tenure._resume.digests import Digest, Digester, Digests, Marked, combine, global_generators
-from tenure._resume.readings import Marker, Readings
+from tenure._resume.live_digests import LiveDigester, Marker
+from tenure._resume.readings import LiveReadings, Reading, Readings
 from tenure._resume.variables import Variables
 from tenure._state import surroundings
 from tenure._state.surroundings import library_values
@@ -25,6 +26,8 @@ STATE = "="
 """Starts the digest of a set-up, a sent value or a setting."""
 ARGUMENT, GENERATOR, CODE, HANDLES = "argument ", "state of ", ".<code>", "handles in "
 """The names of inputs that are no variables, or how those start or end."""
+
+ARGUMENTS, FUNCTION = "the arguments", "function"
 
 _MOST_OWN = 4
 """With more variables that differ from the common ones, a name starts a new set of those."""
@@ -38,6 +41,13 @@ class Inputs(NamedTuple):
     own: Digests
     pending: Mapping[str, ObjectRef[Digest]]
     """More of its own digests, which tasks are making."""
+
+    def with_mark(self, name: str, marked: Marked | None) -> "Inputs":
+        if marked is None:
+            return self
+        if isinstance(marked.mark, Digest):
+            return self._replace(own=self.own | {name: marked.mark})
+        return self._replace(pending={**self.pending, name: marked.mark})
 
     def with_those_of_imports(self, after: "Inputs") -> "Inputs":
         """Its call has imported modules, whose variables could be read only afterwards."""
@@ -58,6 +68,11 @@ class Reach(NamedTuple):
     sources: list[frozenset[str]]
     """The checkpoints whose handles are among the inputs."""
     variables: Variables
+    readings: dict[str, Reading]
+    """Those of the variables, the arguments and the function."""
+    settings: Digests
+    self_seeded: set[str]
+    """The generators that the function seeds before it does anything else."""
 
     @property
     def functions(self) -> list[FunctionType]:
@@ -73,6 +88,7 @@ class _Context(NamedTuple):
     """All of a call's inputs but its arguments. The next call can use it if nothing has changed."""
 
     function: object
+    of_function: Reading
     definitions: list[Any]
     state: _State
     variables: Variables
@@ -83,23 +99,24 @@ class _Context(NamedTuple):
 
 
 class InputReader:
-    def __init__(self, root: str, mark: Marker) -> None:
+    def __init__(self, root: str, mark: Marker, has_format_1: bool) -> None:
         self._root, self._mark, self._lock = root, mark, threading.RLock()
-        self._readings = Readings(root, mark)
+        self._readings = LiveReadings(root, mark, makes_chunks=not has_format_1)
         self._last: _Context | None = None
         self._common: dict[frozenset[str], Inputs] = {}
         self._state: tuple[object, object, _State] | None = None
         self._set_ups, self._set_ups_read = _State({}, {}), 0
         self._sent: dict[tuple[str, str], tuple[object, _State]] = {}
-        self._assigned: dict[str, tuple[Digest, Digest | None]] = {}
-        """By variable, what a call has assigned to it, and what it had before any call did."""
+        self._unsent: dict[str, tuple[object, Digest]] = {}
         self._late_modules: tuple[str, ...] = ()
         """Those that calls have imported, each with a dot. They were first read after such a call."""
         self._let_go_at = 0.0
 
     def read(self, function: object, args: tuple[object, ...], kwargs: Mapping[str, object]) -> Reach:
-        digester = Digester(self._root)
+        digester = LiveDigester(self._root, reads_generators=True)
         own = {f"{ARGUMENT}{key}": digester.digest(it) for key, it in (*enumerate(args, 1), *kwargs.items())}
+        whole = Digest(" ".join(it.value for it in own.values()), "".join(it.code for it in own.values()))
+        arguments = Reading((*args, *kwargs.values()), whole, digester, self._mark)
         with self._lock:
             context = self._context(function, digester.definitions)
         key, common, others, _ = context.inputs
@@ -108,7 +125,7 @@ class InputReader:
             own[GENERATOR + name] = Digest(state, is_unstable=True)
         generators = context.generators | global_generators()
         generators |= {f"{ARGUMENT}{at}": it for at, it in enumerate(digester.generators)}
-        marks = context.marks | ({"the arguments": self._mark(digester.handles)} if digester.handles else {})
+        marks = context.marks | ({ARGUMENTS: arguments.marked} if arguments.marked else {})
         pending = {}
         for name, (mark, _) in marks.items():
             if isinstance(mark, Digest):
@@ -116,29 +133,29 @@ class InputReader:
             else:
                 pending[HANDLES + name] = mark
         sources = [it.sources for it in marks.values() if it.sources]
-        return Reach(Inputs(key, common, own, pending), generators, sources, context.variables)
+        return Reach(
+            Inputs(key, common, own, pending),
+            generators,
+            sources,
+            context.variables,
+            context.variables.readings | {ARGUMENTS: arguments, FUNCTION: context.of_function},
+            context.state.digests,
+            seeding.seeded_first_by(function, generators),
+        )
 
-    def note_call(self, before: Reach, imported: Collection[str]) -> None:
-        """A call has been made, which another launch may skip. So what it changed is not the job's input."""
-        if not imported and not before.variables.assigned:
-            return
+    def is_current(self, reach: Reach) -> bool:
         with self._lock:
-            for name, value in before.variables.reassigned().items():
-                if name not in before.variables.assigned:
-                    continue
-                digest = self._readings.of(name, value).digest
-                self._assigned[name] = digest, self._before_calls(name, before.variables.digests.get(name))
-            if prefixes := tuple(f"{it}." for it in imported):
-                self._late_modules, self._last = self._late_modules + prefixes, None
-                self._readings.forget(prefixes)
+            return (
+                reach.variables.are_unchanged()
+                and not any(reach.readings[it].has_changed() for it in (ARGUMENTS, FUNCTION))
+                and self._read_state().digests == reach.settings
+            )
 
-    def changed_in_place(self, reach: Reach) -> set[str]:
+    def note_call(self, changed: Collection[str] = (), imported: Collection[str] = ()) -> None:
+        """These depend on the calls that came before, so a difference in one is no reason to refuse."""
         with self._lock:
-            return reach.variables.changed_in_place()
-
-    def _before_calls(self, name: str, now: Digest | None) -> Digest | None:
-        assigned, before = self._assigned.get(name, (now, now))
-        return before if assigned == now else now
+            self._readings.changing.update(changed)
+            self._late_modules, self._last = self._late_modules + tuple(f"{it}." for it in imported), None
 
     def let_go(self) -> None:
         """Keeps nothing alive for long that the program has dropped, since that may have handles."""
@@ -150,10 +167,11 @@ class InputReader:
     def _context(self, function: object, definitions: list[Any]) -> _Context:
         last, state = self._last, self._read_state()
         is_same_call = last and last.function == function and last.definitions == definitions
+        is_same_call = last and is_same_call and not last.of_function.has_changed()
         if last and is_same_call and last.state is state and last.variables.are_unchanged():
             return last
         # A method's object is read like a variable, and so only once.
-        of_function = self._readings.of("function", getattr(function, "__self__", function))
+        of_function = self._readings.of(FUNCTION, getattr(function, "__self__", function))
         method = self._readings.of("method", getattr(function, "__func__", None))
         variables = Variables([*definitions, *of_function.definitions, *method.definitions], self._readings)
         generators = variables.generators | {
@@ -162,22 +180,21 @@ class InputReader:
         unseen = [*global_generators().values(), *variables.local_generators]
         compared = {name: it for name, it in generators.items() if it not in unseen}
         called = of_function.digest._replace(value=of_function.digest.value + method.digest.value)
-        digests = {"function": called} | self._of_variables(variables) | state.digests
+        digests = self._with_stability({FUNCTION: called} | variables.digests) | state.digests
         digests |= {module + CODE: it for module, it in variables.code().items()}
         marks = state.marks | ({} if of_function.marked is None else {"the function": of_function.marked})
-        marks |= {name: it for name, it in variables.marks.items() if name not in self._assigned}
+        marks |= variables.marks
         inputs = self._divide(digests)
-        self._last = _Context(function, definitions, state, variables, generators, compared, inputs, marks)
+        self._last = _Context(
+            function, of_function, definitions, state, variables, generators, compared, inputs, marks
+        )
         return self._last
 
-    def _of_variables(self, variables: Variables) -> Digests:
-        digests = {}
-        for name, now in variables.digests.items():
-            if name not in variables.assigned and not name.startswith(self._late_modules):
-                digests[name] = now
-            elif (before := self._before_calls(name, now) if name in variables.assigned else now) is not None:
-                digests[name] = before._replace(is_unstable=True)
-        return digests
+    def _with_stability(self, digests: Digests) -> Digests:
+        unstable = (
+            it for it in digests if it in self._readings.changing or it.startswith(self._late_modules)
+        )
+        return digests | {it: digests[it]._replace(is_unstable=True) for it in unstable}
 
     def _divide(self, digests: Digests) -> Inputs:
         """A lambda in a loop has a variable that differs at each call. The others are not repeated for it."""
@@ -226,7 +243,7 @@ class InputReader:
         return [self._sent[place][1] for place in keys]
 
     def _new_readings(self) -> Readings:
-        return Readings(self._root, self._mark, reads_generators=True)
+        return Readings(self._root, self._mark)
 
     def _of_surroundings(self, around: surroundings.Surroundings) -> Digests:
         settings: dict[str, object] = {
@@ -246,10 +263,12 @@ class InputReader:
             path = directory if isinstance(directory, str) else directory[0]
             digests["the working directory"] = self._digest(path)._replace(is_unstable=True)
         # The runtime's own digests of these may change with a release. An object that is not sent, such as a
-        # client, may change with each use, so it is read once, as a variable is.
+        # client, may change with each use, so it is read once.
         for place, it in around.values.items():
             name, value = ".".join(map(str, (place[0], *place[1]))), library_values._value_at(place)
-            digests[name] = self._digest(value) if it.pickled else self._readings.of(name, value).digest
+            if not it.pickled and self._unsent.get(name, (modules.ABSENT,))[0] is not value:
+                self._unsent[name] = value, Digester(self._root, reads_generators=False).digest(value)
+            digests[name] = self._digest(value) if it.pickled else self._unsent[name][1]
         return {name: it for name, it in digests.items() if not name.startswith("os.environ.AWS_")}
 
     def _digest(self, value: object) -> Digest:

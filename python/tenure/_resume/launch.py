@@ -20,6 +20,7 @@ from tenure._resume.manifest import Manifest
 from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
 from tenure._resume.saver import Saver
+from tenure._resume.tallies import Tallies
 from tenure._storage import open_address
 from tenure.exceptions import JobKilledError, ResumeError
 
@@ -43,7 +44,7 @@ class Launch:
         self._names, self._lock = set[str](), threading.Lock()
         folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
         marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
-        self._reader = InputReader(root, marks.of)
+        self._reader = InputReader(root, marks.of, self._index.has_format_1)
         self._comparer = comparer = Comparer(client, self._run, self._index, self._despite, self._manifest)
         self._lease = LeaseKeeper(
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
@@ -51,8 +52,9 @@ class Launch:
         self._saver = Saver(
             client, folder, root, self._manifest, self._lease.append, self._review, comparer.warn_of_unread
         )
+        tallies = Tallies(self._index.read_tallies, self._lease.append, comparer.is_exempt)
         self._checkpoints = Checkpoints(
-            self._index, self._reader, marks, comparer, Loader(folder), self._saver
+            self._index, self._reader, marks, comparer, Loader(folder), self._saver, tallies
         )
         self.puts = self._checkpoints.puts
 

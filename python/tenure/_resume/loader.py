@@ -5,12 +5,13 @@ the globals and the search path of that moment. One task reads the bytes of smal
 request to the storage for each of a million numbers would take far longer than the script's own loop.
 """
 
+import contextlib
 import datetime
 import functools
 import numbers
 import sys
 import threading
-from typing import Any
+from typing import Any, cast
 
 from tenure._api.results import put
 from tenure._decorator import remote
@@ -18,9 +19,10 @@ from tenure._native import ObjectRef
 from tenure._resume import values
 from tenure._resume.index import Entry, File, Found
 from tenure._resume.saver import script_class
+from tenure.exceptions import ResumeError
 
 _GROUP_NAMES, _GROUP_BYTES = 128, 1 << 20
-_INSPECTED_BYTES = 64 << 20
+_INSPECTED_BYTES, _INSPECTED_OPCODES = 64 << 20, 1_000_000
 
 
 class Loader:
@@ -51,18 +53,24 @@ class Loader:
             data = self._unclaimed.pop((file.path, position))
         return self._unpickle.remote(data, entry.items is not None, classes)
 
-    def has_only_numbers(self, found: Found) -> bool:
-        """Dates count as numbers. A value that the driver cannot look at may have anything.
+    def has_paths(self, found: Found) -> bool:
+        """A value that the driver cannot look at may have anything."""
+        if (known := found.entry.has_paths) is None and (data := self._pickle_of(found)) is not None:
+            known = values.has_paths(data, _INSPECTED_OPCODES)
+        return known is not False
 
-        So do plain words in format 1, whose names are computed again for no more than the upgrade.
-        """
-        if (entry := found.entry).size > _INSPECTED_BYTES:
-            return False
-        try:
-            value = values.load(self._folder, entry.name, found.file.path, entry.place, False, {})
-            return _has_only_numbers(value, or_words=found.stamp.is_format_1)
-        except Exception:
-            return False
+    def has_only_numbers(self, found: Found) -> bool:
+        """Dates count as numbers."""
+        with contextlib.suppress(Exception):  # Whatever loading it in the driver raises.
+            if not found.entry.has_paths and (data := self._pickle_of(found)) is not None:
+                return _has_only_numbers(values.unpickle(data, False, {}))
+        return False
+
+    def _pickle_of(self, found: Found) -> bytes | None:
+        with contextlib.suppress(ResumeError):
+            if (entry := found.entry).size <= _INSPECTED_BYTES:
+                return cast(bytes, values.fetch(self._folder, entry.name, found.file.path, [entry.place]))
+        return None
 
     def parts(self, saved: list[Found]) -> dict[range, ObjectRef[Any]]:
         """Those of a batch, in order, by their items."""
@@ -70,13 +78,11 @@ class Loader:
         return dict(sorted(found.items(), key=lambda it: it[0].start))
 
 
-def _has_only_numbers(value: Any, or_words: bool) -> bool:
-    if type(value) is str:
-        return or_words and value.isalpha()
+def _has_only_numbers(value: Any) -> bool:
     if type(value) is dict:
         value = [*value.items()]
     if type(value) in (list, tuple):
-        return all(_has_only_numbers(it, or_words) for it in value)
+        return all(map(_has_only_numbers, value))
     if type(value) is getattr(sys.modules.get("numpy"), "ndarray", None):
         return value.dtype.kind in "biufcmM"
     return isinstance(value, numbers.Number | datetime.date)

@@ -16,13 +16,13 @@ class Maps:
     def __init__(self, marks: handles.Marks, compared: Variables) -> None:
         """The variables that the call itself mentions are among its inputs already."""
         self._marks, self._compared = marks, compared
-        self._given: dict[Batch[Any], tuple[Digest, list[Handle | str]]] = {}
+        self._given: dict[Batch[Any], tuple[Digest, list[Handle | Marked | str]]] = {}
 
     def note(self, batch: Batch[Any], given: object) -> None:
         """It reads that at once, since the function may go on to change it."""
-        found: list[Handle | str] = []
+        found: list[Handle | Marked | str] = []
 
-        def collect(more: Sequence[Handle | str]) -> Marked:
+        def collect(more: Sequence[Handle | Marked | str]) -> Marked:
             found.extend(more)
             return Marked(Digest(str(len(more))))
 

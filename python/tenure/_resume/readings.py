@@ -1,98 +1,103 @@
-"""The digest of each variable's value, which is kept for as long as the variable has that object.
+"""The digest of each variable's value, which is kept until a watch finds that the value has changed."""
 
-So a large table costs time once, and a list to which a checkpoint's function appends does not differ just
-because earlier calls were skipped.
-"""
-
-import sys
 import time
-import weakref
-from collections import Counter
-from collections.abc import Callable, Sequence
-from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any
 
-from tenure._decorator import RemoteFunction
-from tenure._inspection.modules import ABSENT
-from tenure._resume.digests import Digest, Digester, Handle, Marked
+from tenure._inspection import reach
+from tenure._resume.digests import Digest, Digester, Marked
+from tenure._resume.live_digests import Chunks, LiveDigester, Marker
 from tenure._values.watch import Watch
 
-_WATCH_S = 5.0
+_KEPT_S = 2.0
+_KEPT_FOR_EACH_S = 30.0
+"""A reading that took long is kept for longer, so that reading again takes little of the job's time."""
+_FEW_ITEMS = 16
 
-Marker = Callable[[Sequence[Handle | str]], Marked]
 
+class Reading:
+    """A value at one moment."""
 
-class Reading(NamedTuple):
-    digest: Digest
-    definitions: list[Any]
-    generators: list[Any]
-    marked: Marked | None
-    contents: int
-    """Differs once the value has been changed in place, if only by having other handles."""
+    def __init__(self, value: object, digest: Digest, digester: Digester, mark: Marker | None) -> None:
+        self.value, self.digest, self.handles = value, digest, digester.handles
+        self.definitions, self.generators = digester.definitions, digester.generators
+        self.marked: Marked | None = mark(digester.handles) if mark and digester.handles else None
+        self.objects: dict[int, tuple[Any, object]] = {}
+        """By `id`, each with its token."""
+        self.items: dict[int, Any] = {}
+        """By `id`, a shallow copy of each long list and dict."""
+        self.chunks: Chunks = {}
+        self._watch: Watch | None = None
+        if isinstance(digester, LiveDigester):
+            self.objects, self.chunks = digester.objects_of(value), digester.chunks
+            if not all(
+                reach.is_code(type(it)) or reach.is_constant(type(it)) for it, _ in self.objects.values()
+            ):
+                self._begin_to_watch(digester)
+
+    def _begin_to_watch(self, digester: LiveDigester) -> None:
+        drawn = self.generators.copy()  # `draws` follows these.
+        for key, (it, _) in self.objects.items():
+            if (type(it) is list or type(it) is dict) and len(it) > _FEW_ITEMS:
+                self.items[key] = it.copy()
+            elif type(it).__name__ == "Generator" and reach.package_of(type(it)) == "numpy":
+                drawn.append(it)
+        self._watch = Watch()
+        self._watch.begin(
+            self.value, *digester.hidden, apart_from=[*drawn, *self.handles, *digester.resources]
+        )
+        for attributes in digester.shallow:
+            self._watch.add_shallow(attributes)
+        if versions := [(it, it.version()) for it in digester.caches]:
+            self._watch.add_probe(lambda: any(it.version() != then for it, then in versions))
+
+    def has_changed(self) -> bool:
+        return self._watch is not None and self._watch.has_changed()
+
+    def mutable_objects(self) -> reach.Objects:
+        return reach.mutable_among({key: it for key, (it, _) in self.objects.items()})
 
 
 class Readings:
-    """The latest reading of each variable, by its dotted name."""
+    """Reads values that are looked at only once."""
 
-    def __init__(self, root: str, mark: Marker, reads_generators: bool = False) -> None:
-        self._root, self._mark, self._reads_generators = root, mark, reads_generators
-        self._latest: dict[str, tuple[object, Reading]] = {}
-        """Each with its value, or a weak reference to that if it can have one."""
-        self._changed = set[str]()
-        self._watches: dict[str, tuple[Watch, float]] = {}
-        """Each with the time of its last use."""
+    def __init__(self, root: str, mark: Marker) -> None:
+        self._root, self._mark = root, mark
 
     def of(self, name: str, value: object, is_compared: bool = True) -> Reading:
-        if (known := self._latest.get(name)) is not None and _referent(known[0]) is value:
-            return known[1]
-        self._changed.discard(name)
-        self._watches.pop(name, None)
-        digester = Digester(self._root, self._reads_generators)
-        digest = digester.digest(value)
-        mark = self._mark(digester.handles) if digester.handles and is_compared else None
-        reading = Reading(
-            digest, digester.definitions, digester.generators, mark, _contents(digest, digester)
-        )
-        if type(value) not in (FunctionType, RemoteFunction):  # Their readings would keep them alive.
-            self._latest[name] = _Weak(value) if type(value).__weakrefoffset__ else value, reading
+        digester = Digester(self._root)
+        return Reading(value, digester.digest(value), digester, self._mark if is_compared else None)
+
+
+class LiveReadings(Readings):
+    """The latest reading of each of the driver's variables, by its dotted name."""
+
+    def __init__(self, root: str, mark: Marker, makes_chunks: bool) -> None:
+        super().__init__(root, mark)
+        self.changing = set[str]()
+        """Those that have been changed in place or by a call. They may follow the order of the names."""
+        self._makes_chunks = makes_chunks
+        self._latest: dict[str, tuple[Reading, float]] = {}
+        """Each with the time for which it is kept unused."""
+        self._used_at: dict[str, float] = {}
+        self._contents: dict[str, tuple[int, int]] = {}
+        """The `id` of each one's value, and a hash of what that had."""
+
+    def of(self, name: str, value: object, is_compared: bool = True) -> Reading:
+        self._used_at[name] = start = time.monotonic()
+        known = self._latest[name][0] if name in self._latest else None
+        if known is not None and known.value is value and not known.has_changed():
+            return known
+        mark, chunks = self._mark if is_compared else None, known.chunks if known else {}
+        digester = LiveDigester(self._root, False, mark, chunks if self._makes_chunks else None)
+        reading = Reading(value, digester.digest(value), digester, mark)
+        now = id(value), hash((reading.digest.value, *reading.handles))
+        if (then := self._contents.get(name, now)) != now and then[0] == now[0] and reading.mutable_objects():
+            self.changing.add(name)
+        self._contents[name] = now
+        self._latest[name] = reading, _KEPT_S + _KEPT_FOR_EACH_S * (time.monotonic() - start)
         return reading
-
-    def has_changed_in_place(self, name: str, value: object) -> bool:
-        """Since it was read. A watch saves reading it again."""
-        if name not in self._changed and name in self._latest:
-            if (watch := self._watches.get(name, (None,))[0]) is None or watch.has_changed():
-                (watch := Watch()).begin(value)
-                digester = Digester(self._root, self._reads_generators)
-                if _contents(digester.digest(value), digester) != self.of(name, value).contents:
-                    self._changed.add(name)
-            self._watches[name] = watch, time.monotonic()
-        return name in self._changed
-
-    def forget(self, prefixes: tuple[str, ...]) -> None:
-        self._latest = {name: it for name, it in self._latest.items() if not name.startswith(prefixes)}
 
     def drop_unused(self) -> None:
         """A value that the program has dropped may have handles, whose results must be freed."""
-        self._watches = {
-            name: it for name, it in self._watches.items() if time.monotonic() < it[1] + _WATCH_S
-        }
-        holders = Counter(id(it[0]) for it in self._latest.values())
-        for name, it in list(self._latest.items()):
-            if _referent(it[0]) is ABSENT or (
-                type(it[0]) is not _Weak and sys.getrefcount(it[0]) <= holders[id(it[0])] + 1
-            ):
-                del self._latest[name]
-
-
-def _contents(digest: Digest, digester: Digester) -> int:
-    return hash((digest.value, *digester.handles))
-
-
-class _Weak(weakref.ref[Any]):
-    """Unlike `weakref.ref` itself, it is never a variable's own value."""
-
-
-def _referent(kept: object) -> object:
-    if type(kept) is not _Weak:
-        return kept
-    return ABSENT if (value := kept()) is None else value
+        now = time.monotonic()
+        self._latest = {name: it for name, it in self._latest.items() if now < self._used_at[name] + it[1]}

@@ -7,15 +7,14 @@ the text, so every saved name that comes up after the read is computed again.
 
 import threading
 from collections import deque
-from collections.abc import Callable
 
 from tenure._resume.index import Found, Index, Stamp
+from tenure._resume.loader import Loader
 
 
 class Reads:
-    def __init__(self, index: Index, has_only_numbers: Callable[[Found], bool]) -> None:
-        """Numbers name nothing, so the comparison of a later name's inputs shows all that they change."""
-        self._index, self._has_only_numbers = index, has_only_numbers
+    def __init__(self, index: Index, loader: Loader) -> None:
+        self._index, self._loader = index, loader
         self._named = deque[tuple[int, str | None, Found]]()
         """Each replaced value, after the count of waits when its name came up and the launch that did so."""
         self._waits, self._lock = 0, threading.Lock()
@@ -38,9 +37,15 @@ class Reads:
             while self._named and self._named[0][0] < self._waits:
                 _, by, found = self._named.popleft()
                 known = self._earliest.get(by)
-                if (known is None or found.stamp < known.stamp) and not self._has_only_numbers(found):
+                if (known is None or found.stamp < known.stamp) and self._may_name_something(found):
                     self._earliest[by] = found
         for by, found in self._earliest.copy().items():
             if found.stamp <= stamp and (by is None or stamp.is_before(by)):
                 return found.entry.name
         return None
+
+    def _may_name_something(self, found: Found) -> bool:
+        """Numbers cannot. Only paths count if the value may have been replaced with no change of input."""
+        if found.stamp.is_format_1:
+            return self._loader.has_paths(found)
+        return not self._loader.has_only_numbers(found)

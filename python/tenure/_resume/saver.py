@@ -19,7 +19,7 @@ from tenure._native import Client, ObjectRef
 from tenure._resume import handles, values
 from tenure._resume.digests import Digest, Digests
 from tenure._resume.draws import Draws
-from tenure._resume.index import Entry, File, Items, Kind, Segment, Stored, Unsaved
+from tenure._resume.index import Changes, Entry, File, Items, Kind, Segment, Stored, Unsaved
 from tenure._resume.inputs import Inputs
 from tenure._resume.manifest import Manifest
 from tenure._resume.notices import Reasons, warn
@@ -44,6 +44,8 @@ class Named(NamedTuple):
     draws: Draws | None
     generation: int
     imports: Sequence[str]
+    changes: Changes | None
+    tallies: Sequence[str]
     is_put: bool = False
     items: Items | None = None
     is_nested: bool = False
@@ -270,6 +272,9 @@ class Saver:
             is_put = named.is_put and position not in saved.plain
             kind: Kind = "put" if is_put else "record" if position in saved.records else ""
             entry = Entry(named.name, *place, key, _stored(own), named.draws, named.items, named.generation)
+            entry = entry._replace(
+                changes=named.changes, tallies=named.tallies, has_paths=saved.has_paths[position]
+            )
             entries.append(entry._replace(imports=named.imports, kind=kind, classes=sorted(needed)))
             if key not in self._common_inputs:
                 self._common_inputs.add(key)

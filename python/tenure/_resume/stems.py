@@ -23,23 +23,17 @@ class Stems:
         self._suspects: dict[frozenset[str], list[str]] = {}
         self._known: dict[tuple[str, Stamp], bool] = {}
         unsaved = [it for each in index.unsaved.values() for it in each]
-        self._first_unsaved = min((at for _, at in unsaved), default=None)
+        self._first_unread = min(
+            (at for it, at in unsaved if Digest.from_json(it.outcome).unread), default=None
+        )
         self._nested = sorted((at, it.name) for it, at in unsaved if it.is_nested)[:1]
         self._first_set_aside: Stamp | None = None
 
     def follows_a_replaced_value(self, stamp: Stamp) -> bool:
         """Whether a value that was saved up to there has since been computed again."""
-        if self._first_set_aside is not None and self._first_set_aside <= stamp:
+        if any(it is not None and it <= stamp for it in (self._first_set_aside, self._first_unread)):
             return True
         return any(it <= stamp and stamp.is_before(by) for by, it in self._index.replacements.items())
-
-    def may_follow_a_change(self, stamp: Stamp) -> bool:
-        follows_unsaved = self._first_unsaved is not None and self._first_unsaved <= stamp
-        return follows_unsaved or self.follows_a_replaced_value(stamp)
-
-    @property
-    def has_changes(self) -> bool:
-        return bool(self._first_unsaved or self._first_set_aside or self._index.replacements)
 
     def note_call(self, name: str, results: Mapping[Items | None, ObjectRef[Any]], sets_aside: bool) -> None:
         self._called.update([name] if self._index.entries else [])
@@ -71,7 +65,7 @@ class Stems:
         """Many calls may mention one long list of handles."""
         if (found := self._suspects.get(names)) is None:
             groups = self._set_aside, self._index.unsaved, self._index.generations
-            found = sorted(name for name in names if any(name in it for it in groups))
+            found = sorted({name for it in groups if it for name in filter(it.__contains__, names)})
             if len(names) > 1:
                 self._suspects = {names: found} | dict([*self._suspects.items()][:16])
         return found

@@ -5,10 +5,13 @@ runtime's own pickler keeps more of some objects, so a value is saved only if it
 """
 
 import io
+import itertools
 import os
 import pickle
 import pickletools
 import pkgutil
+import re
+import sys
 import time
 from types import FunctionType
 from typing import Any, NamedTuple, cast
@@ -31,6 +34,9 @@ _INNER_HANDLES_S = 5.0
 """For how long a saving task waits, in all, for the handles inside values of which it keeps only digests."""
 _SEQUENCES = frozenset({"APPENDS", "TUPLE", "BYTEARRAY8", "BINBYTES", "BINBYTES8"})
 """The opcodes with which pickle writes a list, a long tuple or a buffer."""
+
+_QUICKLY_READ_OPCODES = 1000
+_FILE_NAME = re.compile(r"\.[^\W\d]\w*$")
 
 Place = tuple[int, int, str]
 """Where a value starts in its file, its size, and its checksum."""
@@ -62,6 +68,8 @@ class Saved(NamedTuple):
     """The positions of the values that have only built-in data and arrays."""
     records: set[int]
     """The positions of the values that have no list or array in them."""
+    has_paths: dict[int, bool | None]
+    """By the position of a value."""
     classes: dict[int, dict[str, type]]
     """By the position of a value, the script's classes that it needs."""
     packages: dict[str, str]
@@ -77,7 +85,7 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
     `parts` has the positions of those that are parts of batches. Each is saved as the list of its items.
     """
     saved = Saved(
-        f"{folder.path}/values/{os.urandom(16).hex()}", [], set(), set(), {}, manifest.packages_here()
+        f"{folder.path}/values/{os.urandom(16).hex()}", [], set(), set(), {}, {}, manifest.packages_here()
     )
     pickles, start, deadline = [], 0, time.monotonic() + _INNER_HANDLES_S
     for position, value in enumerate(values):
@@ -94,6 +102,7 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
             continue
         saved.plain.update([position] if is_plain else [])
         saved.records.update([position] if _is_record(data) else [])
+        saved.has_paths[position] = has_paths(data, _QUICKLY_READ_OPCODES)
         pickles.append(data)
         saved.places.append((start, len(data), _checksum(data)))
         saved.classes.update({position: classes} if classes else {})
@@ -152,6 +161,16 @@ def _read(storage: Storage, path: str, places: list[Place]) -> list[bytes] | Non
         return None
 
 
+def has_paths(data: bytes, most_opcodes: int) -> bool | None:
+    """Whether a pickle has a text that looks like a path. `None` if it is too long to tell."""
+    opcodes = pickletools.genops(data)
+    for text in {it for _, it, _ in itertools.islice(opcodes, most_opcodes) if type(it) is str}:
+        is_file_name = _FILE_NAME.search(text) and text.partition(".")[0] not in sys.modules
+        if is_file_name or "/" in text or text.startswith("pathlib"):
+            return True
+    return None if next(opcodes, None) else False
+
+
 def _is_record(data: bytes) -> bool:
     if len(data) > 4096 or b"_frombuffer" in data or b"ndarray" in data:
         return False
@@ -159,7 +178,7 @@ def _is_record(data: bytes) -> bool:
 
 
 def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
-    pickler = _Pickler(file := io.BytesIO())
+    pickler = Pickler(file := io.BytesIO())
     pickler.dump(value)
     data = file.getvalue()
     if not pickler.is_plain and _native.digest(_Unpickler(data, pickler.classes).load()) != _native.digest(
@@ -169,7 +188,7 @@ def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
     return data, pickler.classes, pickler.is_plain
 
 
-class _Pickler(pickle.Pickler):
+class Pickler(pickle.Pickler):
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file, protocol=5)
         self.classes: dict[str, type] = {}

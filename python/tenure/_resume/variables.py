@@ -5,12 +5,15 @@ import enum
 import functools
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable, Sized
 from types import CellType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
+from cloudpickle import cloudpickle
+
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
+from tenure._interpreter.bytecode import names_in
 from tenure._resume.digests import (
     Digest,
     Digests,
@@ -21,8 +24,9 @@ from tenure._resume.digests import (
     is_own_function,
     joined,
 )
-from tenure._resume.readings import Readings
-from tenure._resume.uses import uses_in
+from tenure._resume.readings import LiveReadings, Reading, Readings
+from tenure._resume.uses import Use, uses_in
+from tenure._values import quoted
 
 _DERIVED = frozenset(
     f"__{it}__"
@@ -53,9 +57,33 @@ _DERIVED_PREFIXES = "_abc_", "__pydantic_", "__tenure"
 _FUNCTIONS_OF_DESCRIPTORS = "fget", "fset", "fdel", "func", "__func__"
 
 
-class _Variable(NamedTuple):
-    read: Callable[[], object]
-    value: object
+class Place(NamedTuple):
+    """A key of a namespace, or an attribute of a module, a class, a function, a cell or a field."""
+
+    owner: Any
+    name: str
+
+    def read(self) -> Any:
+        if type(self.owner) is CellType:
+            try:
+                return self.owner.cell_contents
+            except ValueError:
+                return ABSENT
+        if issubclass(type(self.owner), dict):
+            return self.owner.get(self.name, ABSENT)
+        if issubclass(type(self.owner), type):
+            return vars(self.owner).get(self.name, ABSENT)
+        if issubclass(type(self.owner), ModuleType):
+            return modules.namespace_of(self.owner).get(self.name, ABSENT)
+        return getattr(self.owner, self.name)
+
+    def write(self, value: object) -> None:
+        if value is self.read():
+            return
+        if issubclass(type(self.owner), dict):
+            self.owner.pop(self.name) if value is ABSENT else self.owner.update({self.name: value})
+        else:
+            delattr(self.owner, self.name) if value is ABSENT else setattr(self.owner, self.name, value)
 
 
 class Variables:
@@ -69,12 +97,22 @@ class Variables:
         self.local_generators: list[Any] = []
         self.marks: dict[str, Marked] = {}
         self.functions: list[FunctionType] = []
+        self.readings: dict[str, Reading] = {}
+        """Those that are not compared have one too."""
+        self.places: dict[str, tuple[Place, object]] = {}
+        """Each with its value."""
+        self.tallies: dict[str, Place] = {}
+        """The lists, sets and numbers to which this code only adds. No result can depend on those."""
+        self.uses = defaultdict[str, Use](lambda: Use(0))
         self.assigned = set[str]()
-        """Those that this very code may assign, as it does a counter or a cache."""
+        """The last words of the variables and attributes that this code may assign."""
+        self.runs_in_the_driver = False
+        """Whether any of the job's own code does."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
-        self._is_in_workers, self._known = False, apart_from._variables if apart_from else {}
-        self._variables: dict[str, _Variable] = {}
-        self._modules: dict[str, dict[str, Any]] = {}
+        self._is_in_workers, self._apart_from = False, apart_from
+        self._sizes: list[tuple[Sized, int]] = []
+        """Those of the namespaces in which a new name may be a new variable."""
+        self._modules: dict[str, ModuleType] = {}
         self._attributes, self._closures = set[str](), Counter[str]()
         self._labels: dict[int, str] = {}
         self._holders: dict[str, list[Any]] = {}
@@ -88,6 +126,22 @@ class Variables:
                 self._visit(definition)
             if not self._pending:
                 self._read_modules()
+        self._leave_out_what_is_not_read()
+
+    def _leave_out_what_is_not_read(self) -> None:
+        self.tallies = {name: it for name, it in self.tallies.items() if name not in self.places}
+        reads_what_it_adds = any(Use.ADD in self.uses[it] for it in self.places)
+        blind_to_order = Use.LOOK_UP if reads_what_it_adds else Use.LOOK_UP | Use.BE_APPENDED
+        for name, digest in list(self.digests.items()):
+            if self.uses[name] is Use.ASSIGN:
+                del self.digests[name]
+                self.marks.pop(name, None)
+            elif (
+                digest.order
+                and self.uses[name] in blind_to_order
+                and _is_a(self.places[name][1], set, frozenset)
+            ):
+                self.digests[name] = digest._replace(order="")
 
     def of_script(self) -> Digests:
         """Closures travel with their functions as the script's variables do, whichever module made them."""
@@ -104,20 +158,19 @@ class Variables:
             lines[str(it.__globals__.get("__name__"))].append(line)
         return {module: Digest("", joined(sorted(it))) for module, it in sorted(lines.items())}
 
-    def changed_in_place(self) -> set[str]:
-        return {
-            it for it in self.digests if self._readings.has_changed_in_place(it, self._variables[it].value)
-        }
-
     def are_unchanged(self) -> bool:
-        return all(read() is value for read, value in self._variables.values())
+        return (
+            all(place.read() is value for place, value in self.places.values())
+            and all(len(namespace) == size for namespace, size in self._sizes)
+            and not any(it.has_changed() for it in self.readings.values())
+        )
 
     def reassigned(self) -> dict[str, object]:
         """The new values of those that have been assigned since."""
         return {
             name: now
-            for name, (read, then) in sorted(self._variables.items())
-            if (now := read()) is not then and now is not ABSENT and not declarations.is_local(name)
+            for name, (place, then) in sorted(self.places.items())
+            if (now := place.read()) is not then and now is not ABSENT and not declarations.is_local(name)
         }
 
     def _follow(self, definitions: list[Any]) -> None:
@@ -128,7 +181,9 @@ class Variables:
 
     def _visit(self, definition: Any) -> None:
         if issubclass(type(definition), ModuleType):
-            self._modules[modules.namespace_of(definition)["__name__"]] = modules.namespace_of(definition)
+            namespace = modules.namespace_of(definition)
+            self._modules[namespace["__name__"]] = definition
+            self._sizes.append((namespace, len(namespace)))
         elif type(definition) is not FunctionType:
             self._visit_class(definition)
         elif is_own_function(definition):
@@ -145,46 +200,48 @@ class Variables:
         namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
         module = namespace.get("__name__")
         self.functions.append(function)
-        self._attributes |= uses.names
-        self.assigned |= {f"{module}.{it}" for it in uses.assigned_globals}
-        self.assigned |= {f"{own}.{it}" for it in uses.assigned_cells}
+        self.runs_in_the_driver |= not self._is_in_workers
+        self._attributes |= names_in(function.__code__)
+        self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
         self._pending += (sys.modules[it] for it in imported if modules.is_job(it))
-        for name in uses.read_globals:
-            self._add(f"{module}.{name}", functools.partial(namespace.get, name, ABSENT))
+        self._sizes += ((it, len(it)) for it in [vars(function)] + [sys.modules] * bool(imported))
+        quoted.note(function)  # The pickler also sends the globals that strings name.
+        for name in sorted({*uses.read_globals, *cloudpickle._extract_code_globals(function.__code__)}):
+            self._add(f"{module}.{name}", Place(namespace, name), uses.of.get(name, Use.READ))
         for name, cell in _cells_of(function).items():
-            self._add(f"{own}.{name}", functools.partial(_contents, cell))
+            self._add(f"{own}.{name}", cell, uses.of.get(name, Use.READ))
         for name in (it for it in ("__defaults__", "__kwdefaults__") if getattr(function, it)):
-            self._add(f"{own}.{name}", functools.partial(getattr, function, name))
+            self._add(f"{own}.{name}", Place(function, name))
         for name in (it for it in list(vars(function)) if not it.startswith("__")):
-            self.assigned.add(f"{own}.__dict__.{name}")  # A decorator may count calls there.
-            self._add(f"{own}.__dict__.{name}", functools.partial(vars(function).get, name, ABSENT))
-        passed = [modules.namespace_of(namespace.get(it)) for it in uses.passed_globals]
-        for whole in passed + [namespace] * ("globals" in uses.read_globals):
-            self._read_all_of(whole)
+            self._add(f"{own}.__dict__.{name}", Place(vars(function), name), is_unstable=True)
+        for name in uses.passed_globals:
+            self._read_all_of(modules.namespace_of(namespace.get(name)), apart_from=self._attributes)
+        if {"globals", *(() if self._is_in_workers else ("eval", "exec"))}.intersection(uses.read_globals):
+            self._read_all_of(namespace, apart_from=uses.of)
 
-    def _read_all_of(self, namespace: dict[str, Any]) -> None:
+    def _read_all_of(self, namespace: dict[str, Any], apart_from: Iterable[str]) -> None:
         """Code that has a module itself, as `getattr` does, may read any of its variables."""
         if is_own(module := namespace.get("__name__")):
-            for name in sorted(it for it in namespace.keys() - self._attributes if not it.startswith("__")):
-                self._add(
-                    f"{module}.{name}", functools.partial(namespace.get, name, ABSENT), is_unstable=True
-                )
+            self._sizes.append((namespace, len(namespace)))
+            for name in sorted(it for it in namespace.keys() - apart_from if not it.startswith("__")):
+                self._add(f"{module}.{name}", Place(namespace, name), is_unstable=True)
 
     def _visit_a_librarys_closure(self, function: FunctionType) -> None:
         cells, own = _cells_of(function), self._label(function)
         if "registry" in vars(function) and function.__globals__ is vars(functools):
-            self._add(f"{own}.registry", functools.partial(getattr, function, "registry"))
+            self._add(f"{own}.registry", Place(function, "registry"))
             return  # The rest is the cache of `singledispatch`.
         for name, cell in cells.items():
-            if type(contents := _contents(cell)) is FunctionType:
+            if type(contents := cell.read()) is FunctionType:
                 self._pending.append(contents)
             else:
-                self._add(f"{own}.{name}", functools.partial(_contents, cell), is_unstable=True)
+                self._add(f"{own}.{name}", cell, is_unstable=True)
 
     def _visit_class(self, cls: type) -> None:
         own, members = f"{cls.__module__}.{cls.__qualname__}", vars(cls)
         self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(it.__module__))
+        self._sizes.append((members, len(members)))
         for name, value in list(members.items()):
             kind = type(value)
             if (
@@ -199,13 +256,13 @@ class Variables:
                 self._follow_methods([value])
             else:
                 is_machinery = name.startswith("__") or hasattr(kind, "__set__")
-                self._add(f"{own}.{name}", functools.partial(members.get, name), is_unstable=is_machinery)
+                self._add(f"{own}.{name}", Place(cls, name), is_unstable=is_machinery)
         for name, field in (
             members.get("__dataclass_fields__") or members.get("__pydantic_fields__", {})
         ).items():
             for part in ("default", "default_factory"):
                 if _is_unseen_default(value := getattr(field, part), members.get(name, ABSENT)):
-                    self._add(f"{own}.{name}.{part}", functools.partial(getattr, field, part))
+                    self._add(f"{own}.{name}.{part}", Place(field, part))
 
     def _follow_methods(self, found: Iterable[object]) -> None:
         """A library generates some from the class's fields, which are read in their place."""
@@ -213,21 +270,29 @@ class Variables:
         self._pending += (it for it in functions if not _is_generated(getattr(it, "__wrapped__", it)))
 
     def _read_modules(self) -> None:
-        for module, namespace in sorted(self._modules.items()):
-            for name in sorted(it for it in self._attributes & namespace.keys() if not it.startswith("__")):
-                self._add(f"{module}.{name}", functools.partial(namespace.get, name, ABSENT))
+        for own, module in sorted(self._modules.items()):
+            names = self._attributes & modules.namespace_of(module).keys()
+            for name in sorted(it for it in names if not it.startswith("__")):
+                self._add(f"{own}.{name}", Place(module, name))
 
-    def _add(self, name: str, read: Callable[[], object], is_unstable: bool = False) -> None:
-        if name in self._variables:
+    def _add(self, name: str, place: Place, use: Use = Use.READ, is_unstable: bool = False) -> None:
+        self.uses[name] |= use
+        if name in self.places:
             return
-        self._variables[name] = _Variable(read, value := read())
-        if value is ABSENT or (name in self._known and self._known[name].value is value):
+        value, is_of_a_call = place.read(), self._apart_from or isinstance(self._readings, LiveReadings)
+        if use is Use.ADD and is_of_a_call and _is_a(value, list, set, int, float):
+            self.tallies[name] = place
+            return
+        self.places[name] = place, value
+        known = self._apart_from.readings.get(name) if self._apart_from else None
+        if value is ABSENT or (known and known.value is value and not known.has_changed()):
             return
         is_local = declarations.is_local(name)
-        digest, definitions, generators, marked, _ = self._readings.of(name, value, is_compared=not is_local)
-        self.generators |= {f"{name} {at}": it for at, it in enumerate(generators)}
+        self.readings[name] = reading = self._readings.of(name, value, is_compared=not is_local)
+        digest, definitions, marked = reading.digest, reading.definitions, reading.marked
+        self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
         if is_local:
-            self.local_generators += generators
+            self.local_generators += reading.generators
             return
         if is_unstable or self._is_in_workers:
             # A worker's copy of a set has its own order, and that of a `TypedDict`'s keys reaches no value.
@@ -255,12 +320,10 @@ def _is_generated(function: object) -> bool:
     return code is not None and code.co_filename.startswith("<") and code.co_name.startswith("__")
 
 
-def _cells_of(function: FunctionType) -> dict[str, CellType]:
-    return dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
+def _is_a(value: object, *kinds: type) -> bool:
+    return any(type(value) is it for it in kinds)
 
 
-def _contents(cell: CellType) -> object:
-    try:
-        return cell.cell_contents
-    except ValueError:
-        return ABSENT
+def _cells_of(function: FunctionType) -> dict[str, Place]:
+    cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+    return {name: Place(it, "cell_contents") for name, it in cells}

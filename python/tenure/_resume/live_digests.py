@@ -1,0 +1,148 @@
+"""Digests of the driver's own objects, which a call may change and which are therefore read many times."""
+
+import gc
+import itertools
+import marshal
+import zlib
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
+
+from tenure._inspection import reach
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.scope import namespace_of
+from tenure._native import ObjectRef
+from tenure._resume.digests import ATOMS, RESOURCE, Digest, Digester, Handle, Marked, is_own
+
+Marker = Callable[[Sequence[Handle | Marked | str]], Marked]
+
+_CHUNK_PARTS = 64
+
+
+class Chunk(NamedTuple):
+    """Some constants and handles in a row. A list that grows with each name is not read anew for each."""
+
+    parts: tuple[object, ...]
+    token: bytes
+    unordered: int
+    marked: Marked | None
+
+
+Chunks = dict[tuple[int, ...], Chunk]
+"""By the `id`s of their parts."""
+
+
+class LiveDigester(Digester):
+    def __init__(
+        self, root: str, reads_generators: bool, mark: Marker | None = None, earlier: Chunks | None = None
+    ) -> None:
+        """It makes chunks only if it is given those of an earlier reading."""
+        super().__init__(root, reads_generators)
+        self.chunks: Chunks = {}
+        self.hidden: list[object] = []
+        """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
+        self.resources: list[object] = []
+        """Locks and streams, which have nothing to read."""
+        self.shallow: list[object] = []
+        """Dicts of which it has read only some items."""
+        self.caches: list[Cache] = []
+        self._mark, self._earlier = mark, earlier
+        self._unordered, self._has_order = 0, False
+
+    def digest(self, value: object) -> Digest:
+        self._unordered, self._has_order = 0, False
+        digest = super().digest(value)
+        return digest._replace(unordered=f"{self._unordered:x}") if self._has_order else digest
+
+    def objects_of(self, value: object) -> dict[int, tuple[Any, object]]:
+        """By `id`, those that it has read, each with its token. What a reducer has made is left out."""
+        lasting = reach.objects_in([value, *self.hidden]) if self._known else {}
+        return {key: it for key, it in self._known.items() if key in lasting}
+
+    def _parts(self, value: Any) -> Iterable[object]:
+        kind, parts = type(value), list(super()._parts(value))
+        if kind is ObjectRef:
+            return parts
+        if kind is reach.Cached and is_own(getattr(value, "__module__", None)):
+            parts += self._results_of(value)
+        elif is_own(kind.__module__) and not reach.is_code(kind):
+            self.hidden += (it for it in parts[-1:] if type(it) is dict or type(it) is tuple)
+            parts += self._attributes_left_out(value, parts[1:])
+        self.resources += [value] if parts and parts[0] is RESOURCE else []
+        if reach.is_code(kind):
+            self.hidden += (it for it in parts if it is not None and type(it) is not str)
+        self._has_order |= issubclass(kind, dict | list | tuple) and len(parts) > 2
+        if len(parts) > _CHUNK_PARTS and self._earlier is not None and (kind is list or kind is dict):
+            parts[1:] = self._in_chunks(parts[1:], self._earlier)
+        else:
+            self._unordered += _sum_of(parts)
+        return parts
+
+    def _attributes_left_out(self, value: object, pickled: list[Any]) -> list[object]:
+        """The driver's own code has those too. One that cannot be read is taken to be a connection."""
+        if type(attributes := namespace_of(value)) is not dict or any(it is attributes for it in pickled):
+            return []
+        kept = reach.objects_in(pickled, leaves={*map(id, attributes.values())})
+        kept |= {
+            id(part): part
+            for it in kept.values()
+            if type(it) in (dict, list, tuple)
+            for part in reach.parts_of(it)
+        }
+        others = {
+            name: it
+            for name, it in attributes.items()
+            if id(it) not in kept and not name[0] == name[-1] == "_" and not Digester("").digest(it).unread
+        }
+        self.hidden += others.values()
+        self.shallow.append(attributes)
+        self._is_unstable |= bool(others)
+        return [others] if others else []
+
+    def _results_of(self, cached: Any) -> list[object]:
+        """A cache with no limit keeps them in a plain dict, which can be restored like any other."""
+        self.caches.append(cache := Cache(cached, frozenset()))
+        if cached.cache_info().maxsize is None:
+            results: object = [
+                it for it in gc.get_referents(cached) if type(it) is dict and it is not vars(cached)
+            ][-1]
+        else:
+            results = cache.entries()
+        self._token(results)
+        self.hidden.append(results)
+        self._is_unstable |= bool(results)
+        return [results] if results else []
+
+    def _in_chunks(self, parts: list[object], earlier: Chunks) -> list[object]:
+        shorter: list[object] = []
+        for at in range(0, len(parts), _CHUNK_PARTS):
+            key = tuple(map(id, some := parts[at : at + _CHUNK_PARTS]))
+            if (chunk := earlier.get(key) or self._chunk_of(tuple(some))) is None:
+                shorter += some
+                self._unordered += _sum_of(some)
+                continue
+            self.chunks[key] = chunk
+            shorter.append(chunk.token)
+            self._unordered += chunk.unordered
+            if chunk.marked is not None:
+                self.handles.append(chunk.marked)
+                self._meetings += 1
+        return shorter
+
+    def _chunk_of(self, parts: tuple[object, ...]) -> Chunk | None:
+        if len(parts) < _CHUNK_PARTS or not _are_constants(parts):
+            return None
+        digest = (digester := LiveDigester(self._root, False)).digest(parts)
+        if digest.unread or digester.definitions:
+            return None
+        marked = self._mark(digester.handles) if self._mark and digester.handles else None
+        return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, marked)
+
+
+def _are_constants(parts: tuple[object, ...]) -> bool:
+    kinds = (type(it) for each in parts for it in (each if type(each) is tuple else [each]))
+    return all(type(it) is type and (it in ATOMS or reach.is_constant(it)) for it in kinds)
+
+
+def _sum_of(parts: list[Any]) -> int:
+    atoms = [it for it in parts if type(type(it)) is type and type(it) in ATOMS]
+    return sum(map(zlib.crc32, map(marshal.dumps, atoms, itertools.repeat(2))))

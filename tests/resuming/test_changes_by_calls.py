@@ -1,0 +1,100 @@
+"""What a skipped call would have changed is restored, or the call is made."""
+
+import pytest
+
+from support.scenes.nights import REFUSED, answer
+
+pytestmark = pytest.mark.by_version
+
+
+@pytest.mark.parametrize("total", ["lambda: tenure.put(sum(drawn))", "lambda it: tenure.put(sum(it)), drawn"])
+@pytest.mark.parametrize("was_read", ["1", ""], ids=["read_before", "not_read_before"])
+def test_no_checkpoint_reads_a_list_that_lacks_what_skipped_calls_appended(night, total, was_read):
+    night.write(f"""
+        drawn = []
+        def stage(number):
+            drawn.append(number)
+            return tenure.put(number)
+        init()
+        tenure.get([tenure.checkpoint(str(it), stage, it) for it in (1, 2)])
+        if env("TOTAL", "1"):
+            print(tenure.get(tenure.checkpoint("total", {total})))
+    """)
+    night.succeed(TOTAL=was_read)
+    assert [answer(night), answer(night)] == ["3" if was_read else REFUSED, "3"]
+
+
+SEEDINGS = {
+    "python": ("random.seed(int(name))", "random.random()", 0),
+    "numpy": ("np.random.seed(int(name))", "np.random.rand()", 0),
+    "variable": ("rng.seed(name)", "rng.random()", 0),
+    "from_its_own_draw": ("random.seed(random.random())", "random.random()", 2),
+    "after_a_draw": ("first = np.random.rand(); np.random.seed(int(name))", "first", 2),
+}
+
+
+def test_only_names_that_seed_before_they_draw_are_loaded_in_another_order(night):
+    stages = [
+        f"def {case}(name):\n    {seed}\n    called.append({case!r})\n    return tenure.put({draw})"
+        for case, (seed, draw, _) in SEEDINGS.items()
+    ]
+    night.write(
+        "\n".join(stages)
+        + f"""
+import random, numpy as np
+called = []
+init()
+for stage in {", ".join(SEEDINGS)}:
+    random.seed(0), np.random.seed(0), (rng := random.Random(0))
+    print(tenure.get([tenure.checkpoint(stage.__name__ + it, lambda: stage(it)) for it in env("ORDER")]), random.random())
+print([called.count(it) for it in {[*SEEDINGS]}])
+"""
+    )
+    night.succeed(ORDER="12")
+    *resumed, calls = night.succeed(ORDER="21").splitlines()
+    assert resumed == night.succeed(ORDER="21", RUN=f"{night.address}-unbroken").splitlines()[:-1]
+    assert calls == str([it for *_, it in SEEDINGS.values()])
+
+
+FIRST_USES = {
+    "large_table": ("functools.cache(lambda: list(range(100_000)))", "len(market())"),
+    "handle": ("functools.cache(lambda: tenure.put(3))", "market()"),
+    "setting": ("lambda: os.environ.setdefault('MODEL', '3')", "int(market())"),
+}
+
+
+@pytest.mark.parametrize("case", FIRST_USES)
+def test_a_call_that_is_made_again_for_its_changes_costs_no_other_name(night, trace, case):
+    definition, use = FIRST_USES[case]
+    night.write(f"""
+        import functools
+        market = {definition}
+        init()
+        first = tenure.checkpoint("first", lambda: square.remote({use}))
+        print(tenure.get([tenure.checkpoint(it, lambda _: square.remote({use}), first) for it in "ab"] + [first]))
+    """)
+    assert (night.succeed(), trace.count("square")) == (night.succeed(), 3)
+    assert trace.count("square") <= 4
+
+
+def test_a_random_handle_that_a_call_keeps_in_a_cache_has_one_value(night):
+    night.write("""
+        import functools
+        shock, same = functools.cache(lambda: tenure.put(os.getpid())), tenure.remote(lambda it: it)
+        init()
+        print(len({*tenure.get([tenure.checkpoint(it, lambda: same.remote(shock())) for it in env("NAMES")])}))
+    """)
+    assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["1", "1"]
+
+
+def test_a_long_list_that_grows_with_each_name_is_compared(night, trace):
+    night.write("""
+        init()
+        results = [tenure.checkpoint("start", tenure.put, 0)]
+        for it in range(300):
+            results.append(tenure.checkpoint(str(it), lambda: trace.note("call") and tenure.put(len(results))))
+        results[7] = tenure.checkpoint(env("BUMP") + " bump", tenure.put, int(env("BUMP")))
+        print(tenure.get(tenure.checkpoint("end", lambda: square.remote(results[7]))))
+    """)
+    assert [night.succeed(BUMP=it) for it in "23"] == ["4", "9"]
+    assert trace.count("call") == 300
