@@ -7,6 +7,11 @@ OPEN_CASES = {
     "test_a_stored_values_method_sees_a_change_under_another_name[result-EUR]": "desk-17",
     "test_a_stored_values_method_sees_a_change_under_another_name[joblib-EUR]": "desk-17",
     "test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache[executor]": "desk-18",
+    "test_a_global_view_of_any_kind_shows_a_write_to_its_array[field]": "desk-23",
+    "test_a_global_view_of_any_kind_shows_a_write_to_its_array[dates]": "desk-23",
+    "test_a_global_view_of_any_kind_shows_a_write_to_its_array[windows]": "desk-23",
+    "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
+    "test_a_fixed_arguments_slices_share_their_memory[map]": "desk-24",
 }
 
 
@@ -92,3 +97,58 @@ def test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache(script, c
             print({CALLS[call]})
     """
     assert script(source).succeed().split() == ["101", "102"]
+
+
+VIEWS = {
+    "plain": ("numpy.zeros(4)", "BOOK[1:]"),
+    "field": ('numpy.zeros(4, [("size", float), ("price", float)])', 'BOOK["price"]'),
+    "dates": ('numpy.zeros(4, "M8[D]")', "BOOK[1:]"),
+    "windows": ("numpy.zeros(4)", "numpy.lib.stride_tricks.sliding_window_view(BOOK, 2)"),
+    "masked": ("numpy.ma.zeros(4)", "BOOK[1:]"),
+}
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_a_global_view_of_any_kind_shows_a_write_to_its_array(script, view):
+    source = f"""
+        import numpy, tenure
+
+        BOOK = {VIEWS[view][0]}
+        VIEW = {VIEWS[view][1]}
+
+        @tenure.remote
+        def bumped():
+            BOOK[3] = 1
+            return VIEW.astype(int).sum()
+
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(bumped.remote()))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("1", "refused")
+
+
+SUBMISSIONS = {
+    "remote": "[bumped.remote(it, curve=curve) for it in (1, 2)]",
+    "map": "bumped.map([1, 2], curve=curve)",
+}
+
+
+@pytest.mark.parametrize("call", SUBMISSIONS)
+def test_a_fixed_arguments_slices_share_their_memory(script, call):
+    source = f"""
+        import numpy, tenure
+
+        @tenure.remote
+        def bumped(size, curve):
+            curve["rates"][3] += size
+            return int(curve["long_end"].sum())
+
+        quotes = numpy.zeros((5, 2))
+        curve = dict(rates=quotes[:, 1], long_end=quotes[2:, 1])
+        tenure.init(num_cpus=1)
+        print(tenure.get({SUBMISSIONS[call]}))
+    """
+    assert script(source).succeed().strip() == "[1, 2]"

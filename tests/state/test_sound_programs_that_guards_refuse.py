@@ -6,6 +6,7 @@ OPEN_CASES = {
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[arrow]": "desk-12",
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[command]": "desk-12",
     "test_a_driver_may_use_a_model_with_a_mutable_column[mutable]": "desk-15",
+    "test_a_task_with_an_idle_pool_may_import_a_module_that_read_an_earlier_setting[1]": "desk-22",
 }
 
 WRITERS = {
@@ -63,3 +64,30 @@ def test_a_driver_may_use_a_model_with_a_mutable_column(script, tmp_path, column
             print("refused")
     """
     assert script(source).succeed().strip() == "1"
+
+
+@pytest.mark.parametrize("threads", [0, 1])
+def test_a_task_with_an_idle_pool_may_import_a_module_that_read_an_earlier_setting(script, tmp_path, threads):
+    (tmp_path / "config.py").write_text("RATE = 1\ndef rate(): return RATE\n")
+    (tmp_path / "model.py").write_text("import config\nRATE = config.rate()\n")
+    source = f"""
+        import concurrent.futures, tenure, config
+
+        config.RATE = 2
+        import model
+        config.RATE = 3
+
+        @tenure.remote
+        def rates():
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                list(pool.map(abs, range({threads})))
+                import model
+            return model.RATE, config.RATE
+
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(rates.remote()))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() == "(2, 3)"

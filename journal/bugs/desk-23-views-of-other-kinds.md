@@ -1,0 +1,13 @@
+# desk-23: A global view of records, dates or windows is parted from its array (open)
+
+Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
+
+**How it showed.** The script has a structured array `BOOK`, and `PRICES = BOOK["price"]`. A task wrote to `BOOK`, and `PRICES` still had the old numbers, with no error. So did slices of dates, strings, objects and masked arrays, and the views from `sliding_window_view`, `diagonal` and `broadcast_to`. An Executor is wrong only for objects, sliding windows and masked arrays. Arguments are wrong for objects and masked arrays.
+
+**Promise.** `docs/state.md` says that a global keeps the memory that overlapping slices share.
+
+**Cause.** `_of` and `_is_plain` in `_values/slices.py` join only writable views of numbers whose base is a plain array. Any other is silently copied apart.
+
+**Proposed fix.** Join the views of every type that has no objects, read-only ones too. For the rest, raise if a task writes to the array.
+
+**Test.** `test_a_global_view_of_any_kind_shows_a_write_to_its_array`.
