@@ -1,4 +1,4 @@
-# outside-17: a byte-order mark changes the secret (open)
+# outside-17: a byte-order mark changes the secret
 
 **Found by** a tester of what we assume of other tools.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `Secret::new` in `crates/link/src/secret.rs` strips white space and nothing else.
 
-**Test.** `tests/operations/test_deployed_files.py` has `test_a_token_file_with_a_byte_order_mark_works_or_is_named`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/operations/test_deployed_files.py` has `test_a_token_file_with_a_byte_order_mark_works_or_is_named`.
+
+**The fix.** The mark is trimmed with the white space.

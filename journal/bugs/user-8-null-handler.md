@@ -1,4 +1,4 @@
-# user-8: a package with a `NullHandler` logs nothing from tasks (open)
+# user-8: a package with a `NullHandler` logs nothing from tasks
 
 **Found by** a tester who wrote a user's programs.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `_configure_logging` in `_worker/life.py` relies on `logging.lastResort`, which Python uses only if it finds no handler at all.
 
-**Test.** `tests/state/test_logs_of_tasks.py` has `test_what_a_package_logs_in_a_task_reaches_the_driver`. That file's `OPEN_CASES` lists what still fails.
+**Test.** `tests/state/test_logs_of_tasks.py` has `test_what_a_package_logs_in_a_task_reaches_the_driver`.
+
+**The fix.** If the driver's root logger has a handler, a record that meets only `NullHandler`s in a worker goes to the last resort. A handler on the worker's root would have made a task's own `basicConfig` do nothing.

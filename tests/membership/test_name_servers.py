@@ -64,10 +64,6 @@ def test_control_a_head_that_has_etcds_number_leads_while_a_name_server_is_down(
     sandboxed(lose_the_first_name_server, "127.0.0.1")
 
 
-OPEN_CASES = {
-    "test_a_head_leads_while_the_first_of_two_name_servers_is_down": "outside-7",
-}
-
 EXPECTED_ERRORS = {
     "test_a_head_leads_while_the_first_of_two_name_servers_is_down": "cannot connect to the head",
 }

@@ -58,8 +58,3 @@ def test_a_head_under_its_systemd_unit_can_write_a_history_folder(sandboxed):
 @pytest.mark.privileged
 def test_control_a_head_outside_its_systemd_unit_can_write_a_history_folder(sandboxed):
     sandboxed(record_a_job, False)
-
-
-OPEN_CASES = {
-    "test_a_token_file_with_a_byte_order_mark_works_or_is_named": "outside-17",
-}

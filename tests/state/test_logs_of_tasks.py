@@ -148,8 +148,3 @@ def test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to(
         return
     assert command("wait", submitted.stdout.strip(), f"--run={night.address}").returncode == 0
     assert (shared / "var.txt").read_text() == "tonight"
-
-
-OPEN_CASES = {
-    "test_what_a_package_logs_in_a_task_reaches_the_driver[null_handler]": "user-8",
-}

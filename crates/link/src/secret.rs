@@ -35,7 +35,7 @@ pub enum SecretError {
 impl Secret {
     /// Space around the token is ignored, so that a file and a variable with the same text agree.
     pub fn new(token: &str) -> Self {
-        Self(token.trim().into())
+        Self(token.trim_start_matches('\u{feff}').trim().into())
     }
 
     /// `TENURE_TOKEN`, else `~/.config/tenure/token`, which is made on first use.
@@ -46,7 +46,7 @@ impl Secret {
         }
         let path = env::home_dir().ok_or(SecretError::NoHome)?.join(".config/tenure/token");
         match read_or_make(&path) {
-            Ok(token) if token.trim().is_empty() => Err(SecretError::Empty(path)),
+            Ok(token) if Self::new(&token).0.is_empty() => Err(SecretError::Empty(path)),
             Ok(token) => Ok(Self::new(&token)),
             Err(error) => Err(SecretError::File { path, error }),
         }

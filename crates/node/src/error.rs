@@ -24,6 +24,8 @@ pub enum StartError {
     Folder { path: PathBuf, source: io::Error },
     #[error("cannot make the store: {0}; it takes address space but no memory, so lift `ulimit -v` and `-f`")]
     Store(#[source] io::Error),
+    #[error("pidfd_open fails: {0}; workers need Linux 5.3 or later, and no filter on that system call")]
+    Kernel(#[source] io::Error),
     #[error(transparent)]
     Bind(#[from] BindError),
     #[error("cannot start the node: {0}; check that /proc is mounted, and the limits on files and threads")]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use std::{io, mem, process};
 
 use parking_lot::Mutex;
+use rustix::process::{PidfdFlags, getpid, pidfd_open};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tenure_core::{Accounts, NodeId};
 use tenure_store::Arena;
@@ -44,6 +45,7 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let id = random_id(options.id_prefix)?;
     let mut folder = claim_folder(options.dir.as_deref(), id)?;
     if options.driver.is_none() || options.cpus != Some(0.0) || !options.resources.is_empty() {
+        pidfd_open(getpid(), PidfdFlags::empty()).map_err(|error| StartError::Kernel(error.into()))?;
         folder.protect_code();
     }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;

@@ -45,6 +45,7 @@ class Setup(NamedTuple):
     logging_level: int | None = None
     logging_format: str | None = None
     drivers_logging_level: int = logging.WARNING
+    driver_has_log_handler: bool = False
     keep: bool | None = None
     namespace: str | None = None
 

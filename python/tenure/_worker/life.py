@@ -146,9 +146,25 @@ def _configure_logging(setup: Setup) -> None:
         logging.root.setLevel(setup.drivers_logging_level)
         if logging.lastResort is not None:
             logging.lastResort.setLevel(min(setup.drivers_logging_level, logging.WARNING))
+    if setup.driver_has_log_handler:
+        logging.Logger.callHandlers = _call_handlers  # type: ignore[method-assign]
     if setup.logging_level is not None or setup.logging_format is not None:
         log_format = setup.logging_format or logging.BASIC_FORMAT
         logging.basicConfig(level=setup.logging_level, format=log_format, force=True)
+
+
+_pythons_call_handlers = logging.Logger.callHandlers
+
+
+def _call_handlers(self: logging.Logger, record: logging.LogRecord) -> None:
+    """The last resort stands for the driver's handler here, so a `NullHandler` must not turn it off."""
+    _pythons_call_handlers(self, record)
+    handlers = list(self.handlers)
+    while self.propagate and self.parent is not None:
+        handlers += (self := self.parent).handlers
+    resort = logging.lastResort
+    if {*map(type, handlers)} == {logging.NullHandler} and resort and record.levelno >= resort.level:
+        resort.handle(record)
 
 
 def _handle_interrupts(worker: Worker) -> None:

@@ -15,8 +15,10 @@ use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
+use ureq::unversioned::transport::DefaultConnector;
 
 use super::EtcdOptions;
+use super::names::Names;
 
 const ANSWER_LIMIT_BYTES: u64 = 256 << 20;
 
@@ -85,7 +87,8 @@ impl Client {
     pub(super) fn new(options: &EtcdOptions) -> Result<Self, EtcdError> {
         let config =
             Agent::config_builder().proxy(None).http_status_as_error(false).tls_config(tls(options)?);
-        Ok(Self { agent: config.build().into(), endpoints: options.endpoints.clone(), current: 0 })
+        let agent = Agent::with_parts(config.build(), DefaultConnector::default(), Names::default());
+        Ok(Self { agent, endpoints: options.endpoints.clone(), current: 0 })
     }
 
     /// Does all of the operations if all of the conditions hold, and otherwise none, which is `None`.

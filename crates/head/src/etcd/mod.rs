@@ -9,6 +9,7 @@
 mod client;
 mod driving;
 mod keys;
+mod names;
 mod support;
 #[cfg(test)]
 mod tests;
