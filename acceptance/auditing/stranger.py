@@ -11,6 +11,7 @@ import subprocess
 import sys
 from collections import deque
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from auditing.record import note
 from cluster import program
@@ -24,7 +25,13 @@ def viewing_key(site) -> str:
     """Also shows that `_ask` gets in when it has the key, and that the key is no use as the secret."""
     options = [f"--address={site.cluster.address}", "--json"]
     key = json.loads(subprocess.check_output([program("tenure"), "dashboard", *options]))["key"]
-    assert _is_let_in(_ask(site.heads.address(), "/metrics", key, secure=False))
+    serve = [program("tenure"), "dashboard", "--serve", options[0]]
+    with subprocess.Popen(serve, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            url = urlsplit(server.stdout.readline())
+            assert _is_let_in(_ask((url.hostname, url.port), "/metrics", key, secure=False))
+        finally:
+            server.kill()
     environment = os.environ | {"TENURE_TOKEN": key}
     status = subprocess.run([program("tenure"), "status", *options], env=environment, capture_output=True)
     note("door", door="the viewing key as the secret", leaked=status.stdout.decode() or None)

@@ -1,19 +1,58 @@
 """The secret and the dashboard's key stay private, and an account stays with its users."""
 
-import contextlib
 import gzip
 import os
+import subprocess
+import sys
+
+import pytest
+from cluster import Machine, program
+from harness.sandbox import scratch
+from network import Network
 
 import tenure
 from support.firms import Firm
-from support.looking import ask, fetch
+from support.trace import eventually
+
+ON_ANOTHER_MACHINE = """
+import json, os, subprocess, sys, urllib.request as web
+import tenure
+
+def status(url):
+    try:
+        return web.build_opener(web.ProxyHandler({})).open(url + "api/logs").status
+    except web.HTTPError as error:
+        return error.code
+
+told = json.loads(subprocess.check_output([sys.argv[1], "dashboard", "--json"]))
+assert status(f"http://{os.environ['TENURE_ADDRESS']}/{told['key']}/") == 403
+tenure.init()
+with subprocess.Popen([sys.argv[1], "dashboard"], stdout=subprocess.PIPE, text=True) as command:
+    try:
+        for url in command.stdout.readline().strip(), tenure.dashboard_url(), *told["urls"]:
+            assert url.startswith("http://127.0.0.1:") and status(url) == 200, url
+    finally:
+        command.kill()
+"""
 
 
-def test_the_dashboards_key_is_not_used_over_plain_http(cluster):
-    key, status = ask(cluster, "dashboard")["key"], None
-    with contextlib.suppress(OSError):
-        status, _ = fetch(f"http://{cluster.address}/{key}/api/logs")
-    assert status != 200
+def look_from_another_machine():
+    head, desk = (network := Network()).add_host(), network.add_host()
+    os.environ["TENURE_ADDRESS"] = f"{head.address}:7411"
+    argv = [*head.prefix, program("tenure"), "head", f"--host={head.address}", f"--dir={scratch()}/state"]
+    machine = Machine("head", argv, scratch() / "head")
+    try:
+        eventually(lambda: "listening" in machine.log.read_text(), "the head")
+        subprocess.run(
+            [*desk.prefix, sys.executable, "-c", ON_ANOTHER_MACHINE, program("tenure")], check=True
+        )
+    finally:
+        machine.kill()
+
+
+@pytest.mark.privileged
+def test_the_dashboard_does_not_cross_a_network_in_the_clear(sandboxed):
+    sandboxed(look_from_another_machine)
 
 
 def test_a_driver_cannot_use_an_account_by_giving_another_users_name(cluster, script, trace):
@@ -36,6 +75,5 @@ def test_a_compressed_copy_of_the_secret_does_not_travel_in_a_folder(tmp_path):
 
 OPEN_CASES = {
     "test_a_compressed_copy_of_the_secret_does_not_travel_in_a_folder": "secret-1",
-    "test_the_dashboards_key_is_not_used_over_plain_http": "known-42",
     "test_a_driver_cannot_use_an_account_by_giving_another_users_name": "known-43",
 }

@@ -2,7 +2,6 @@
 
 use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
-use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Result, anyhow};
@@ -84,18 +83,25 @@ impl Display for Addresses {
 }
 
 fn dashboard(cluster: Cluster, port: Option<u16>, json: bool) -> Result<()> {
-    let Cluster { heads, credentials } = &cluster;
+    let credentials = &cluster.credentials;
     // A wrong address or secret is better found out here than in a browser.
     cluster.survey()?;
     let announce = |urls| show(&Addresses { urls, key: credentials.viewing_key().reveal().to_owned() }, json);
-    let Some(port) = port else {
-        return announce(heads.iter().map(|head| Dashboard::url(head, credentials)).collect());
+    let port = match (port, Dashboard::urls_of_heads(&cluster)) {
+        (Some(port), _) => port,
+        (None, Some(urls)) => return announce(urls),
+        (None, None) if json => return announce(Vec::new()),
+        (None, None) => {
+            eprintln!(
+                "A head is on another machine, so this command serves the dashboard until you stop it."
+            );
+            0
+        }
     };
-    let Err(error) =
-        Dashboard::new(cluster.clone()).serve_at((Ipv4Addr::LOCALHOST, port).into(), |address| {
-            // It is still of use when nobody reads its output.
-            let _ = announce(vec![Dashboard::url(address, credentials)]);
-        });
+    let Err(error) = Dashboard::new(cluster.clone()).serve_at(port, |address| {
+        // It is still of use when nobody reads its output.
+        let _ = announce(vec![Dashboard::url(address, credentials)]);
+    });
     Err(anyhow!("cannot serve on port {port}: {error}; choose another"))
 }
 

@@ -24,7 +24,7 @@ impl Heads {
 }
 
 /// Whether no firewall between machines can stand in the way to this host.
-pub(crate) fn is_this_machine(host: IpAddr) -> bool {
+pub fn is_this_machine(host: IpAddr) -> bool {
     // With `ip_nonlocal_bind` any address can be bound. But IPv4 routes nothing from another machine's, and IPv6 calls
     // an address of its own from that very one.
     let from = if host.is_ipv4() { host } else { Ipv6Addr::UNSPECIFIED.into() };

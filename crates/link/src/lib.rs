@@ -41,7 +41,7 @@ mod transport;
 mod tunnel;
 mod wire;
 
-pub use address::{AddressError, Heads};
+pub use address::{AddressError, Heads, is_this_machine};
 pub use callback::{check_loopback, check_loopback_nodes};
 pub use credentials::{Credentials, PROTOCOL, PythonVersion, Versions, ViewingKey};
 pub use dial::{Absence, DialError, probe};

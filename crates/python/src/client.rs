@@ -45,6 +45,7 @@ pub struct Client {
     pub activity: Arc<Activity>,
     role: Role,
     notices: Mutex<Notices>,
+    dashboard_url: PyOnceLock<String>,
 }
 
 type Place = (Option<u64>, u64);
@@ -59,7 +60,13 @@ impl Client {
         let activity = Arc::default();
         doubt::note_code_folder();
         session.channel.report_side_reads(&activity);
-        Self { session, activity, role: Role::Worker(pass), notices: Mutex::default() }
+        Self {
+            session,
+            activity,
+            role: Role::Worker(pass),
+            notices: Mutex::default(),
+            dashboard_url: PyOnceLock::new(),
+        }
     }
 
     fn cluster(&self, py: Python<'_>) -> PyResult<Cluster> {
@@ -125,6 +132,7 @@ impl Client {
             activity: Arc::default(),
             role: Role::Driver(embedded.into()),
             notices: Mutex::default(),
+            dashboard_url: PyOnceLock::new(),
         })
     }
 
@@ -264,10 +272,14 @@ impl Client {
         insight::timeline(py, &self.cluster(py)?, self.session.job.id)
     }
 
-    /// That of the first head.
+    /// That of the first head, unless a head is on another machine. Then this process serves one.
     fn dashboard_url(&self, py: Python<'_>) -> PyResult<String> {
-        let Cluster { heads, credentials } = self.cluster(py)?;
-        Ok(Dashboard::url(heads.iter().next().expect("there is a head"), &credentials))
+        let cluster = self.cluster(py)?;
+        let find = || match Dashboard::urls_of_heads(&cluster) {
+            Some(mut urls) => Ok(urls.remove(0)),
+            None => Dashboard::new(cluster).serve_in_background(),
+        };
+        Ok(self.dashboard_url.get_or_try_init(py, || py.detach(find))?.clone())
     }
 
     fn define(&self, code: Bound<'_, Code>, name: String, options: Options<'_>) -> PyResult<Template> {

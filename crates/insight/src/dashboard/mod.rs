@@ -2,18 +2,19 @@
 //!
 //! Nothing is shown without the viewing key, which is the first part of the path, or a bearer token. It is in
 //! no cookie, so no other page can make a browser use it. No request changes anything.
+//! Nothing is encrypted, so only callers on the same machine are answered.
 
 mod http;
 
 use std::convert::Infallible;
-use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, thread};
 
 use serde::Serialize;
 use tenure_core::{TaskList, TaskQuery};
-use tenure_link::Credentials;
+use tenure_link::{Credentials, is_this_machine};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
@@ -29,6 +30,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 const LOG_LINES: u32 = 500;
 const TASKS: u32 = 50;
 const PAST_JOBS: u32 = 50;
+const FROM_AFAR: &str =
+    "This would cross the network unencrypted. Run `tenure dashboard --serve` on your own machine.\n";
 
 macro_rules! assets {
     ($($file:literal: $kind:literal,)*) => { &[$(($file, $kind, include_str!(concat!("../../assets/", $file))),)*] };
@@ -67,18 +70,40 @@ impl Dashboard {
         format!("http://{address}/{}/", credentials.viewing_key().reveal())
     }
 
+    /// The heads' own dashboards, if all of them are on this machine.
+    pub fn urls_of_heads(Cluster { heads, credentials }: &Cluster) -> Option<Vec<String>> {
+        let is_here =
+            |head: &str| head.to_socket_addrs().is_ok_and(|mut all| all.all(|it| is_this_machine(it.ip())));
+        heads.iter().map(|head| is_here(head).then(|| Self::url(head, credentials))).collect()
+    }
+
+    /// Serves on this machine's loopback for as long as the process lives, and returns what to open.
+    pub fn serve_in_background(self) -> io::Result<String> {
+        let ((tell, told), credentials) = (mpsc::channel(), self.cluster.credentials.clone());
+        thread::Builder::new().name("tenure-dashboard".into()).spawn(move || {
+            let Err(error) = self.serve_at(0, |address| _ = tell.send(Ok(address)));
+            let _ = tell.send(Err(error));
+        })?;
+        Ok(Self::url(told.recv().map_err(io::Error::other)??, &credentials))
+    }
+
     /// Answers one request. The caller bounds how long that may take.
     pub async fn serve(self, mut socket: TcpStream) {
         if let Ok(visit) = Visit::read(&mut socket).await {
-            let (response, _turn) = self.respond(visit).await;
+            let (response, _turn) =
+                if socket.peer_addr().is_ok_and(|it| is_this_machine(it.ip().to_canonical())) {
+                    self.respond(visit).await
+                } else {
+                    (Response::refusal("403 Forbidden", FROM_AFAR), None)
+                };
             // Whoever has hung up needs no telling.
             let _ = response.write(&mut socket).await;
         }
     }
 
-    /// Serves on a port of its own, for ever. `listening` is told where.
-    pub fn serve_at(self, address: SocketAddr, listening: impl FnOnce(SocketAddr)) -> io::Result<Infallible> {
-        let listener = TcpListener::bind(address)?;
+    /// Serves on a port of this machine's loopback, for ever. `listening` is told where.
+    pub fn serve_at(self, port: u16, listening: impl FnOnce(SocketAddr)) -> io::Result<Infallible> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
         listener.set_nonblocking(true)?;
         listening(listener.local_addr()?);
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
