@@ -1,4 +1,4 @@
-# cron-1: A file that a script fills through a memory map is saved half-written (open)
+# cron-1: A file that a script fills through a memory map is saved half-written
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 saves the whole result.
 
@@ -13,6 +13,6 @@ A store to a mapped page that is already dirty changes none of them.
 
 **A way round it.** Call `os.utime` on the file at the script's end.
 
-**A proposed fix.** At the last save, compare the contents of each file that was saved early, or save it again.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k saved_as_the_script_left_it`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k saved_as_the_script_left_it`.
+**The fix.** Times are only a guess. Once the script has ended, each file that seems unchanged is compared with the checksum of what was sent or saved.

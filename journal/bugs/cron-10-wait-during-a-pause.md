@@ -1,4 +1,4 @@
-# cron-10: `tenure wait` fails at once for a job with no run whose node is paused (open)
+# cron-10: `tenure wait` fails at once for a job with no run whose node is paused
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
@@ -14,6 +14,6 @@ has gone.
 
 **A way round it.** Give the job a run, or the head a history.
 
-**A proposed fix.** Wait the usual 5 minutes while a node is only silent.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k pause_of_the_node_of_a_job_with_no_run`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k pause_of_the_node_of_a_job_with_no_run`.
+**The fix.** A job is called lost only if its node is known to have gone. A search waits 60 s for silent nodes, and then names one.

@@ -1,4 +1,4 @@
-# cron-11: A folder that is shared by an access control list gets private files (open)
+# cron-11: A folder that is shared by an access control list gets private files
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). It is a regression: 0.2.0 saves the checkpoint.
 
@@ -14,6 +14,6 @@ list's mask stays empty.
 
 **A way round it.** Give the folder to the users' group, with mode 2770.
 
-**A proposed fix.** With a default list, set the mode even if the group cannot be changed, but give the maker's own group nothing by that.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k by_its_access_control_list`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k by_its_access_control_list`.
+**The fix.** If the group cannot be changed, the list's entry for the maker's own group is emptied, and the mask is then opened.

@@ -1,4 +1,4 @@
-# cron-2: A node that stops during the last save leaves a success with no files (open)
+# cron-2: A node that stops during the last save leaves a success with no files
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). It is a regression: 0.2.0 launches the script again,
 and has all its files.
@@ -16,6 +16,6 @@ nothing mentions the files. SIGTERM and SIGKILL kept all 4,000.
 
 **A way round it.** Drain the node, or run `tenure wait` before `tenure down`.
 
-**A proposed fix.** List the files once, as the script ends. If one of those goes before it is saved, drop nothing and record no outcome.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k though_its_node_was_stopped`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k though_its_node_was_stopped`.
+**The fix.** The files are listed once, as the script ends. A node renames the scripts' folder before it removes any file, so a list is whole if the folder is still there afterwards. A success that has lost its folder with files unsaved is launched again.

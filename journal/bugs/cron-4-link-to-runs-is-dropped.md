@@ -1,4 +1,4 @@
-# cron-4: A link to a shared folder is left out once that has only runs (open)
+# cron-4: A link to a shared folder is left out once that has only runs
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 kept no link at all.
 
@@ -14,6 +14,6 @@ files that remain.
 
 **A way round it.** Give an absolute address, or keep another file in the link's target.
 
-**A proposed fix.** Find the links before any files are left out.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k link_to_shared_runs`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k link_to_shared_runs`.
+**The fix.** Links are found by a walk of the folder, and not by the files that are sent.

@@ -1,4 +1,4 @@
-# cron-5: A link to a file that does not exist yet is left out (open)
+# cron-5: A link to a file that does not exist yet is left out
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 kept no link at all.
 
@@ -13,6 +13,6 @@ target, it arrives.
 
 **A way round it.** Create the file first, or link to its folder.
 
-**A proposed fix.** Record such a link with the inode of its target's folder.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k written_through_its_link`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k written_through_its_link`.
+**The fix.** Links are found by a walk of the folder. One that leads nowhere is recorded with the inode of its target's folder.

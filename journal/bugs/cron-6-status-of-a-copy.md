@@ -1,4 +1,4 @@
-# cron-6: `tenure wait --run` gives the status of the run's copy (open)
+# cron-6: `tenure wait --run` gives the status of the run's copy
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 gives the original's
 status, though it never takes a copy up.
@@ -16,6 +16,6 @@ address.
 
 **A way round it.** Restore a run at its own address.
 
-**A proposed fix.** Keep supervisors by their id and the real path of their run.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k status_of_its_copy`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k status_of_its_copy`.
+**The fix.** An agent keeps supervisors by id and address. A command that finds a job at two addresses asks for `--run`.

@@ -1,4 +1,4 @@
-# cron-7: `tenure logs -f` misses what a killed script prints last (open)
+# cron-7: `tenure logs -f` misses what a killed script prints last
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -14,6 +14,6 @@ position on to that last claim, and never looks back.
 
 **A way round it.** Run `tenure logs -f` again.
 
-**A proposed fix.** Do not move the position on to a claim that is an end.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k killed_script_prints_last`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k killed_script_prints_last`.
+**The fix.** A reader's position stays in the last launch, and never moves on to the outcome's claim.

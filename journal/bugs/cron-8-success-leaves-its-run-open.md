@@ -1,4 +1,4 @@
-# cron-8: A success leaves its run open if a library has handled an error (open)
+# cron-8: A success leaves its run open if a library has handled an error
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -14,7 +14,6 @@ for any error.
 
 **A way round it.** Call `tenure.finish_run()`.
 
-**A proposed fix.** Never withdraw the note of the script's own process, whose status the supervisor knows. For others use the real exit status, as
-the history does.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k success_that_handled_an_error`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k success_that_handled_an_error`.
+**The fix.** The process's real exit status decides, from a handler of the C library's. A success is not launched again for an error that it has handled, either.

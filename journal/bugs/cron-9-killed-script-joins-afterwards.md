@@ -1,4 +1,4 @@
-# cron-9: A script that is killed before `init` joins afterwards, and can close its run (open)
+# cron-9: A script that is killed before `init` joins afterwards, and can close its run
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 has it too, and calls the job a success.
 
@@ -15,7 +15,6 @@ of theirs outlived it, and the history said `succeeded`.
 
 **A way round it.** Leave the closing of a submitted job's run to its exit status.
 
-**A proposed fix.** Have the supervisor leave word of the kill where `init` and `finish_run` look, or have the head refuse later drivers of that
-submission.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k killed_before_it_joins`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k killed_before_it_joins`.
+**The fix.** The supervisor leaves word of the kill, which `init` looks for once it has joined, and `finish_run` too. `tenure kill` reads the roster again after the record. So each driver learns of it in one way or the other.

@@ -17,3 +17,5 @@ The cost is a walk of the folder every second. The last second's writes still go
 ## Tests
 
 See `test_a_job_whose_scratch_file_does_not_fit_its_run_ends_when_it_is_killed`, `test_a_submitted_job_keeps_what_its_first_launch_wrote_in_its_folder`, `test_a_submitted_scripts_report_reaches_the_shared_folder_that_it_links_to`, and their neighbours.
+
+**A failed try.** We made a job fail if the storage would not take one of its files. The test of resume-30 then failed: a script that leaves a scratch file larger than the storage is promised its status of 0, and nothing tells that file from a report. The change was taken out.

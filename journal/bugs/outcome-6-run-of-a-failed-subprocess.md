@@ -14,6 +14,6 @@ failed, and a run whose subprocess was killed is spared.
 **The cause**, from reading the code. `job_notes.note_launch` marks a run to be closed, and nothing takes that back when its driver ends with an
 exception.
 
-**The fix.** A process that dies of an error withdraws its note. One that is killed, or calls `sys.exit(1)`, still does not.
+**The fix.** A process that exits with a status other than 0 withdraws its note. One that is killed still does not. Only its parent learns its status, and it leaves the same traces as a child of `multiprocessing` that has succeeded. Leaving such a run open would give its values to the next night's job, which is worse.
 
 **The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k subprocess_that_failed`.

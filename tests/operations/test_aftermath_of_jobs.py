@@ -140,7 +140,7 @@ def test_drivers_that_start_together_each_get_their_run(office, mode):
     assert (desks.succeed(150), len(list(runs.rglob("launch-1")))) == ("", 80)
 
 
-@pytest.mark.parametrize("how", ["submitted", "control"])
+@pytest.mark.parametrize("how", ["submitted", "control", "exited"])
 def test_a_subprocess_that_failed_keeps_its_checkpoints(office, how):
     office.head()
     office.node()
@@ -148,13 +148,13 @@ def test_a_subprocess_that_failed_keeps_its_checkpoints(office, how):
         import tenure
         tenure.init(resume="{office.root}/rates")
         tenure.get(tenure.checkpoint("curve", tenure.remote(str).remote, 1))
-        raise ValueError("no fixing")
+        raise {"SystemExit(1)" if how == "exited" else "ValueError('no fixing')"}
         """
     source = f"""
         import subprocess, sys
         print("rates:", subprocess.run([sys.executable, "{office.write("desk/rates.py", rates)}"]).returncode)
         """
-    if how == "submitted":
+    if how in ("submitted", "exited"):
         command("wait", office.submit("desk/desks.py", source)).check_returncode()
     else:
         office.run(source).succeed()

@@ -17,20 +17,9 @@ from support.scenes.other_users import shared_folder
 from support.trace import eventually
 
 OPEN_CASES = {
-    "test_a_file_is_saved_as_the_script_left_it[mapped]": "cron-1?",
-    "test_a_success_has_its_files_though_its_node_was_stopped[SIGINT]": "cron-2",
     "test_pruning_spares_the_checkpoints_of_a_running_submission[relative]": "cron-3",
     "test_pruning_spares_the_checkpoints_of_a_running_submission[absolute]": "cron-3",
-    "test_a_link_to_shared_runs_is_submitted_again[only_runs]": "cron-4",
-    "test_a_report_is_written_through_its_link[new]": "cron-5",
-    "test_waiting_for_a_failed_job_does_not_give_the_status_of_its_copy[taken_up]": "cron-6",
-    "test_a_follower_gets_what_a_killed_script_prints_last[killed]": "cron-7?",
-    "test_the_next_job_starts_afresh_after_a_success_that_handled_an_error[console]": "cron-8",
-    "test_a_script_that_is_killed_before_it_joins_cannot_close_its_run[before_init]": "cron-9?",
-    "test_waiting_outlasts_a_pause_of_the_node_of_a_job_with_no_run[paused]": "cron-10?",
-    "test_two_users_share_a_folder_by_its_access_control_list[list]": "cron-11",
 }
-EXPECTED_ERRORS = {"test_two_users_share_a_folder_by_its_access_control_list": "who may not write to the run"}
 
 PRELUDE = """
 import os, pathlib, sys, time
@@ -136,7 +125,16 @@ def test_a_report_is_written_through_its_link(office, node, target):
     (office.root / "desk").mkdir()
     (office.root / "desk/report").symlink_to(report)
     status = command("wait", submit(office, "pathlib.Path('report').write_text('priced')")).returncode
-    assert status != 0 or (report.exists() and report.read_text() == "priced")
+    assert (status, report.exists() and report.read_text()) == (0, "priced")
+
+
+def test_waiting_tells_of_a_file_that_cannot_be_saved(office, node):
+    job = submit(office, "pause()\npathlib.Path('report').write_text('priced')")
+    paused_script(office)
+    office.write(f"run/submission-{job}/files/1/report/in the way", "")
+    office.go_on()
+    ended = command("wait", job)
+    assert "1 of its files could not be saved" in ended.stderr
 
 
 @pytest.mark.parametrize("copy", ["taken_up", "control"])

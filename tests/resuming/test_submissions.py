@@ -179,7 +179,8 @@ def test_a_job_outlives_all_the_machines_that_there_were_at_its_start(desk, clus
     later = cluster.add_node()
     agents = Agents(cluster.address)
     eventually(
-        lambda: sum(map(bool, agents.ask_all(None, ("find", {"job": job}), 5).values())) == 2, "a standby"
+        lambda: sum(map(bool, agents.ask_all(None, ("find", {"job": job}), 5).by_node.values())) == 2,
+        "a standby",
     )
     cluster.nodes[0].kill()
     assert trace.wait_for("gate", 2).node == later.name

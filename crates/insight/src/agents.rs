@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_core::{AgentAnswer, Inquiry, NodeId};
+use tenure_core::{AgentAnswer, Inquiry, NodeId, Verdict};
 
 use crate::Survey;
 
@@ -26,5 +26,13 @@ impl Survey {
             Ok(last.0)
         });
         answers.into_iter().filter_map(|(node, answer)| Some((node, answer?))).collect()
+    }
+
+    /// The nodes whose agents may be running scripts unheard: they have not answered, or are only thought dead.
+    pub fn silent_hosts(&self) -> impl Iterator<Item = NodeId> {
+        let hosts = self.status().nodes.into_iter().filter(|it| !it.has_driver);
+        hosts
+            .filter(|it| it.verdict == Some(Verdict::Silent) || it.alive && self.was_silent(it.node))
+            .map(|it| it.node)
     }
 }

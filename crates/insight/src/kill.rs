@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tenure_core::{JobId, NodeId, ToLedger, Verdict};
+use tenure_core::{JobId, NodeId, Profile, ToLedger, Verdict};
 
 use crate::{Error, Survey};
 
@@ -67,8 +67,15 @@ impl Survey {
             ));
         }
         let no_such_job = || Error::NoRunningJob(text.to_owned());
-        let Target { id, submission, drivers } = targets.pop().ok_or_else(no_such_job)?;
+        let Target { id, submission, mut drivers } = targets.pop().ok_or_else(no_such_job)?;
         let recorded = submission.map(|it| self.record_kill(it, by));
+        // A driver that joins after the record finds word of it, and one may have joined just before.
+        if let (Some(submission), Some(Ok(true))) = (submission, &recorded)
+            && let Ok(later) = self.again()
+        {
+            *self = later;
+            drivers = self.running_drivers().map(|(job, _)| job).filter(|&job| submission.has(job)).collect();
+        }
         let mut has_killed_a_driver = false;
         for job in drivers.into_iter().filter(|_| !matches!(recorded, Some(Ok(false)))) {
             let driver = self.member(job.driver()).expect("it was found in the roster").peer.incarnation;
@@ -80,9 +87,7 @@ impl Survey {
     fn targets<'a>(&self, text: &str, submissions: &'a [Submission]) -> Vec<Target<'a>> {
         let is_called =
             |id: &str, name: &str| name == text || (text.len() >= FEWEST_DIGITS && id.starts_with(text));
-        let is_running =
-            |job: JobId| self.member(job.driver()).is_some_and(|it| it.verdict != Some(Verdict::Gone));
-        let running = || self.drivers().filter(|&(job, _)| is_running(job));
+        let running = || self.running_drivers();
         let whole = |submission: &'a Submission| Target {
             id: submission.id.clone(),
             submission: Some(submission),
@@ -104,6 +109,11 @@ impl Survey {
             }
         }
         targets
+    }
+
+    fn running_drivers(&self) -> impl Iterator<Item = (JobId, &Profile)> {
+        self.drivers()
+            .filter(|(job, _)| self.member(job.driver()).is_some_and(|it| it.verdict != Some(Verdict::Gone)))
     }
 
     fn silent_node(&self) -> Option<NodeId> {

@@ -24,6 +24,7 @@ use tenure_store::{Team, Trusted, checksum};
 pub const SPILL_FILE: &str = "tenure.spill";
 const CODE_FOLDER: &str = "tenure.code";
 const SCRIPTS_FOLDER: &str = "tenure.scripts";
+const OLD_SCRIPTS_FOLDER: &str = "tenure.old-scripts";
 const LOCK_FILE: &str = "tenure.lock";
 const MEMORY: &str = "/dev/shm";
 const DEFAULT_PREFIX: &str = "node-";
@@ -153,8 +154,9 @@ impl Folder {
     fn clear(&self) -> io::Result<()> {
         remove_code_in_memory(&self.path, &self.opened);
         // Workers trust nothing that they find there, so what is left is no reason to stay down.
-        for error in
-            [CODE_FOLDER, SCRIPTS_FOLDER].iter().filter_map(|it| remove_own_folder(&self.opened, it).err())
+        for error in [remove_own_folder(&self.opened, CODE_FOLDER), remove_scripts(&self.opened)]
+            .into_iter()
+            .filter_map(Result::err)
         {
             tracing::warn!(%error, path = %self.path.display(), "cannot remove the files of earlier jobs");
         }
@@ -213,6 +215,16 @@ fn remove_code_in_memory(path: &Path, disk: &Trusted) {
 /// In another user's folder, links could be swapped in while [`make_writable`] goes through it.
 fn remove_own_folder(above: &Trusted, name: &str) -> io::Result<()> {
     unless_missing(above.child(name).and_then(|_| remove_folder(&above.by_descriptor().join(name))))
+}
+
+/// An agent may still be saving their files. If a script's folder is there after it has listed those, it has seen all.
+fn remove_scripts(above: &Trusted) -> io::Result<()> {
+    let path = |name| above.by_descriptor().join(name);
+    if remove_own_folder(above, OLD_SCRIPTS_FOLDER).is_ok() && above.child(SCRIPTS_FOLDER).is_ok() {
+        // If this fails, it is removed where it is.
+        let _ = fs::rename(path(SCRIPTS_FOLDER), path(OLD_SCRIPTS_FOLDER));
+    }
+    remove_own_folder(above, SCRIPTS_FOLDER).and(remove_own_folder(above, OLD_SCRIPTS_FOLDER))
 }
 
 /// Removes a folder if it is there, also one in which a task has left read-only folders.
@@ -309,6 +321,7 @@ fn remove_stale(root: &Trusted, root_path: &Path, machine: &Machine) -> io::Resu
             && is_still_at(&lock, &path)
         {
             remove_code_in_memory(&root_path.join(&name), root);
+            let _ = root.child(&name).and_then(|it| remove_scripts(&it));
             if let Err(error) = remove_folder(&path) {
                 tracing::warn!(%error, path = %root_path.join(name).display(), "cannot remove a dead node's folder");
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pyo3::prelude::*;
 use tenure_core::NodeId;
-use tenure_insight::Cluster;
+use tenure_insight::{Cluster, Survey};
 
 use crate::driver;
 
@@ -18,7 +18,7 @@ pub fn agent_hosts(py: Python<'_>, address: &str) -> PyResult<Vec<(u64, String, 
     Ok(hosts.map(|it| (it.node.0, it.hostname, it.cpus.0 > 0, it.draining.is_some())).collect())
 }
 
-/// See [`Survey::ask_agents`](tenure_insight::Survey::ask_agents).
+/// See [`Survey::ask_agents`]. It also returns the nodes that are silent.
 #[pyfunction]
 pub fn ask_agents(
     py: Python<'_>,
@@ -26,11 +26,14 @@ pub fn ask_agents(
     nodes: Option<Vec<u64>>,
     requests: Vec<String>,
     patience_s: u64,
-) -> PyResult<BTreeMap<u64, String>> {
+) -> PyResult<(BTreeMap<u64, String>, Vec<u64>)> {
     let (cluster, nodes) = (cluster(py, address)?, nodes.map(|ids| ids.into_iter().map(NodeId).collect()));
     let patience = Duration::from_secs(patience_s);
-    let answers = py.detach(|| cluster.survey().map(|mut it| it.ask_agents(nodes, &requests, patience)));
-    Ok(answers.map_err(driver::could_not_connect)?.into_iter().map(|(node, it)| (node.0, it)).collect())
+    let ask = |mut survey: Survey| {
+        let answers = survey.ask_agents(nodes, &requests, patience).into_iter();
+        (answers.map(|(node, it)| (node.0, it)).collect(), survey.silent_hosts().map(|it| it.0).collect())
+    };
+    py.detach(|| cluster.survey().map(ask)).map_err(driver::could_not_connect)
 }
 
 fn cluster(py: Python<'_>, address: &str) -> PyResult<Cluster> {

@@ -1,12 +1,16 @@
-//! Tells the head whether a job succeeded, when the job ends because its driver's process is exiting.
+//! Tells the head and a supervisor whether a job succeeded, when the job ends because its driver's process is exiting.
 //!
 //! Python's exit handlers are not given the exit status, so to them `sys.exit(3)` looks like success. Those of the C library
 //! are given it, and run afterwards.
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
 use std::thread;
 
+use pyo3::pyfunction;
 use tenure_core::{JobOutcome, JobReport, Peer};
 use tenure_insight::Cluster;
 
@@ -17,34 +21,44 @@ unsafe extern "C" {
 }
 
 struct Pending {
-    cluster: Cluster,
-    ending: (JobReport, Vec<Peer>),
-    /// The last exception that nothing caught. In an interactive session it need not have ended the process.
-    uncaught: Option<String>,
+    step: Box<dyn FnOnce(c_int) + Send>,
     generation: Generation,
 }
 
-pub fn report_at_exit(cluster: Cluster, ending: (JobReport, Vec<Peer>), uncaught: Option<String>) {
-    let pending = Box::new(Pending { cluster, ending, uncaught, generation: Generation::current() });
-    // SAFETY: `report` takes this box back, and Python never unloads an extension module.
-    unsafe { on_exit(report, Box::into_raw(pending).cast()) };
+/// `uncaught` is the last exception that nothing caught. In an interactive session it need not have ended the process.
+pub fn report_at_exit(cluster: Cluster, (last, witnesses): (JobReport, Vec<Peer>), uncaught: Option<String>) {
+    at_exit(move |status| {
+        let outcome = match status {
+            0 => JobOutcome::Succeeded,
+            _ => JobOutcome::Failed(
+                uncaught.unwrap_or_else(|| format!("The driver exited with status {status}.")),
+            ),
+        };
+        cluster.report_end(&JobReport { outcome: Some(outcome), ..last }, &witnesses);
+    });
 }
 
-extern "C" fn report(status: c_int, pending: *mut c_void) {
-    // SAFETY: the C library calls this once, with the pointer that `report_at_exit` made.
-    let Pending { cluster, ending: (last, witnesses), uncaught, generation } =
-        *unsafe { Box::from_raw(pending.cast::<Pending>()) };
-    if !generation.is_current() {
-        return;
-    }
-    let outcome = match status & 0xFF {
-        0 => JobOutcome::Succeeded,
-        status => {
-            JobOutcome::Failed(uncaught.unwrap_or_else(|| format!("The driver exited with status {status}.")))
+/// Adds the text to that file if this process exits with a status other than 0.
+#[pyfunction]
+pub fn append_after_failure(path: PathBuf, text: String) {
+    at_exit(move |status| {
+        if status != 0 {
+            let _ = File::options().append(true).open(path).and_then(|mut it| it.write_all(text.as_bytes()));
         }
-    };
-    // This thread's thread-local variables have been destroyed by now, and Tokio needs its own.
-    let _ = thread::Builder::new()
-        .spawn(move || cluster.report_end(&JobReport { outcome: Some(outcome), ..last }, &witnesses))
-        .map(thread::JoinHandle::join);
+    });
+}
+
+fn at_exit(step: impl FnOnce(c_int) + Send + 'static) {
+    let pending = Box::new(Pending { step: Box::new(step), generation: Generation::current() });
+    // SAFETY: `run` takes this box back, and Python never unloads an extension module.
+    unsafe { on_exit(run, Box::into_raw(pending).cast()) };
+}
+
+extern "C" fn run(status: c_int, pending: *mut c_void) {
+    // SAFETY: the C library calls this once, with the pointer that `at_exit` made.
+    let Pending { step, generation } = *unsafe { Box::from_raw(pending.cast::<Pending>()) };
+    if generation.is_current() {
+        // This thread's thread-local variables have been destroyed by now, and Tokio needs its own.
+        let _ = thread::Builder::new().spawn(move || step(status & 0xFF)).map(thread::JoinHandle::join);
+    }
 }

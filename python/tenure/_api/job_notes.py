@@ -9,6 +9,9 @@ import json
 import os
 import sys
 
+from tenure._native import append_after_failure
+from tenure.exceptions import JobKilledError
+
 VARIABLE = "TENURE_RUN_NOTES"
 INNER_RUNS = "runs-of-the-script"
 """The folder of a job's run that has the runs whose addresses were in its script's folder."""
@@ -16,6 +19,7 @@ INNER_RUNS = "runs-of-the-script"
 was_killed = False
 """Whether `tenure kill` has ended a session of this process."""
 
+_WORD_OF_KILL = "killed"
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
 
@@ -34,13 +38,26 @@ def note_launch(address: str, folder: str) -> None:
     global _launch
     _append(_launch := (address, folder), is_to_be_closed=True)
     if _path:
-        atexit.register(_leave_alone_after_an_error, _launch, os.getpid())
+        # A script may succeed though this subprocess of its has failed.
+        append_after_failure(_path, _line(_launch, is_to_be_closed=False))
+        atexit.register(_leave_alone_after_ctrl_c, _launch, os.getpid())
 
 
-def _leave_alone_after_an_error(launch: tuple[str, str], pid: int) -> None:
-    """A script may succeed though this subprocess of its has failed."""
-    if hasattr(sys, "last_value") and os.getpid() == pid:
+def _leave_alone_after_ctrl_c(launch: tuple[str, str], pid: int) -> None:
+    """Python then ends by that signal, with no exit status."""
+    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and os.getpid() == pid:
         _append(launch, is_to_be_closed=False)
+
+
+def leave_word_of_kill(folder_of_notes: os.PathLike[str]) -> None:
+    """The supervisor calls it, since the head can tell only the drivers that have joined."""
+    with contextlib.suppress(OSError):
+        os.mkdir(os.path.join(folder_of_notes, _WORD_OF_KILL))
+
+
+def refuse_if_killed() -> None:
+    if _path and os.path.exists(os.path.join(os.path.dirname(_path), _WORD_OF_KILL)):
+        raise JobKilledError("The job has been killed, so its run stays open.")
 
 
 def leave_run_alone() -> None:
@@ -74,4 +91,8 @@ def runs_to_close(path: os.PathLike[str]) -> dict[str, str]:
 def _append(launch: tuple[str, str], is_to_be_closed: bool) -> None:
     # A daemon may outlive the script and its folder, and a subprocess may be another user's.
     with contextlib.suppress(FileNotFoundError, PermissionError), open(_path or "", "a") as file:
-        file.write(f"\n{json.dumps([*launch, is_to_be_closed])}")
+        file.write(_line(launch, is_to_be_closed))
+
+
+def _line(launch: tuple[str, str], is_to_be_closed: bool) -> str:
+    return f"\n{json.dumps([*launch, is_to_be_closed])}"

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 
 from tenure import _state
-from tenure._api import job_outcome, runs, task_output
+from tenure._api import job_notes, job_outcome, runs, task_output
 from tenure._api.options import Options, check_amount, check_name, check_resources, whole_number
 from tenure._code import imports, packages, sender
 from tenure._code.job_setup import Setup
@@ -159,6 +159,7 @@ def init(
         sender.current = sender.Sender(driver, env, installed, subjects)
         current, _notices = driver, task_output.Notices(driver)
         try:
+            job_notes.refuse_if_killed()  # From here on the head tells it.
             if hook is not None:
                 _state.caller.setup_in_workers(hook)
             runs.launch = runs.begin(driver, env, resume, resume_despite)

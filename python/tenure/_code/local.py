@@ -215,13 +215,13 @@ def withheld_from(name: str, paths: list[str]) -> set[str]:
     found: set[str] = set()
     for folder in paths:
         for parent, folders, names in os.walk(folder, followlinks=True):
-            folders[:] = [each for each in folders if _may_have_data(os.path.join(parent, each))]
+            folders[:] = [each for each in folders if may_have_data(os.path.join(parent, each))]
             visible = (each for each in names if not each.startswith(".") and not each.endswith(".pyc"))
             found.update(named((os.path.join(parent, each) for each in visible), folder, name))
     return found - files_of(name, paths).keys()
 
 
-def _may_have_data(folder: str) -> bool:
+def may_have_data(folder: str) -> bool:
     is_for_tools = os.path.basename(folder).startswith((".", "__pycache__"))
     return not (is_for_tools or os.path.exists(os.path.join(folder, "pyvenv.cfg")) or _is_loop(folder))
 

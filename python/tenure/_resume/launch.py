@@ -126,6 +126,7 @@ class Launch:
 
     def finish(self) -> None:
         self._check_not_stopped()
+        job_notes.refuse_if_killed()
         if self._client.was_killed:
             raise JobKilledError("The job has been killed, so its run stays open.")
         self._manifest.note_sent_modules()

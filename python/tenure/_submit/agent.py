@@ -30,7 +30,7 @@ class Agent:
         """`scratch` is a path that no other user can take. The node removes it."""
         self._node, self._cluster, self._lock = node, Agents(os.environ["TENURE_ADDRESS"]), threading.Lock()
         self._uploads: dict[str, bytearray] = {}
-        self._supervisors: dict[str, Supervisor] = {}
+        self._supervisors: dict[tuple[str, str], Supervisor] = {}
         self._scratch = scratch
         self._latest: dict[str, Found] = {}
 
@@ -54,26 +54,28 @@ class Agent:
         Submission(address, id).job()
 
     def stand_by(self, address: str, id: str) -> None:
-        submission, known = Submission(address, id), self._supervisors.get(id)
+        submission, known = Submission(address, id), self._supervisors.get(key := _key(address, id))
         if known is None or (known.is_done and known.is_outdated_by(submission)):
             supervisor = Supervisor(self._cluster, self._node, submission, submission.job(), self._scratch)
             with self._lock:
-                if self._supervisors.get(id) is known:
-                    self._supervisors[id] = supervisor
+                if self._supervisors.get(key) is known:
+                    self._supervisors[key] = supervisor
                     supervisor.start()
 
     def start(self, address: str, id: str) -> int:
         """Returns how many other nodes stand by."""
         self.stand_by(address, id)
-        supervisor, deadline = self._supervisors[id], time.monotonic() + _LONGEST_READ_S
+        supervisor, deadline = self._supervisors[_key(address, id)], time.monotonic() + _LONGEST_READ_S
         # This node was chosen for the first launch, so it claims that before the others hear of the job.
         while not (supervisor.launch or supervisor.is_done) and time.monotonic() < deadline:
             time.sleep(0.01)
         return supervisor.recruit()
 
     def is_running(self, id: str, folder: str) -> bool:
-        launch = id in self._supervisors and self._supervisors[id].launch
-        return bool(launch and launch.claim.folder == folder)
+        return any((launch := it.launch) and launch.claim.folder == folder for it in self._of(id))
+
+    def _of(self, id: str) -> list[Supervisor]:
+        return [it for it in list(self._supervisors.values()) if it.job.id == id]
 
     def announce(self, fields: list[object]) -> None:
         """Every agent hears of each job, so that its name leads to no earlier one if its own nodes die."""
@@ -87,7 +89,7 @@ class Agent:
             Found(
                 it.job.time, id, it.job.name, it.submission.run.storage.address, it.job.is_shared, self._node
             )
-            for id, it in list(self._supervisors.items())
+            for (id, _), it in list(self._supervisors.items())
             if _is_called(job, id, it.job.name if it.has_seen_it_run else None)
         ]
 
@@ -95,7 +97,7 @@ class Agent:
         """Jobs' names by their ids. One that has just ended has `None`, since standbys learn that late."""
         return {
             id: None if it.outcome else it.job.name
-            for id, it in list(self._supervisors.items())
+            for (id, _), it in sorted(self._supervisors.copy().items(), key=lambda it: not it[1].outcome)
             if (
                 time.monotonic() - it.ended_at < _JUST_ENDED_S
                 if it.outcome
@@ -104,13 +106,14 @@ class Agent:
         }
 
     def kill(self, id: str, by: str) -> bool:
-        return self._supervisors[id].kill(by)
+        unfinished = [it for it in self._of(id) if not it.outcome] or self._of(id)[-1:]
+        return max(it.kill(by) for it in unfinished)
 
     def read(self, address: str, id: str, position: Position | None) -> object:
         """As `Submission.read`, but it waits some seconds for news, and until the last launch is over."""
         submission, deadline = Submission(address, id), time.monotonic() + _LONGEST_READ_S
         while True:
-            supervisor = self._supervisors.get(id)
+            supervisor = self._supervisors.get(_key(address, id))
             is_done = supervisor is not None and supervisor.is_done
             if supervisor and is_done and supervisor.outcome and position is None:
                 return "", None, supervisor.outcome
@@ -132,6 +135,11 @@ class Agent:
         busy = [it for it in list(self._supervisors.values()) if not it.is_done]
         threads = ThreadPoolExecutor(len(busy) + 1)
         wait([threads.submit(it.abandon) for it in busy], _LAST_WRITES_S)
+
+
+def _key(address: str, id: str) -> tuple[str, str]:
+    """A copy of a run has jobs with the original's ids, which may end otherwise."""
+    return id, address if "://" in address else os.path.realpath(address)
 
 
 def _is_called(text: str, id: str, name: str | None) -> bool:

@@ -38,6 +38,12 @@ class Found(NamedTuple):
     node: int
 
 
+class Answers(NamedTuple):
+    by_node: dict[int, Any]
+    silent: list[int]
+    """The nodes that have not answered, or have been declared dead though they may be back."""
+
+
 class Agents(NamedTuple):
     """Its methods raise `ClusterConnectionError` while there is no head."""
 
@@ -52,14 +58,23 @@ class Agents(NamedTuple):
 
     def ask(self, node: int, *requests: Request, patience_s: int = SLOW_S) -> Any:
         """Returns the answer to the last."""
-        answers = _native.ask_agents(self.heads, [node], list(map(json.dumps, requests)), patience_s)
+        answers, _ = _native.ask_agents(self.heads, [node], list(map(json.dumps, requests)), patience_s)
         if node not in answers:
             raise SilenceError(f"node {node:016x} does not answer")
         if "Err" in (answer := json.loads(answers[node])):
             raise AgentError(answer["Err"])
         return answer["Ok"]
 
-    def ask_all(self, nodes: list[int] | None, request: Request, patience_s: int) -> dict[int, Any]:
+    def ask_all(self, nodes: list[int] | None, request: Request, patience_s: int) -> Answers:
         """Leaves out those that fail. `None` stands for the nodes whose agents are running."""
-        answers = _native.ask_agents(self.heads, nodes, [json.dumps(request)], patience_s)
-        return {node: it["Ok"] for node, text in answers.items() if "Ok" in (it := json.loads(text))}
+        answers, silent = _native.ask_agents(self.heads, nodes, [json.dumps(request)], patience_s)
+        given = {node: it["Ok"] for node, text in answers.items() if "Ok" in (it := json.loads(text))}
+        return Answers(given, silent)
+
+    def has_gone(self, node: int) -> bool:
+        """A node that was declared dead for its silence may be back, with its scripts still running."""
+
+        def is_alive() -> bool:
+            return any(it.node == node for it in self.hosts())
+
+        return not (is_alive() or node in _native.ask_agents(self.heads, [], [], 0)[1] or is_alive())

@@ -25,7 +25,12 @@ _PIECE_BYTES = 45_000
 _NODES_TRIED = 3
 _OUTAGE_S = 300.0
 _REJOIN_S = 15.0
+_SILENCE_S = 60.0
 _CONTROLS = re.compile(rb"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f]|\xc2[\x80-\x9f]")
+
+
+class _UnheardError(SilenceError):
+    """A node that is silent may have the job."""
 
 
 class Commands(NamedTuple):
@@ -100,23 +105,26 @@ class Commands(NamedTuple):
 
     def _find(self, job: str, run: str | None) -> Found:
         """The head may be restarting, and then its nodes take a moment to come back."""
-        deadline = time.monotonic() + _REJOIN_S
+        began = time.monotonic()
         while True:
             try:
                 return self._find_now(job, run)
-            except (SilenceError, ClusterConnectionError):
-                if time.monotonic() > deadline:
+            except (SilenceError, ClusterConnectionError) as error:
+                if time.monotonic() - began > (_SILENCE_S if isinstance(error, _UnheardError) else _REJOIN_S):
                     raise
                 time.sleep(1)
 
     def _find_now(self, job: str, run: str | None) -> Found:
-        known = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
+        known, silent = self.cluster.ask_all(None, ("find", {"job": job}), agents.QUICK_S)
         found = [Found._make(it) for each in known.values() for it in each]
         found = [it for it in found if run is None or realpath(it.address) == realpath(absolute(run))]
         if named := [it for it in found if it.name == job]:
-            return max(named, key=lambda it: (it.time, it.node in known))
+            found = [it for it in named if it.id == max(named).id]
         if len(ids := sorted({it.id for it in found})) > 1:
             raise AgentError(f"several jobs have an id that starts with {job!r}: {', '.join(ids)}")
+        if len(places := {realpath(it.address): it.address for it in found}) > 1:
+            addresses = " and ".join(sorted(places.values()))
+            raise AgentError(f"job {ids[0]} has runs at {addresses}; say which with --run")
         if found:
             return max(found, key=lambda it: it.node in known)
         if address := (absolute(run) if run is not None else self.runs and f"{self.runs}/{job}"):
@@ -124,9 +132,12 @@ class Commands(NamedTuple):
                 with contextlib.suppress(AgentError):
                     self.cluster.ask(node, ("check", {"address": address, "id": job}))
                     return Found(0, job, job, address, True, node)
-        raise AgentError(
-            f"no node knows of a submitted job {job!r}; give its whole id, and its --run if it had one"
-        )
+        why = f"no node knows of a submitted job {job!r}; give its whole id, and its --run if it had one"
+        if silent and not address:
+            raise _UnheardError(
+                f"node {silent[0]:016x} is silent, and may be running the job. Otherwise {why}"
+            )
+        raise AgentError(why)
 
     def _await_outcome(self, found: Found, position: Position | None) -> Outcome:
         """With a position, it prints the output from there on. It outlasts the death of nodes and heads."""
@@ -155,13 +166,12 @@ class Commands(NamedTuple):
                 return Outcome(*outcome)
 
     def _next_node(self, found: Found) -> int | None:
-        try:
-            nodes = [it.node for it in self.cluster.hosts()]
-        except ClusterConnectionError:
-            return None
-        if not found.is_shared and found.node not in nodes:
-            raise AgentError(f"job {found.id} was lost with its machine, since it had no run")
-        return next(iter(nodes), None) if found.is_shared else None
+        with contextlib.suppress(ClusterConnectionError):
+            if found.is_shared:
+                return next((it.node for it in self.cluster.hosts()), None)
+            if self.cluster.has_gone(found.node):
+                raise AgentError(f"job {found.id} was lost with its machine, since it had no run")
+        return None
 
 
 def _default_name() -> str | None:

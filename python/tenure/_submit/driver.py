@@ -97,8 +97,10 @@ class Driver:
         self._reader.join(_LAST_OUTPUT_S)  # A daemon may keep the pipe open.
         return status
 
-    def note(self) -> exit_note.ExitNote:
-        return exit_note.ExitNote.read(self._note_file)
+    def note(self, status: int) -> exit_note.ExitNote:
+        """A script that has succeeded has handled whatever error the note is about."""
+        note = exit_note.ExitNote.read(self._note_file)
+        return note._replace(may_pass=note.may_pass and status != 0)
 
     def runs_to_close(self) -> dict[str, str]:
         return job_notes.runs_to_close(self._runs_file)

@@ -16,7 +16,9 @@ from tenure._storage import open_address
 
 _LIMIT_BYTES = 100 << 20
 _LINKS = "TENURE.links"
-"""A header of the archive. For each link to data outside the folder, it has the target and its inode."""
+"""A header of the archive. For each link to data outside the folder, it has the target and its inode.
+
+If the target does not exist yet, it has the negative of its folder's inode."""
 
 
 def pack(script: str, run: str | None) -> bytes:
@@ -34,7 +36,7 @@ def pack(script: str, run: str | None) -> bytes:
             f"{folder} takes more than {_LIMIT_BYTES >> 20} MiB, and its largest file is "
             f"{max(files.values(), key=os.path.getsize)}; leave data out with .gitignore"
         )
-    data, headers = io.BytesIO(), {_LINKS: json.dumps(_links_to_data(folder, files))}
+    data, headers = io.BytesIO(), {_LINKS: json.dumps(_links_to_data(folder, files, of_run))}
     with tarfile.open(
         fileobj=data, mode="w:gz", compresslevel=1, dereference=True, pax_headers=headers
     ) as archive:
@@ -58,13 +60,26 @@ def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
     return names
 
 
-def _links_to_data(folder: str, files: dict[str, str]) -> dict[str, tuple[str, int]]:
+def _links_to_data(folder: str, files: dict[str, str], of_run: set[str]) -> dict[str, tuple[str, int]]:
     """A link that leads to code is always a copy, so that every launch runs what was submitted."""
     names = {it for name in files for it in parcels.with_folders(name)}
+    # No file is sent for a link that leads nowhere, to an empty folder, or only to what is left out.
+    for parent, folders, others in os.walk(folder):
+        paths = {it: os.path.join(parent, it) for it in (*folders, *others)}
+        names.update(os.path.relpath(it, folder) for it in filter(os.path.islink, paths.values()))
+        folders[:] = [
+            it
+            for it in folders
+            if local.may_have_data(paths[it]) and os.path.relpath(paths[it], folder) not in of_run
+        ]
     names -= {it for name in files if name.endswith(local.CODE_SUFFIXES) for it in parcels.with_folders(name)}
-    targets = {it: Path(folder, it).resolve() for it in sorted(names) if Path(folder, it).is_symlink()}
+    targets = {
+        it: Path(os.path.realpath(Path(folder, it))) for it in sorted(names) if Path(folder, it).is_symlink()
+    }
     return {
-        name: (str(it), it.stat().st_ino) for name, it in targets.items() if not it.is_relative_to(folder)
+        name: (str(it), _inode_of(str(it)) or -_inode_of(str(it.parent)))
+        for name, it in targets.items()
+        if not it.is_relative_to(folder)
     }
 
 
@@ -79,8 +94,9 @@ def unpack(packed: bytes, path: Path) -> dict[str, str]:
     for name, (target, inode) in links.items():
         if not restored.isdisjoint(parcels.with_folders(name)):
             continue  # This path now leads out of the copy.
-        if _inode_of(target) == inode:
+        if inode and _inode_of(target if inode > 0 else os.path.dirname(target)) == abs(inode):
             cache.remove(str(path / name))
+            (path / name).parent.mkdir(parents=True, exist_ok=True)
             (path / name).symlink_to(target)
             restored.add(name)
         else:
@@ -88,10 +104,10 @@ def unpack(packed: bytes, path: Path) -> dict[str, str]:
     return copied
 
 
-def _inode_of(path: str) -> int | None:
+def _inode_of(path: str) -> int:
     with contextlib.suppress(OSError):
-        return os.stat(path).st_ino if os.access(path, os.R_OK) else None
-    return None
+        return os.stat(path).st_ino if os.access(path, os.R_OK) else 0
+    return 0
 
 
 def _as_this_user(member: tarfile.TarInfo, folder: str) -> tarfile.TarInfo:

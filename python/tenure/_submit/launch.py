@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
 from tenure._resume.run import LEASE_S, Claim
@@ -65,7 +66,12 @@ class Launch:
     def kill(self, outcome: Outcome) -> None:
         """A driver that has joined the cluster is told by the head, and has time to end by itself."""
         self._killed = outcome
+        self._pass_kill_on()
+
+    def _pass_kill_on(self) -> None:
         self._stop_within(_KILL_GRACE_S)
+        if not self._has_script_ended.is_set():
+            job_notes.leave_word_of_kill(self._scratch)
 
     def abandon(self) -> None:
         """The node is stopping. The launch ends as usual, so that its files and output are saved."""
@@ -86,7 +92,10 @@ class Launch:
 
     def _heed_later_claim(self) -> None:
         if (launches := self._submission.launches).is_superseded(self.claim):
-            self._stop_within(_KILL_GRACE_S if launches.claim(self.claim.number + 1).is_end else 0)
+            if launches.claim(self.claim.number + 1).is_end:
+                self._pass_kill_on()
+            else:
+                self._stop_within(0)
 
     def _keep_lease(self) -> None:
         self._heed_later_claim()
@@ -119,15 +128,22 @@ class Launch:
                 driver.kill()
         self._has_script_ended.set()
         saver.join()
-        note, unsaved = driver.note(), self._save_for_good(files, is_whole=not self._is_abandoned)
+        files.settle()
+        note, runs = driver.note(status), driver.runs_to_close()
+        is_whole = scratch.exists()  # A node that stops moves this away before it removes any file.
+        failures = self._save_for_good(files)
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
             return Outcome(1, "was stopped with its node"), True
+        if status == 0 and not (is_whole and (not failures or scratch.exists())):
+            return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
-        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(driver.runs_to_close())
-        return outcome._replace(reason=outcome.reason + unsaved), status < 0 or note.may_pass
+        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(runs)
+        return outcome._replace(
+            reason=outcome.reason + _unsaved(files, failures)
+        ), status < 0 or note.may_pass
 
     def _place_of_files(self) -> Storage:
         """With no run they must still outlast the node's folder. Nobody can guess this name beforehand."""
@@ -141,16 +157,13 @@ class Launch:
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
         return files.save(limit_bytes)
 
-    def _save_for_good(self, files: WrittenFiles, is_whole: bool) -> str:
-        """Returns the end of a sentence about the files that the storage would not take.
-
-        Files that have gone are dropped only if the folder is whole, since a node that stops removes it.
-        """
+    def _save_for_good(self, files: WrittenFiles) -> int:
+        """Returns how many could not be saved."""
 
         def save() -> dict[str, Exception]:
             deadline = None
             while (failures := self._save(files, math.inf)) and time.monotonic() < (deadline or math.inf):
-                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S
+                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S * self._scratch.exists()
                 self._keep_lease()  # It raises during an outage, and then the time starts again.
                 time.sleep(TICK_S)
             if failures:
@@ -158,7 +171,9 @@ class Launch:
             return failures
 
         failures = despite_outages(self._job.id, save)
-        for name in files.saved.keys() - (files.names().keys() - failures.keys()) if is_whole else ():
+        for name in (
+            files.saved.keys() - (files.names().keys() - failures.keys()) if self._scratch.exists() else ()
+        ):
             files.drop(name)
         for name, error in failures.items():
             self._output.say(f"The file {name!r} could not be saved: {error}")
@@ -166,10 +181,7 @@ class Launch:
             address = files.storage.address
             self._output.say(f"The files that the script wrote in its folder ({count}) are in {address}.")
         self._keeps_folder = bool(failures)
-        return bool(failures) * (
-            f", but {len(failures)} of its files could not be saved, and are in {files.folder} on "
-            f"{os.uname().nodename} until that node stops"
-        )
+        return len(failures)
 
     def _success(self, runs: dict[str, str]) -> Outcome:
         """A run that stayed open after a success would give its values to the next job at that address."""
@@ -236,6 +248,13 @@ def _failure(status: int) -> Outcome | None:
     if status < 0:
         return Outcome(128 - status, f"lost its driver to signal {-status} ({signal.strsignal(-status)})")
     return Outcome(status, f"failed with status {status}") if status else None
+
+
+def _unsaved(files: WrittenFiles, failures: int) -> str:
+    return bool(failures) * (
+        f", but {failures} of its files could not be saved, and are in {files.folder} on "
+        f"{os.uname().nodename} until that node stops"
+    )
 
 
 def _misplaced(files: WrittenFiles, copied_links: dict[str, str]) -> Outcome | None:

@@ -110,7 +110,7 @@ class Submission:
                     output += self.storage.read(f"{folder}/output/{piece}")
                     position = number, (piece := piece + 1)
                 return output, position, None
-            if number >= last.number:
+            if number >= last.number - last.is_end:  # A killed launch prints on after the outcome.
                 break
             position = number + 1, 0
         return output, position, Outcome.of(last)

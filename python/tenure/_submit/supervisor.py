@@ -90,7 +90,7 @@ class Supervisor:
             {"address": self.submission.run.storage.address, "id": self.job.id},
         )
         self._standbys = [
-            *self._cluster.ask_all([it.node for it in others[:_STANDBYS]], request, int(LEASE_S))
+            *self._cluster.ask_all([it.node for it in others[:_STANDBYS]], request, int(LEASE_S)).by_node
         ]
         return len(self._standbys)
 

@@ -1,4 +1,8 @@
-"""Saves the files that a script writes in its folder, or just above it. A link is never followed."""
+"""Saves the files that a script writes in its folder, or just above it. A link is never followed.
+
+While the script runs, a file's size and times say whether to save it. Once it has ended, the contents do,
+since a write through a mapping may change neither.
+"""
 
 import contextlib
 import os
@@ -7,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenure._code.parcels import with_folders
+from tenure._native import checksum, file_checksum
 from tenure._storage import Storage
 
 
@@ -21,9 +26,24 @@ class WrittenFiles:
     def __init__(self, top: Path, folder: Path, storage: Storage) -> None:
         self._top, self.folder, self.storage = top, folder, storage
         self._as_sent = self._stamps()
-        self.saved: dict[str, _Stamp] = {}
+        self.saved: dict[str, _Stamp | None] = {}
+        """`None` stands for contents that are outdated, though the stamp is not."""
+        self._checksums = {it: file_checksum(str(folder / it)) for it in self._as_sent}
+        self._final: dict[str, _Stamp] | None = None
+
+    def settle(self) -> None:
+        """The script has ended. What it has left is listed once, so a file that goes later is a failure."""
+        for name in self._checksums.keys() & (stamps := self._stamps()).keys():
+            seems_unchanged = stamps[name] in (self._as_sent.get(name), self.saved.get(name))
+            if seems_unchanged and file_checksum(str(self.folder / name)) != self._checksums[name]:
+                self._as_sent.pop(name, None)
+                if name in self.saved:
+                    self.saved[name] = None
+        self._final = self.names()
 
     def names(self) -> dict[str, _Stamp]:
+        if self._final is not None:
+            return self._final
         return {name: stamp for name, stamp in self._stamps().items() if stamp != self._as_sent.get(name)}
 
     def save(self, limit_bytes: float) -> dict[str, Exception]:
@@ -35,11 +55,23 @@ class WrittenFiles:
                 try:
                     self._clear_the_way(name, gone)
                     with open(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
-                        self.storage.upload(_stored(name), file)
+                        if self._final is None:
+                            self._save_early(name, file.read(stamp.size))
+                        else:
+                            self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
                 except Exception as error:
                     failures[name] = error
         return failures
+
+    def _save_early(self, name: str, data: bytes) -> None:
+        """From a copy, so that the checksum is that of what was stored."""
+        self._checksums[name] = None  # An upload that raises may still have been made.
+        with open(os.memfd_create("written-file"), "w+b") as copy:
+            copy.write(data)
+            copy.seek(0)
+            self.storage.upload(_stored(name), copy)
+        self._checksums[name] = checksum(data)
 
     def _clear_the_way(self, name: str, gone: dict[str, set[str]]) -> None:
         """A file may have taken the place of a folder that was saved earlier, or a folder that of a file."""
@@ -50,7 +82,8 @@ class WrittenFiles:
 
     def drop(self, name: str) -> None:
         """Removes what was saved of a file while the script ran."""
-        if self.saved.pop(name, None):
+        if name in self.saved:
+            del self.saved[name]
             with contextlib.suppress(OSError):
                 self.storage.remove(_stored(name))
 
