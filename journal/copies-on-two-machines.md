@@ -39,8 +39,8 @@ At rest the simulator now requires each such value to have a lasting copy on its
 | `--doubts`, after | 1,500 | 0 | 0 |
 | `--small-drivers`, after | 1,200 | 2 | 0 |
 
-Both failures are waits, and both are open. In seed 28 a task is queued for 23 s on a slow node whose outputs await their second copies, beside an idle node.
-In seed 249 most nodes crash, both copies' nodes among them within 0.2 s. One of those never gets a verdict, so the reader waits for it without end.
+Both failures are waits. In seed 28 a task is queued for 23 s on a slow node whose outputs await their second copies, beside an idle node.
+In seed 249 most nodes crash, both copies' nodes among them within 0.2 s. The reader waits 5 minutes for a verdict, which [the oracle should have allowed](bugs/seed-249-verdict-of-a-head-in-a-minority.md).
 
 ## The cost
 

@@ -15,10 +15,12 @@ A node on such a folder logged "drained" 0.1 s after `SIGTERM`. After 30 s it lo
 
 The folder is removed on a thread of its own, and the node waits 15 s for that. So `shutdown` returns.
 
+The kernel does not let a process end while one of its threads waits for a frozen file system. So that thread first has `touch` write to the folder, and waits for that child, which does not keep it from ending (known-48).
+That costs one short process at each shutdown. `test_a_driver_exits_while_its_disk_hangs` shows it.
+
 ## Still open
 
-The kernel does not let a process end while one of its threads waits for a frozen file system, so the program's exit, and a drained node's, still wait for the disk.
-Another process would have to do the removal. That has not been built. `test_a_driver_exits_while_its_disk_hangs` is expected to fail.
+A process still cannot end if its store was using the disk as that hung, or if the disk hangs just after `touch` has returned. Every read and write would have to be made by another process.
 
 ## Tests
 

@@ -18,8 +18,10 @@ The node waits for a `Farewell` from each submitter (crates/core/src/runner/mod.
 
 Fixed in part. A draining node that has had no head for 2 s waits for no `Farewell` from a member on its own machine whose port refuses. A head takes that for certain too.
 
-It still waits if the driver was on another machine, or owned a result that the node has. Neither was tried. There a firewall may be what refuses, as in [K21](K21-driver-that-dies-with-no-head.md#review),
-and a wrong guess about an owner would lose its result. Only time and the exit status are at stake.
+Nor does it wait for an heir for that member's results (known-49). It does not free them, so nothing is lost if the member is heard again before the node has left.
+
+It still waits if the driver was on another machine, and that has no fix. There a firewall may be what refuses, as in [K21](K21-driver-that-dies-with-no-head.md#review).
+The node gets the same packets in both cases, and exiting with 0 would be false in one of them. The drain does end, at its time limit.
 
 ## Tests
 
@@ -29,7 +31,7 @@ In `tests/bugs/test_operations_fourth_review.py`:
 
 In `tests/bugs/test_folders_and_drains.py`:
 
-- `test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner`, which is expected to fail
+- `test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner`
 
 ## Review
 

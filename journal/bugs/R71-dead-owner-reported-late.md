@@ -20,15 +20,16 @@ A name is loaded at once, as unconfirmed, while its node has given up on the own
 When a watch ends for a lost owner, the task's waits for its watches are not held for what it has lent: those that are held already,
 and those that end in the next 10 s. The watch and the wait are separate requests, which may come in either order.
 
-**What remains:** `pickle.loads` learns of each owner only when it comes to that owner's first name. So a pickle with the handles of
-several silent owners waits 6 to 8 s for each, until a head's verdict. Loading without waiting would end that, but a live owner could then free a
-result after its name had been loaded.
+`pickle.loads` learns of each owner only when it comes to that owner's first name, so it waited 6 to 8 s for each of several (known-58). Once a load has waited half a second for a silent owner, its node now pings every driver,
+and with no head every other member too. Their silences then run at the same time. That costs up to two pings to each.
+
+**What remains:** a fleet that is too large to sweep has only its drivers pinged. With no head, each dead node whose workers own names then still costs 8 s.
 
 ## Tests
 
 `pytest tests/bugs -k "pickled_list_of_a_dead_owners or has_lent_its_licence or every_way_to_wait"`. The last has eight ways to wait, for one handle
 and a thousand, in a driver, a task, and a task that has lent a licence, with a head and without.
-`test_names_of_several_dead_owners_fail_in_time` shows what remains.
+`test_names_of_several_dead_owners_fail_in_time` has several owners.
 
 ## Cost
 

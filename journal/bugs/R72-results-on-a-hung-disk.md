@@ -44,3 +44,11 @@ and nothing leaked. The cases are in `tests/bugs/test_troubled_disks.py`.
 - **Left:** a timeout or Ctrl-C waits up to 8 s for a `get` that is reading a hung disk, and Ctrl-C waits for a `put` that is writing to one.
   A rebuild that a hang has begun is not stopped when the disk is back.
 - **Cost:** reading spilled values of 10 kB one at a time takes about 100 µs each, from between 20 and 60. A value of thousands of small arrays takes two to six times as long to write straight to the disk.
+
+## Tasks that ran many times (known-48)
+
+That is mended. Once a node has refused a function's output for a hung disk, it refuses that function's further tasks before they start (`runner/refusals.rs`). The outcome is the same, so their owner tries another node or waits, as before.
+The guess lapses after 30 s, or as soon as there is room. Meanwhile no worker is sent tasks ahead, so each CPU runs at most one in vain in that time.
+Starting no task at all was not built: it would stop the tasks that consume values and so make room, and would keep queued tasks from other nodes.
+
+A task of that function whose result would have fitted now waits too. A pool's calls are left out. The test is `only_nodes_disk_stalls`.

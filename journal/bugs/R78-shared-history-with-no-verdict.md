@@ -17,7 +17,7 @@ Files and lines are those of e9aff426.
 Fixed. When a result is first rebuilt because its node is out of reach, that node's other results count as lost too (`on_stranded` in `owner/replicas.rs`), until they can be read again.
 So the shared steps are archived, as they are after a verdict. That costs one pass over the node's results.
 
-Copies that a damaged disk drops one by one are still not counted. That was only read in the code, and has no case.
+Copies that a damaged disk drops one by one are [known-63](known-63-damaged-results-replay-their-history.md).
 
 ## Tests
 

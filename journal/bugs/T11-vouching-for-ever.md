@@ -16,7 +16,7 @@ The bound is not 8 s, because the head knows that the node lives, and its reader
 
 If a worker died on that node meanwhile, its readers' error was that late too. So each heartbeat now names the last 32 workers that have died there with results in the last 5 minutes.
 The head passes them on to members that say they cannot reach the node, and their reads fail with the final `OwnerLostError`, within about 4 s. Nothing is guessed, so no live worker's handle fails.
-A `pickle.loads` of such a worker's name still waits: that is `OwnersNodeUnreachable` in the guarantees.
+A `pickle.loads` of such a worker's name [ends then too](known-52-load-of-a-dead-workers-name.md).
 
 ## Tests
 

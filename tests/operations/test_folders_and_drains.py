@@ -153,8 +153,3 @@ def test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner(cl
         process.terminate()
         code = process.wait(PATIENCE_S)
     assert code == 0
-
-
-OPEN_CASES = {
-    "test_a_node_that_has_a_result_drains_after_a_shutdown_has_ended_its_owner": "R188",
-}

@@ -348,8 +348,3 @@ def test_an_idle_cluster_stops_writing_second_copies_for_which_it_has_no_room(si
         return site.cluster.usage().spilled_bytes_total == before
 
     assert site.watch(is_at_rest, 25)
-
-
-OPEN_CASES = {
-    "test_a_driver_exits_while_its_disk_hangs": "R126",
-}

@@ -422,7 +422,7 @@ def test_every_way_to_wait_hears_of_a_dead_owner_in_time(site, fault):
 
 
 def test_names_of_several_dead_owners_fail_in_time(site):
-    """`pickle.loads` waits for each owner in turn."""
+    """`pickle.loads` comes to each owner in turn."""
     site.add_nodes()
     source = "import pickle\nhandle = tenure.put(1)\nreport(pickle.dumps(handle).hex())\npause()"
     owners = [site.start(source) for _ in range(3)]
@@ -443,8 +443,3 @@ def test_names_of_several_dead_owners_fail_in_time(site):
         machine.kill()
     reader.go_on()
     assert site.watch(lambda: reader.reports()[1:] == ["error"], OWNER_LOST_LIMIT_S)
-
-
-OPEN_CASES = {
-    "test_names_of_several_dead_owners_fail_in_time": "R71",
-}

@@ -123,8 +123,3 @@ def test_doubted_results_get_second_copies_elsewhere_while_their_owners_disk_han
     node.kill()
     driver.go_on()
     assert driver.read() == [4_000_000] * 12, driver.output()
-
-
-OPEN_CASES = {
-    "test_tasks_with_small_results_run_once_while_the_only_nodes_disk_stalls[stalls]": "R72",
-}

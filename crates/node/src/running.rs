@@ -7,6 +7,7 @@ use std::any::Any;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -188,8 +189,20 @@ fn live(
 /// What a disk that hangs does not let it remove in time is removed at the next start.
 fn remove(folder: Folder) {
     let (is_running, ended) = mpsc::channel::<()>();
-    let _ = thread::Builder::new().name("tenure-cleanup".into()).spawn(move || drop((folder, is_running)));
+    let _ = thread::Builder::new().name("tenure-cleanup".into()).spawn(move || {
+        await_disk(&folder);
+        drop((folder, is_running));
+    });
     let _ = ended.recv_timeout(REMOVAL_PATIENCE);
+}
+
+/// A process cannot exit while one of its threads waits for a frozen file system, so another process writes there first.
+fn await_disk(folder: &Folder) {
+    let Some(place) = folder.spill_path().parent().map(Path::to_owned) else { return };
+    let mut touch = Command::new("/bin/touch");
+    touch.arg(".").current_dir(place).env_clear();
+    // If it cannot run, the folder is removed all the same.
+    let _ = touch.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).status();
 }
 
 fn claim_folder(given: Option<&Path>, id: NodeId) -> Result<Folder, StartError> {

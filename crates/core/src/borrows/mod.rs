@@ -330,8 +330,25 @@ impl Borrows {
     /// and those for a name, whose hold stays unconfirmed. The others go on, since it may return and free results.
     pub fn on_silent_lender(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         self.presume_lost(node, cx);
+        self.stop_waiting(node, |_| true, is_told, cx);
+    }
+
+    /// The same for workers that have died on nodes out of this one's reach, as the head has said.
+    pub fn on_owners_dead(&mut self, dead: &[OwnerId], cx: &mut Context) {
+        for node in dead.iter().map(|owner| owner.node).collect::<BTreeSet<_>>() {
+            self.stop_waiting(node, |owner| dead.contains(&owner), |_| true, cx);
+        }
+    }
+
+    fn stop_waiting(
+        &mut self,
+        node: NodeId,
+        is_lost: impl Fn(OwnerId) -> bool,
+        is_told: impl Fn(ProcessId) -> bool,
+        cx: &mut Context,
+    ) {
         let Some(lender) = self.lenders.get_mut(&node) else { return };
-        for &result in lender.asked.iter().flatten() {
+        for &result in lender.asked.iter().flatten().filter(|it| is_lost(it.owner)) {
             let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
             let State::Asked { claims: covered } = &mut loan.state else { continue };
             let is_name = |claim| matches!(self.gates.get(claim), Some(Gate::Reply { process, by_name: true, .. }) if is_told(process));
@@ -340,6 +357,11 @@ impl Borrows {
             let ended = loan.claims.extract_if(.., |claim| is_over(*claim)).collect();
             self.gates.resolve(ended, result, (loan.holds > 0).then_some(Refusal::OwnerLost), cx);
         }
+    }
+
+    /// Whether some process waits to be listed for a name that it is loading.
+    pub fn is_loading(&self) -> bool {
+        self.gates.closed().any(|gate| matches!(gate, Gate::Reply { by_name: true, .. }))
     }
 
     pub fn lenders(&self) -> impl Iterator<Item = NodeId> {

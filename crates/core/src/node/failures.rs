@@ -76,6 +76,9 @@ impl Node {
             && self.membership.shares_machine_with(peer.node, cx)
         {
             self.runner.excuse_from_farewell(peer.node);
+            if self.runner.is_draining() {
+                self.services.store.on_owners_ended(peer.node);
+            }
         }
     }
 
@@ -184,6 +187,7 @@ impl Node {
                 self.runner.on_accounts_changed(&self.services.cx);
             }
             FromHead::Ack { dead_owners, .. } => {
+                self.services.borrows.on_owners_dead(&dead_owners, &mut self.services.cx);
                 self.services.locator.on_owners_dead(dead_owners, &mut self.services.cx)
             }
             _ => {}

@@ -62,6 +62,8 @@ pub(super) struct OwnerState {
     pub lost: BTreeSet<Seq>,
     /// Whether the last of those is due to be looked at again.
     pub is_lost_stale: bool,
+    /// Until when more losses are expected, because a live node has lost a result. Damage is found only as each copy is read.
+    pub damage_expected_until: Option<Time>,
     /// The nodes with no verdict whose results have been added to those.
     pub presumed_lost: Vec<NodeId>,
     /// The results on those nodes that have yet to be added.
@@ -133,6 +135,7 @@ impl OwnerState {
             claiming: VecDeque::new(),
             lost: BTreeSet::new(),
             is_lost_stale: false,
+            damage_expected_until: None,
             presuming: Vec::new(),
             hedges: Default::default(),
             presumed_lost: Vec::new(),

@@ -14,7 +14,7 @@ use super::object_table::ObjectTable;
 use crate::context::Context;
 use crate::timing::{FAR_SLOWER, HICCUP};
 use crate::wire::prorate;
-use crate::{CopyId, Map, Message, Set, Time, TransferId};
+use crate::{CopyId, Map, Message, NodeId, Set, Time, TransferId};
 
 /// This many are on offer at a time. Each owner has an equal share, so that one which does not answer holds up no other.
 const WINDOW: usize = 512;
@@ -29,6 +29,8 @@ pub(super) struct Handover {
     /// When one of those was last running, or a copy that had been sent was freed.
     moved: Time,
     pace: Option<Pace>,
+    /// The nodes whose processes are plainly gone, though there is no head to give a verdict. One that is heard again is struck off.
+    pub ended: Set<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,13 +66,18 @@ impl Pace {
 }
 
 impl Handover {
-    /// Returns whether all is handed over. A local owner's copies stay, since they end with it.
+    /// Returns whether all is handed over. A local owner's copies stay, since they end with it. So do those of an owner that has ended.
     pub fn advance(&mut self, objects: &ObjectTable, withheld: &Set<CopyId>, cx: &mut Context) -> bool {
         let copies = &objects.copies;
         self.note_progress(copies, cx.now);
         self.withdraw_stuck(cx.now);
-        let mut on_offer: Map<_, _> =
-            copies.owners().filter(|it| it.node != cx.me.node).map(|it| (it, 0)).collect();
+        self.ended.retain(|&node| cx.suspicion.is_suspect(node));
+        self.offered.retain(|copy, _| !self.ended.contains(&copy.result.owner.node));
+        let mut on_offer: Map<_, _> = copies
+            .owners()
+            .filter(|it| it.node != cx.me.node && !self.ended.contains(&it.node))
+            .map(|it| (it, 0))
+            .collect();
         // A copy that the disk cannot read must not keep the others waiting.
         self.offered
             .keys()

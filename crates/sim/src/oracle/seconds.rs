@@ -45,6 +45,12 @@ impl Oracle {
         }
     }
 
+    /// The nodes that stand in for a doubted value's owner. If its rebuild differs, its readers wait for them.
+    pub(super) fn relied_on(&self, result: ResultId) -> impl Iterator<Item = NodeId> {
+        let keepers = self.results.get(&result).map(|it| &it.keepers).filter(|it| it.second.is_some());
+        keepers.into_iter().flat_map(|it| &it.nodes).copied()
+    }
+
     fn keepers_of(&mut self, copy: CopyId) -> &mut Keepers {
         let entry = self.results.entry(copy.result).or_default();
         entry.stands_for =

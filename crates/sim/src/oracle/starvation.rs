@@ -628,7 +628,7 @@ impl Oracle {
         env: &Env,
     ) -> bool {
         let lineage = awaited.iter().flat_map(|&result| self.lineage(result));
-        let mut nodes = lineage.flat_map(|result| self.nodes_that_had(result));
+        let mut nodes = lineage.flat_map(|it| self.nodes_that_had(it).into_iter().chain(self.relied_on(it)));
         let makers = || awaited.iter().filter_map(|&result| self.call(result));
         let has_its_task =
             |it: &&Machine| it.id == process.node || makers().any(|call| it.core.has_attempt_of(call.id));

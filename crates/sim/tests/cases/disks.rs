@@ -213,3 +213,20 @@ fn a_put_outlasts_a_long_hang_that_ends_with_errors() {
     let script = with_only_copy_spilled([get(0)]).at(1.5, hang(0, 400));
     script.at(400.0, Fault::FailDisk(0, Duration::from_secs(10))).check(|report| saw(report, "error", ..1));
 }
+
+/// Ten results are made from the end of a chain of twenty steps. Most are on the node's disk when that damages them.
+#[test]
+fn results_that_a_disk_has_damaged_replay_their_shared_history_once() {
+    let chain = (0..19).flat_map(|place| [submit(leaf(1), &[place], &[]), release(place)]);
+    let results = (20..30).flat_map(|place| [submit(leaf(1), &[19], &[]), finish(place)]);
+    let reads = (20..30).flat_map(|place| [get(place), release(place)]);
+    let steps = [submit(leaf(1), &[], &[])].into_iter().chain(chain).chain(results);
+    let fillers = (30..46).flat_map(|place| [submit(leaf(1), &[], &[]), finish(place)]);
+    let steps = steps.chain([release(19)]).chain(fillers).chain((30..46).map(release));
+    let mut script = Script::new(1, steps.chain([sleep(20.0)]).chain(reads).collect::<Vec<_>>());
+    script.0.nodes[1].store_bytes = 12 * LARGE;
+    (0..30).fold(script, |script, _| script.at(15.0, Fault::DamageDisk(1))).check(|report| {
+        saw(report, "error", ..1);
+        saw(report, "task: rebuilt", 25..=30);
+    });
+}

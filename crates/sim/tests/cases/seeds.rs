@@ -133,3 +133,14 @@ fn a_node_that_has_passed_its_trial_is_lent_to_the_jobs_other_submitters() {
 fn an_orphans_child_gets_no_lease_from_a_submitter_that_has_rejoined() {
     passes(&Plan::with_writers(3402));
 }
+
+/// Most nodes crash, so the head withholds its verdicts for 5 minutes.
+#[test]
+fn a_read_of_a_doubted_value_ends_with_the_late_verdict_on_its_last_node() {
+    passes(&Plan::with_small_drivers(249));
+}
+
+#[test]
+fn a_runner_lets_go_of_outputs_that_wait_only_for_a_silent_driver() {
+    passes(&Plan::from_seed(66_017_101));
+}

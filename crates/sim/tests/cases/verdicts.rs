@@ -338,6 +338,19 @@ fn a_reader_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_
     script().check(|report| saw(report, "error", ..1));
 }
 
+#[test]
+fn a_load_that_cannot_reach_a_live_node_hears_in_time_that_a_worker_there_has_died() {
+    let lender = task_on(1, [put(LARGE, &[]), publish(0)], value(SMALL, &[0]));
+    let script = Script::new(2, [submit(lender, &[], &[]), finish(0), sleep(5.0)]);
+    let script = script.driver([sleep(5.0), Step::Load(0), get(0)]);
+    partition(script, &[Place::Node(3)], &[Place::Node(1)], 30.0).at(4.0, Fault::CrashWorker(1)).check(
+        |report| {
+            saw(report, "error: owner lost", 1..);
+            assert!(report.took < seconds(14.0), "{:?}", report.took);
+        },
+    );
+}
+
 /// The node that runs its task has missed it since 5 s, but only because that node was cut off itself. The driver's own silence lasts 15 s.
 #[test]
 fn a_live_driver_keeps_its_grace_period_whatever_a_node_that_was_cut_off_says() {

@@ -113,6 +113,7 @@ pub(super) fn on_dropped(state: &mut OwnerState, node: NodeId, copy: CopyId, ser
         services.cx.note(copy.result, Happening::Evicted(node));
         state.waiters.wake(copy.result.seq);
         repair(state, copy.result.seq, services);
+        replicas::on_dropped(state, copy.result.seq, &services.cx);
         seconds::on_copy_lost(state, copy.result.seq, node, services);
         mirrors::on_copy_lost(state, copy.result.seq, node, services.cx.now);
     } else {

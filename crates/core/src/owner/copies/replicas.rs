@@ -7,6 +7,8 @@
 //! A result is *superseded* when nothing holds it, and every task that names it is shielded. Its copies are then freed.
 //! So each new replica frees those behind it, and a chain has one or two at a time.
 
+use std::time::Duration;
+
 use super::requests::{self, Search};
 use super::restart_points;
 use crate::context::Context;
@@ -20,6 +22,8 @@ use crate::{CopyPurpose, NodeId, Output, Seq, TaskSeq};
 
 /// The end of a rebuild looks at this many lost results at most. Later polls look at the rest.
 const LOST_REVIEWED_AT_ONCE: usize = 64;
+
+const DAMAGE_EXPECTED_FOR: Duration = Duration::from_secs(600);
 
 /// A task's outputs have been accepted. Notes their replay time, and has them replicated if that is due.
 pub(in crate::owner) fn on_made(
@@ -102,12 +106,20 @@ pub(in crate::owner) fn on_rebuilt(
 }
 
 pub(in crate::owner) fn may_read_more_losses(state: &OwnerState) -> bool {
-    !state.lost.is_empty() || !state.presuming.is_empty()
+    !state.lost.is_empty() || !state.presuming.is_empty() || state.damage_expected_until.is_some()
+}
+
+/// A node has dropped its copy. No store evicts a held result's last one, so if this was that, the node's disk may have damaged others.
+pub(super) fn on_dropped(state: &mut OwnerState, seq: Seq, cx: &Context) {
+    if state.results.get(seq).is_some_and(|it| it.holds > 0 && it.stored().is_none()) {
+        state.damage_expected_until = Some(cx.now + DAMAGE_EXPECTED_FOR);
+    }
 }
 
 /// Call it on every tick, and before a rebuild. The results on a node that has been silent for too long to have stalled count as lost from now on,
 /// since its verdict may be seconds away, or may never come.
 pub(in crate::owner) fn presume_losses(state: &mut OwnerState, cx: &Context) {
+    state.damage_expected_until.take_if(|until| *until <= cx.now);
     let OwnerState { results, presumed_lost, presuming, .. } = state;
     for node in cx.suspicion.suspects().filter(|&node| !cx.suspicion.may_have_stalled(node, cx.now)) {
         if !presumed_lost.contains(&node)

@@ -5,6 +5,7 @@
 //! attempt's outputs are secured, or all are put back as they were.
 
 use super::deferring;
+use crate::context::Context;
 use crate::owner::copies;
 use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::results::entry::{Entry, Stage, Value};
@@ -125,6 +126,7 @@ pub(in crate::owner) fn on_secured(
     let Err(why) = step else {
         if pending > 1 {
             state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending: pending - 1 };
+            settle_if_secured(state, seq, &mut services.cx);
             deferring::review(state, attempt, services);
         } else if state.tasks.run(seq).raised.is_some() {
             exceptions::commit(state, seq, services);
@@ -176,4 +178,13 @@ pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mu
     services.cx.send(runner, Message::Settled(attempt));
     deferring::on_undone(state, seq, attempt, services.cx.now);
     followers::take_back(state, attempt, services);
+}
+
+/// Outputs that wait only for a silent driver to confirm a revocation may do so for an hour, and need their runner no longer.
+pub(in crate::owner) fn settle_if_secured(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
+    if let Some(Phase::Securing { runner, attempt, pending: 1 }) = state.tasks.phase(seq)
+        && state.tasks.run(seq).awaits_revocations
+    {
+        cx.send(runner, Message::Settled(attempt));
+    }
 }

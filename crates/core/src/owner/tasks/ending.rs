@@ -239,6 +239,7 @@ pub(in crate::owner) fn accept(
     }
     if pending > 0 {
         state.tasks.run(seq).phase = Phase::Securing { runner, attempt, pending };
+        securing::settle_if_secured(state, seq, &mut services.cx);
     } else {
         settle(runner, attempt, outputs.iter(), &mut services.cx);
         commit(state, seq, services);
