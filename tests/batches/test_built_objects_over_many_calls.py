@@ -8,6 +8,7 @@ OPEN_CASES = {
     "test_a_built_object_holds_the_tasks_own_global[self.shifts]": "desk-4",
     "test_a_function_in_a_built_object_has_the_tasks_globals[pricer]": "desk-4",
     "test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes[1]": "desk-5",
+    "test_what_a_builder_appends_is_there_once_after_its_object_was_dropped[20]": "desk-26",
 }
 
 
@@ -130,3 +131,22 @@ def test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes(script, write
         print([tenure.get(fixing.remote(it)) for it in (stressed, base)])
     """
     assert script(source).succeed().strip() == "[0.05, 0.01]"
+
+
+@pytest.mark.parametrize("count", [2, 20])
+def test_what_a_builder_appends_is_there_once_after_its_object_was_dropped(script, count):
+    source = f"""
+        import tenure
+
+        FLOWS = []
+
+        def load(book):
+            FLOWS.append(book)
+            return book
+
+        tenure.init(num_cpus=1)
+        books = [tenure.per_worker(load, it) for it in range({count})]
+        flows = tenure.remote(lambda book: FLOWS.count(book))
+        print({{tenure.get(flows.remote(it)) for it in books * 2}})
+    """
+    assert script(source).succeed().strip() == "{1}"

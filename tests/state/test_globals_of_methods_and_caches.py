@@ -12,6 +12,7 @@ OPEN_CASES = {
     "test_a_global_view_of_any_kind_shows_a_write_to_its_array[windows]": "desk-23",
     "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
     "test_a_fixed_arguments_slices_share_their_memory[map]": "desk-24",
+    "test_an_item_that_shares_a_fixed_argument_is_right_or_refused[closure]": "desk-25",
 }
 
 
@@ -152,3 +153,29 @@ def test_a_fixed_arguments_slices_share_their_memory(script, call):
         print(tenure.get({SUBMISSIONS[call]}))
     """
     assert script(source).succeed().strip() == "[1, 2]"
+
+
+PRICERS = {"partial": 'functools.partial(dict.get, market, "rate")', "closure": 'lambda: market["rate"]'}
+
+
+@pytest.mark.parametrize("pricer", PRICERS)
+def test_an_item_that_shares_a_fixed_argument_is_right_or_refused(script, pricer):
+    source = f"""
+        import functools, tenure
+
+        @tenure.remote
+        def bumped(price, market):
+            market["rate"] = 2
+            return price()
+
+        def main(market):
+            pricers = [{PRICERS[pricer]} for _ in range(2)]
+            return tenure.get(bumped.map(pricers, market=market))
+
+        tenure.init(num_cpus=1)
+        try:
+            print(main(dict(rate=1)))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("[2, 2]", "refused")

@@ -1,0 +1,13 @@
+# desk-27: Three more of Dask's writers leave the caller's folder empty (open)
+
+Found by a tester of the clients and connectors. Its kind is lost data (model-labelled). The release has it too.
+
+**How it showed.** A node had its own folder at the path to which the driver wrote. `to_orc`, `to_npy_stack`, and `to_parquet` with Arrow's `LocalFileSystem` all succeeded, and left no data in the driver's folder. Plain `to_parquet`, `to_csv` and `to_json` raise there. It is what the fix of leads-3 left.
+
+**Promise.** No sentence forbids it, but a write that has succeeded is silently missing.
+
+**Cause.** `_folder_written_by` in `_connectors/dask_operations.py` knows only fsspec's `OpenFile` and the wrapper of `to_parquet`, each with fsspec's local file system.
+
+**Proposed fix.** Add the tasks of those two writers, and unwrap Arrow's file system.
+
+**Test.** `test_each_writer_of_dask_fills_the_callers_folder_or_raises`.
