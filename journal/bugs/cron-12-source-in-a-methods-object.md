@@ -1,4 +1,4 @@
-# cron-12: A name outlives a source that its method's object has gained (open)
+# cron-12: A name outlives a source that its method's object has gained
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 refuses the launch or,
 if the generator is a global, loads both names. With a source that cannot be saved, 0.2.0 is wrong too.
@@ -13,8 +13,6 @@ computes the first again. A `functools.partial` over a growing dict does the sam
 **The cause**, from reading the code. `InputReader._context` in `_resume/inputs.py` reads a method's object once, under the name `function`.
 `Variables.changed_in_place`, the fix of relaunch-1, does not look at that.
 
-**A way round it.** Pass the handle as an argument, or write `lambda: book.price()`.
+**The fix.** A method's object has a watch, as every variable has, and is read again when that fires. [The changes of skipped calls](../changes-of-skipped-calls.md) has the design and its costs.
 
-**A proposed fix.** Have `changed_in_place` look at the function's own object too.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k its_object_has_gained`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k its_object_has_gained`.

@@ -1,4 +1,4 @@
-# cron-13: A name outlives a draw that an earlier call has stored (open)
+# cron-13: A name outlives a draw that an earlier call has stored
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 loads both names, which
 agree.
@@ -14,8 +14,6 @@ again.
 **The cause**, from reading the code. `Checkpoints._changed_by_calls` and `InputReader.note_call` excuse whatever a call has changed, even a call that
 replaces a saved value.
 
-**A way round it.** Pass the first checkpoint's handle as an argument.
+**The fix.** What a call has changed is an input of the later names like any other. [The changes of skipped calls](../changes-of-skipped-calls.md) has the design and its costs.
 
-**A proposed fix.** Do not excuse the changes of a call whose saved value was set aside.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k that_a_call_has_stored`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k that_a_call_has_stored`.

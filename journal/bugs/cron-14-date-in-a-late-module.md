@@ -1,4 +1,4 @@
-# cron-14: A date in a module that the function imports is not compared (open)
+# cron-14: A date in a module that the function imports is not compared
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too.
 
@@ -13,8 +13,7 @@ two valuation dates".
 **The cause**, from reading the code. `Comparer._is_skipped` in `_resume/comparison.py` leaves those variables out until the module is imported, and
 nothing compares them once a new name has imported it.
 
-**A way round it.** Import the module at the top of the script.
+**The fix.** The launch keeps the saved digests that it could not compare. Once the module is imported, a constant that differs refuses the launch, before the new name is saved.
+A call that imported a module with anything mutable in its reach is made again. Only a launch that imports nothing compares nothing, and then all its values are of one day.
 
-**A proposed fix.** Once the module is imported, compare its variables with those of the names that were loaded, and refuse the launch.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k module_that_the_function_imports_is_compared`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k module_that_the_function_imports_is_compared`.

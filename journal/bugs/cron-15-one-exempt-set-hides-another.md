@@ -1,4 +1,4 @@
-# cron-15: One set in `resume_despite` hides the order of another (open)
+# cron-15: One set in `resume_despite` hides the order of another
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). 0.2.0 compared the order of no set.
 
@@ -11,8 +11,6 @@ A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer
 **The cause**, from reading the code. `Comparer.compare` in `_resume/comparison.py` takes the first reordered input, and only then asks whether it is
 exempt.
 
-**A way round it.** Use sorted lists, or set `PYTHONHASHSEED`.
+**The fix.** The first reordered input that is not exempt counts. It costs nothing.
 
-**A proposed fix.** Leave out the exempt inputs first.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k exempting_one_set`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k exempting_one_set`.

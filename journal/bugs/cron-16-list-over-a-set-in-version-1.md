@@ -1,4 +1,4 @@
-# cron-16: A list that 0.2.0 saved over a set is loaded in another order (open)
+# cron-16: A list that 0.2.0 saved over a set is loaded in another order
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too. It is what the fix of relaunch-8
 left.
@@ -12,8 +12,6 @@ left.
 **The cause**, from reading the code. `Comparer.compare` in `_resume/comparison.py` ignores the order for every entry of version 1 that is not a
 batch.
 
-**A way round it.** Finish such a run before the upgrade, or start it afresh.
+**The fix.** The order counts for version 1 too. That version does not have it, so a name whose function may walk a set in the driver is computed again after the upgrade, even if the order is the same.
 
-**A proposed fix.** Compute it again, unless its value has no list or array.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k a_list_over_a_set_in_format_1`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k a_list_over_a_set_in_format_1`.

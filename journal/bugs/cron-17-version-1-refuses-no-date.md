@@ -1,4 +1,4 @@
-# cron-17: A run of 0.2.0 is not refused when its date differs (open)
+# cron-17: A run of 0.2.0 is not refused when its date differs
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 raises `ResumeError`, as
 this release does for its own runs.
@@ -12,8 +12,6 @@ this release does for its own runs.
 **The cause**, from reading the code. `Comparer.compare` in `_resume/comparison.py` never refuses for version 1, even for a plain string, whose digest
 is the same in both versions.
 
-**A way round it.** Take the date from the command line.
+**The fix.** An input that has only numbers, strings, dates and built-in containers has the same digest in both versions, so a difference in one refuses the launch. That waits for the earlier values of version 1 that were computed again, and holds only if they come out the same. Any other difference still has the name computed again.
 
-**A proposed fix.** Refuse for an input that version 1 read in full.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k format_1_refuses_another_date`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k format_1_refuses_another_date`.

@@ -98,3 +98,19 @@ def test_a_long_list_that_grows_with_each_name_is_compared(night, trace):
     """)
     assert [night.succeed(BUMP=it) for it in "23"] == ["4", "9"]
     assert trace.count("call") == 300
+
+
+def test_a_change_to_a_module_that_an_earlier_skipped_call_imported_is_made(night):
+    night.write("RATE, SEEDS = 1, [5, 6, 7]", "model.py")
+    night.write("""
+        def rate():
+            import model
+            return tenure.put(model.RATE)
+        def draw():
+            import model
+            return tenure.put(model.SEEDS.pop())
+        init()
+        tenure.get(tenure.checkpoint("rate", rate))
+        print(tenure.get([tenure.checkpoint(it, draw) for it in env("NAMES")]))
+    """)
+    assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["[7, 6]", "[7, 6, 5]"]

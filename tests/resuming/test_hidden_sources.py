@@ -9,16 +9,6 @@ import pytest
 
 from support.processes import Program
 
-OPEN_CASES = {
-    "test_a_method_follows_a_source_that_its_object_has_gained[method]": "cron-12",
-    "test_a_name_follows_a_source_that_a_call_has_stored[in_a_dict]": "cron-13",
-    "test_a_name_follows_a_source_that_a_call_has_stored[on_a_function]": "cron-13",
-    "test_a_date_in_a_module_that_the_function_imports_is_compared[inside]": "cron-14",
-    "test_exempting_one_set_does_not_exempt_another[exempt]": "cron-15",
-    "test_a_list_over_a_set_in_format_1_keeps_each_result_with_its_item[another_order]": "cron-16",
-    "test_a_run_of_format_1_refuses_another_date[Tuesday]": "cron-17",
-}
-
 START = """
         import random
         rng = random.Random()

@@ -47,8 +47,8 @@ def between(before: Reach, after: Reach, imports: Iterable[str], despite: Contai
         old, new = before.readings.get(name), after.readings.get(name)
         if name in despite or (new and new.digest.unread and declarations.is_local(name)):
             continue
-        if new and name.startswith(new_modules) and not _may_differ_from_its_import(name, new, after):
-            continue
+        if new and name.startswith(new_modules) and not after.may_have_changed(name):
+            continue  # Any other counts as changed, since nothing was read between its import and its use.
         if then.get(name, ABSENT) != now[name] or _has_other(old, new, "handles", "generators"):
             is_read = before.variables.uses.get(name) is not Use.ASSIGN
             changed[name] = [then.get(name, ABSENT) if is_read else ANYTHING, now[name]]
@@ -88,11 +88,6 @@ def restore(changes: Changes, names: Collection[str], before: Reach, read: Calla
             undoing.pop_all()
             return True
     return False
-
-
-def _may_differ_from_its_import(name: str, reading: Reading, after: Reach) -> bool:
-    """Nothing could be read between the call's import of the module and its use of it."""
-    return name.rpartition(".")[2] in after.variables.assigned or bool(reading.mutable_objects())
 
 
 def _has_other(old: Reading | None, new: Reading | None, *lists: str) -> bool:

@@ -38,6 +38,8 @@ class _Called(NamedTuple):
     changes: Changes | None
     afterwards: Marked | None
     tallies: list[str]
+    reach: Reach
+    """As it is after the call."""
 
 
 class Checkpoints:
@@ -68,6 +70,7 @@ class Checkpoints:
         read = functools.partial(self._reader.read, function, args, kwargs)
         request = _Request(name, functools.partial(function, *args, **kwargs), read)
         self._tallies.check(name, reach := read())
+        self._comparer.check_skipped(reach)
         variables = changes.states_of(reach) if self._index.draw_starts else {}
         states = self._sequences.look_at(reach.generators, variables)
         if saved:
@@ -82,9 +85,8 @@ class Checkpoints:
     def _check(self, saved: list[Found], reach: Reach, states: Mapping[str, str]) -> Agreement:
         entry, stamp = saved[0].entry, saved[-1].stamp
         waits = entry.kind == "put" or (entry.items is not None and _items_in(saved) < entry.items[2])
-        agreement = self._comparer.compare(
-            saved[0], reach, not self._stems.follows_a_replaced_value(stamp), waits
-        )
+        follows_a_change = functools.partial(self._stems.follows_a_replaced_value, stamp)
+        agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
         drawn = {name: it for name, it in (entry.draws or {}).items() if name not in reach.self_seeded}
@@ -132,13 +134,17 @@ class Checkpoints:
             return self._repeat(request, saved, reach, agreed)
         draws.repeat(entry.draws or {}, reach.generators, states, reach.self_seeded)
         self._tallies.note_call(entry.tallies, reach, is_skipped=True)
+        self._comparer.note_skipped(entry.name, agreed)
         return self._load(saved, agreed)
 
     def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
         """Returns the variables if it cannot. A local one that has another state is left alone."""
+        changed = self._changed_by(entry)
+        if unimported := [it for it in changed if it not in states and changed[it][0] != changes.ABSENT]:
+            return unimported
         names = [
             it
-            for it, (then, _) in self._changed_by(entry).items()
+            for it, (then, _) in changed.items()
             if then in (changes.ANYTHING, states.get(it, changes.ABSENT))
         ]
         if not names or entry.changes is None:
@@ -152,6 +158,7 @@ class Checkpoints:
         called = self._call(request._replace(call=holding_back), reach)
         if (
             (left := called.afterwards) is not None
+            and not self._comparer.unlike_once_imported(agreed.unimported, called.reach)
             and not self._tallies.read_among(called.tallies)
             and not any(map(self._loader.has_paths, saved))  # The call may have written those files again.
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
@@ -187,6 +194,8 @@ class Checkpoints:
         try:
             if not self._comparer.has_same(ITEMS, saved[0], called.items.mark):
                 raise OutdatedError("its maps are not known to have the same items and arguments as before")
+            for it in self._comparer.unlike_once_imported(agreed.unimported, called.reach):
+                raise OutdatedError(f"{it} is not as it was. {remedy(it)}")
             self._check_sources([called.items.sources], saved)
         except OutdatedError as error:
             self._outdated.warn(name, str(error))
@@ -215,10 +224,10 @@ class Checkpoints:
             )
         new = [*sys.modules][known_modules:] if len(sys.modules) > known_modules else []
         imports = [it for it in new if modules.is_job(it)]
-        inputs, changed, afterwards = reach.inputs, None, None
+        inputs, after, changed, afterwards = reach.inputs, reach, None, None
         if imports or not self._reader.is_current(reach):
             self._reader.note_call(imported=imports)
-            after = request.read()
+            self._comparer.check_skipped(after := request.read())
             inputs = inputs.with_those_of_imports(after.inputs) if imports else inputs
             if changed := changes.between(reach, after, imports, self._comparer.despite):
                 self._reader.note_call(changed=changed.variables)
@@ -228,7 +237,7 @@ class Checkpoints:
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
         drawn = draws.since(before, reach.generators)
-        return _Called(result, inputs, drawn, imports, items, changed, afterwards, tallies)
+        return _Called(result, inputs, drawn, imports, items, changed, afterwards, tallies, after)
 
     def _keep(
         self,
@@ -265,7 +274,9 @@ class Checkpoints:
                     is_nested,
                 )
             )
-        self._stems.note_call(name, results, sets_aside)
+        old = self._index.latest(name) if sets_aside and None in results else []
+        is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
+        self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
         self.reads.note_name(name, sets_aside)
         self._marks.name(result, name, verdict)
         return result

@@ -8,7 +8,7 @@ restart after midnight is. For any other, the name is computed again.
 import sys
 import time
 from collections import deque
-from collections.abc import Container
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from tenure._inspection import declarations
@@ -37,6 +37,8 @@ class Agreement(NamedTuple):
     """If tasks have yet to compare some values, it is ready once they have, and raises if those differ."""
     reordered: str | None
     """An input with a set whose order is not the same."""
+    unimported: Digests
+    """The saved inputs that could not be compared, since no call has imported their modules yet."""
 
 
 class Comparer:
@@ -50,39 +52,52 @@ class Comparer:
         self._new_verdicts = deque[ObjectRef[Digest]]()
         self._unsettled = set[ObjectRef[Digest]]()
         self._verdicts = client.completions(fetch=True)
+        self._unchecked: dict[str, tuple[str, Digest]] = {}
+        """The unimported inputs of the values that were loaded, each with one of those names."""
         self._common: dict[str, Digests] = {}
         self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
 
-    def compare(self, found: Found, reach: Reach, may_refuse: bool, waits: bool) -> Agreement:
-        """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once."""
+    def compare(
+        self, found: Found, reach: Reach, follows_a_change: Callable[[bool], bool], waits: bool
+    ) -> Agreement:
+        """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once.
+
+        `follows_a_change` says whether a difference may stem from a value that has been computed again.
+        It is told whether to wait for such values, which may come out the same.
+        """
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
         ignored = {ITEMS, AFTERWARDS, *reach.variables.tallies, *(GENERATOR + it for it in reach.self_seeded)}
-        if skipped := tuple(f"{it}." for it in self._index.imports if self._is_skipped(it)):
-            then = {name: it for name, it in then.items() if it.unread or not name.startswith(skipped)}
+        unimported = self._of_unimported_modules(then)
+        then = {name: it for name, it in then.items() if name not in unimported}
         if is_format_1 := found.stamp.is_format_1:
             then |= format_1.implied_inputs(entry, reach)
         compares_code = self._compares_code and not is_format_1
-        may_refuse &= not is_format_1 and found.stamp.launch not in self._index.refused_launches
+        is_trusted = found.stamp.launch not in self._index.refused_launches
+        may_refuse = is_trusted and not is_format_1 and not follows_a_change(False)
         pending = {name: it for name, it in inputs.pending.items() if not self.is_exempt(name)}
         now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
         then, now = ({name: it for name, it in side.items() if name not in ignored} for side in (then, now))
+        if is_format_1 and is_trusted:  # Only built-in data is sure to have been read alike.
+            basic = (it for it in sorted(then.keys() & now.keys() & reach.basic) if not self.is_exempt(it))
+            unlike = [it for it in basic if then[it].value != now[it].value and not now[it].is_unstable]
+            if unlike and not follows_a_change(True):
+                raise self._refusal(entry.name, unlike)
         self._check(entry.name, then, now, compares_code, may_refuse)
         orders = (name for name, it in now.items() if then.get(name, it).order != it.order)
         reordered = next((it for it in orders if it not in self.despite), None)
-        reordered = None if is_format_1 and entry.items is None else reordered
         if not pending:
-            return Agreement(None, reordered)
+            return Agreement(None, reordered, unimported)
         if may_refuse and not waits and not any(_is_unstable(it, then, now) for it in pending):
             expected = [(then[it], self._refusal(entry.name, [it])) for it in pending]
             self._new_verdicts.append(
                 verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
             )
-            return Agreement(verdict, reordered)
+            return Agreement(verdict, reordered, unimported)
         now |= {name: self._awaited(it) for name, it in pending.items()}
         if is_format_1 and any(now[it].has_functions for it in pending):
             raise OutdatedError("the release that saved it did not read the functions behind its handles")
         self._check(entry.name, then, now, compares_code, may_refuse)
-        return Agreement(None, reordered)
+        return Agreement(None, reordered, unimported)
 
     def has_a_task_refused(self) -> bool:
         """Since this was last asked. Only one thread may ask, since completions are not for several."""
@@ -119,9 +134,30 @@ class Comparer:
             if digest.unread and input_ not in (ITEMS, AFTERWARDS) and not self.is_exempt(input_):
                 self._unread.warn(name, _cannot_compare(input_, digest.unread))
 
-    def _is_skipped(self, module: str) -> bool:
-        """What a call's own import computes is what it reads for itself, if the file is the same."""
-        return module not in sys.modules and self._manifest.has_compared(module.partition(".")[0])
+    def _of_unimported_modules(self, then: Digests) -> Digests:
+        """Those whose files the manifest has compared."""
+        absent = (it for it in self._index.imports if it not in sys.modules)
+        prefixes = tuple(f"{it}." for it in absent if self._manifest.has_compared(it.partition(".")[0]))
+        return {name: it for name, it in then.items() if name.startswith(prefixes) and not it.unread}
+
+    def unlike_once_imported(self, then: Digests, reach: Reach) -> list[str]:
+        """Only constants count, since the program may have changed anything else after the import."""
+        now = reach.inputs.common | reach.inputs.own
+        return [
+            it
+            for it in sorted(then.keys() & reach.variables.digests.keys())
+            if then[it].value != now[it].value and not self.is_exempt(it) and not reach.may_have_changed(it)
+        ]
+
+    def note_skipped(self, name: str, agreed: Agreement) -> None:
+        self._unchecked |= {input_: (name, it) for input_, it in agreed.unimported.items()}
+
+    def check_skipped(self, reach: Reach) -> None:
+        """Raises if a module has now been imported, and differs from what a loaded value came from."""
+        for input_ in self._unchecked.keys() & reach.variables.digests.keys():
+            name, then = self._unchecked[input_]
+            if self.unlike_once_imported({input_: then}, reach):
+                raise self._refusal(name, [input_])
 
     def _saved_inputs(self, found: Found) -> Digests:
         entry = found.entry

@@ -50,6 +50,11 @@ class Marks:
         digest: ObjectRef[Digest] = self._outcome.remote(is_part, handle)
         return digest
 
+    def difference(self, *handles: ObjectRef[Any]) -> ObjectRef[Digest]:
+        """It is the empty digest if the two values are equal."""
+        difference: ObjectRef[Digest] = _subtracting.remote(*map(self._submit, handles))
+        return difference
+
     def _of_one(self, handle: Handle | Marked) -> Marked:
         if isinstance(handle, Marked):
             return handle
@@ -145,6 +150,10 @@ def _compare(
     return Digest(name)
 
 
+def _subtract(one: Digest, other: Digest) -> Digest:
+    return Digest("") if one.equals(other) else other
+
+
 def _second(_verdict: Digest, value: object) -> object:
     return value
 
@@ -153,6 +162,6 @@ def _as_task(function: Callable[..., Any]) -> RemoteFunction[Any]:
     return remote(name="compare_inputs")(function)
 
 
-_combining, _comparing = _as_task(combine), _as_task(_compare)
+_combining, _comparing, _subtracting = _as_task(combine), _as_task(_compare), _as_task(_subtract)
 # Unlike tenure's own function, a partial one carries the caller's state, which loading the value may need.
 _delivering = _as_task(functools.partial(_second))

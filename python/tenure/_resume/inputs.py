@@ -73,6 +73,13 @@ class Reach(NamedTuple):
     settings: Digests
     self_seeded: set[str]
     """The generators that the function seeds before it does anything else."""
+    basic: set[str]
+    """The inputs that have only numbers, strings, dates and built-in containers."""
+
+    def may_have_changed(self, variable: str) -> bool:
+        """Since its module was imported."""
+        is_assigned = variable in self.settings or variable.rpartition(".")[2] in self.variables.assigned
+        return is_assigned or bool(self.readings[variable].mutable_objects())
 
     @property
     def functions(self) -> list[FunctionType]:
@@ -119,6 +126,10 @@ class InputReader:
         arguments = Reading((*args, *kwargs.values()), whole, digester, self._mark)
         with self._lock:
             context = self._context(function, digester.definitions)
+        basic = {name for name, it in context.variables.readings.items() if it.is_basic}
+        basic.update(
+            own if arguments.is_basic else (), (it for it in context.state.digests if "os.environ." in it)
+        )
         key, common, others, _ = context.inputs
         own |= others
         for name, state in draws.digests_of(context.compared_generators).items():
@@ -141,6 +152,7 @@ class InputReader:
             context.variables.readings | {ARGUMENTS: arguments, FUNCTION: context.of_function},
             context.state.digests,
             seeding.seeded_first_by(function, generators),
+            basic,
         )
 
     def is_current(self, reach: Reach) -> bool:

@@ -1,5 +1,7 @@
 """Digests of the driver's own objects, which a call may change and which are therefore read many times."""
 
+import datetime
+import decimal
 import gc
 import itertools
 import marshal
@@ -16,6 +18,7 @@ from tenure._resume.digests import ATOMS, RESOURCE, Digest, Digester, Handle, Ma
 Marker = Callable[[Sequence[Handle | Marked | str]], Marked]
 
 _CHUNK_PARTS = 64
+_BASIC = dict, list, tuple, type, datetime.date, datetime.datetime, decimal.Decimal
 
 
 class Chunk(NamedTuple):
@@ -38,6 +41,7 @@ class LiveDigester(Digester):
         """It makes chunks only if it is given those of an earlier reading."""
         super().__init__(root, reads_generators)
         self.chunks: Chunks = {}
+        self.is_basic = True
         self.hidden: list[object] = []
         """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
         self.resources: list[object] = []
@@ -60,6 +64,7 @@ class LiveDigester(Digester):
 
     def _parts(self, value: Any) -> Iterable[object]:
         kind, parts = type(value), list(super()._parts(value))
+        self.is_basic = self.is_basic and kind in _BASIC
         if kind is ObjectRef:
             return parts
         if kind is reach.Cached and is_own(getattr(value, "__module__", None)):

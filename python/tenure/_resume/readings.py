@@ -26,6 +26,7 @@ class Reading:
         self.items: dict[int, Any] = {}
         """By `id`, a shallow copy of each long list and dict."""
         self.chunks: Chunks = {}
+        self.is_basic = isinstance(digester, LiveDigester) and digester.is_basic
         self._watch: Watch | None = None
         if isinstance(digester, LiveDigester):
             self.objects, self.chunks = digester.objects_of(value), digester.chunks

@@ -19,6 +19,7 @@ class Stems:
         self._set_aside = set[str]()
         """The names whose saved values this launch does not use."""
         self._outcomes: dict[tuple[str, tuple[int, ...]], ObjectRef[Digest]] = {}
+        self._upgraded: dict[str, ObjectRef[Digest]] = {}
         self._called = set[str]()
         self._suspects: dict[frozenset[str], list[str]] = {}
         self._known: dict[tuple[str, Stamp], bool] = {}
@@ -29,13 +30,32 @@ class Stems:
         self._nested = sorted((at, it.name) for it, at in unsaved if it.is_nested)[:1]
         self._first_set_aside: Stamp | None = None
 
-    def follows_a_replaced_value(self, stamp: Stamp) -> bool:
-        """Whether a value that was saved up to there has since been computed again."""
-        if any(it is not None and it <= stamp for it in (self._first_set_aside, self._first_unread)):
+    def follows_a_replaced_value(self, stamp: Stamp, waits: bool) -> bool:
+        """Whether a value that was saved up to there has since been computed again.
+
+        With `waits`, those of format 1 do not count if they all come out the same.
+        """
+        if self._first_unread is not None and self._first_unread <= stamp:
+            return True
+        is_after = self._first_set_aside is not None and self._first_set_aside <= stamp
+        if is_after and not (waits and self._have_come_out_the_same()):
             return True
         return any(it <= stamp and stamp.is_before(by) for by, it in self._index.replacements.items())
 
-    def note_call(self, name: str, results: Mapping[Items | None, ObjectRef[Any]], sets_aside: bool) -> None:
+    def _have_come_out_the_same(self) -> bool:
+        return self._upgraded.keys() == self._set_aside and all(
+            self._has_outcome(it, Digest("")) for it in self._upgraded.values()
+        )
+
+    def note_call(
+        self,
+        name: str,
+        results: Mapping[Items | None, ObjectRef[Any]],
+        sets_aside: bool,
+        in_format_1: ObjectRef[Any] | None,
+    ) -> None:
+        if in_format_1 is not None:
+            self._upgraded[name] = self._marks.difference(in_format_1, results[None])
         self._called.update([name] if self._index.entries else [])
         if sets_aside:
             self._set_aside.add(name)

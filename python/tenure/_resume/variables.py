@@ -136,10 +136,8 @@ class Variables:
             if self.uses[name] is Use.ASSIGN:
                 del self.digests[name]
                 self.marks.pop(name, None)
-            elif (
-                digest.order
-                and self.uses[name] in blind_to_order
-                and _is_a(self.places[name][1], set, frozenset)
+            elif self.uses[name] in blind_to_order and (
+                self.uses[name] is Use.BE_APPENDED or _is_a(self.places[name][1], set, frozenset)
             ):
                 self.digests[name] = digest._replace(order="")
 
