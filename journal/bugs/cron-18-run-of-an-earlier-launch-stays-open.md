@@ -1,6 +1,6 @@
 # cron-18: A success does not close a run that only an earlier launch opened (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
 **What it takes.** A submitted script skips a stage whose report exists, and its driver dies after that stage.
 

@@ -1,6 +1,6 @@
 # cron-19: A link whose target has been replaced becomes a stale copy (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). 0.2.0 made a copy of every link, in every launch.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). 0.2.0 made a copy of every link, in every launch.
 
 **What it takes.** A submitted folder has a link to a shared file, which is replaced by a rename before the job's second launch.
 

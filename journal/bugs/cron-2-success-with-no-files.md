@@ -19,3 +19,5 @@ nothing mentions the files. SIGTERM and SIGKILL kept all 4,000.
 **The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k though_its_node_was_stopped`.
 
 **The fix.** The files are listed once, as the script ends. A node renames the scripts' folder before it removes any file, so a list is whole if the folder is still there afterwards. A success that has lost its folder with files unsaved is launched again.
+
+**Other ways to it.** A second SIGTERM, and one SIGTERM whose `--drain-timeout` ran out, each lost all of 2,500 files too. So `systemctl stop` can do it.

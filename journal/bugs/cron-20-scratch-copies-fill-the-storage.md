@@ -1,6 +1,6 @@
 # cron-20: Copies of deleted scratch files fill the storage, and the report is not saved (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). It is a regression: 0.2.0 saves the report of such a
+A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). It is a regression: 0.2.0 saves the report of such a
 script.
 
 **What it takes.** A submitted script writes and deletes scratch files under new names, and in all they would fill its run's storage. Its folder never

@@ -1,6 +1,6 @@
 # cron-21: `tenure logs --job` refuses the id of a job that was launched twice (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too, until its head restarts. It
+A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too, until its head restarts. It
 then shows the last launch.
 
 **What it takes.** `tenure logs --job ID` is given the id that `submit` printed, after a second launch.

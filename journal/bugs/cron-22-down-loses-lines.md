@@ -1,6 +1,6 @@
 # cron-22: `tenure down` loses a running job's last lines from the history (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 has it too.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). 0.2.0 has it too.
 
 **What it takes.** `tenure down` stops a cluster that has a history while a job runs.
 

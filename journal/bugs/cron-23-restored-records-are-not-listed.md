@@ -1,6 +1,6 @@
 # cron-23: Records that are restored under a running head are not listed (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
 **What it takes.** A backup of the history is copied into the folder of a head that is running.
 

@@ -1,6 +1,6 @@
 # cron-24: A submitted job whose nodes have all died cannot be killed (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
 **What it takes.** A submitted job's nodes have all died, as with the whole cluster, and the operator no longer wants it.
 

@@ -1,6 +1,6 @@
 # cron-25: In a bucket, a file whose name has `?versionId=` replaces another (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 cuts the name too, though it may save the two
+A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). 0.2.0 cuts the name too, though it may save the two
 in another order.
 
 **What it takes.** A submitted script whose run is in a bucket writes `curve` and `curve?versionId=3`, as wget names a fetched version.

@@ -1,6 +1,6 @@
 # cron-26: After the loss of a cluster, `tenure logs --job NAME` shows the job before (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
+A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
 **What it takes.** The whole cluster dies under a job, and within 10 minutes the operator asks the new head for its log by name. The head must not
 know that the driver has ended, as when that was on another machine. The test pauses it instead.

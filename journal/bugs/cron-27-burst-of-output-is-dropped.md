@@ -1,6 +1,6 @@
 # cron-27: A burst of a script's output is dropped although the storage is sound (open)
 
-A tester of the operator's tools found it at 0da81b0d. Its kind is "other promise" (model-labelled). 0.2.0 has it too. An earlier tester had it as a
+A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too. An earlier tester had it as a
 lead.
 
 **What it takes.** A submitted script prints over 64 MiB within a second.

@@ -11,12 +11,15 @@ import pytest
 from cluster import program
 
 from support.processes import Program, command, is_running
-from support.scenes.operators import ask, comes_true
+from support.scenes.operators import ask, comes_true, states
 from support.scenes.operators import office as office
 from support.scenes.other_users import shared_folder
 from support.trace import eventually
 
 OPEN_CASES = {
+    "test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[paused]": "cron-28?",
+    "test_a_second_launch_takes_a_path_beside_its_folder[beside]": "cron-29",
+    "test_a_link_within_a_submitted_folder_leads_to_its_target[link]": "cron-30",
     "test_pruning_spares_the_checkpoints_of_a_running_submission[relative]": "cron-3",
     "test_pruning_spares_the_checkpoints_of_a_running_submission[absolute]": "cron-3",
 }
@@ -223,3 +226,54 @@ def test_two_users_share_a_folder_by_its_access_control_list(office, how):
         script = office.write("desk/risk.py", f"import tenure\ntenure.init(resume='{runs}/tonight')")
         driver = Program([*as_user(7002), sys.executable, script], office.root / "driver")
         assert driver.exit_code() == 0, driver.output
+
+
+@pytest.mark.parametrize("driver", ["paused", "control"])
+def test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run(office, node, driver):
+    source = "import tenure\nsaved_curve(root / 'run')\ntenure.init(resume=root / 'run')\npause()\n"
+    source += "time.sleep(5)\n" * (driver == "control") + "tenure.finish_run()"
+    job = Program(
+        [sys.executable, office.write("desk/risk.py", PRELUDE + source), office.root], office.root / "job"
+    )
+    paused_script(office)
+    if driver == "paused":
+        job.process.send_signal(signal.SIGSTOP)
+        eventually(lambda: "silent" in states(), "the verdict")
+    command("kill", "risk.py").check_returncode()
+    office.go_on()
+    job.process.send_signal(signal.SIGCONT)
+    assert (job.exit_code(), any(office.root.glob("run/1-*/values/*"))) == (1, True)
+
+
+@pytest.mark.parametrize("level", [1, 0], ids=["beside", "control"])
+def test_a_second_launch_takes_a_path_beside_its_folder(office, node, level):
+    source = f"""
+import tenure
+REPORTS = pathlib.Path(__file__).resolve().parents[{level}] / "reports"
+tenure.init(resume=True)
+is_second = tenure.get_runtime_context().resumed
+tenure.get(tenure.checkpoint("name", lambda: tenure.put(REPORTS.name)))
+tenure.shutdown()
+if not is_second: os.kill(os.getpid(), 9)
+"""
+    assert command("wait", submit(office, source)).returncode == 0
+
+
+@pytest.mark.parametrize("name", ["latest", "curves"], ids=["link", "control"])
+def test_a_link_within_a_submitted_folder_leads_to_its_target(office, node, name):
+    office.write("desk/curves/eur", "stale")
+    (office.root / "desk/latest").symlink_to("curves")
+    source = f"pathlib.Path('curves/eur').write_text('fresh')\n(root / 'used').write_text(open('{name}/eur').read())"
+    command("wait", submit(office, source)).check_returncode()
+    assert (office.root / "used").read_text() == "fresh"
+
+
+@pytest.mark.parametrize("end", ["drained", "control"])
+def test_a_deleted_file_is_not_kept_by_a_drain(office, node, end):
+    source = "open('report', 'w').close()\npause()\nos.remove('report')\n(root / 'deleted').touch()\n"
+    job = submit(office, source + "time.sleep(600)" * (end == "drained"))
+    eventually(lambda: saved(office, "report"), "the first save")
+    office.go_on()
+    eventually((office.root / "deleted").exists, "the deletion")
+    office.drain(node) if end == "drained" else command("wait", job)
+    assert saved(office, "report") == []

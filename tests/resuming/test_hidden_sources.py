@@ -9,6 +9,10 @@ import pytest
 
 from support.processes import Program
 
+OPEN_CASES = {
+    "test_a_name_follows_a_source_that_rewrites_a_file_and_returns_a_count[count]": "cron-33",
+}
+
 START = """
         import random
         rng = random.Random()
@@ -99,3 +103,34 @@ def test_a_run_of_format_1_refuses_another_date(tmp_path, day):
     assert (launch.exit_code(), "ResumeError" in launch.stderr) == (
         (0, False) if day == "Monday" else (1, True)
     )
+
+
+@pytest.mark.parametrize("start", ["None", "rng.random()"], ids=["on_first_use", "control"])
+def test_names_share_a_seeded_draw_that_is_made_on_first_use(night, start):
+    night.write(f"""{START}
+        rng.seed(1)
+        shock = {start}
+        def price():
+            global shock
+            if shock is None:
+                shock = rng.random()
+            return same.remote(shock)
+        print(len(set(tenure.get([tenure.checkpoint(desk, price) for desk in env("DESKS")]))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+@pytest.mark.parametrize("result", ["1000", "RUN"], ids=["count", "control"])
+def test_a_name_follows_a_source_that_rewrites_a_file_and_returns_a_count(night, result):
+    night.write(f"""{START}
+        def draw():
+            pathlib.Path(RUN + ".txt").write_text(str(rng.random()))
+            return tenure.put({result})
+        read = tenure.remote(lambda _: pathlib.Path(RUN + ".txt").read_text())
+        drawn = tenure.get(tenure.checkpoint("shock", draw))
+        desks = [tenure.checkpoint(desk, read.remote, drawn) for desk in env("DESKS")]
+        print(len(set(tenure.get(desks))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
