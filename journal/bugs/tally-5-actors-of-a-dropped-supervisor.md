@@ -4,6 +4,7 @@ A tester of the core found it. Its kind is "crash or hang" (model-labelled). It 
 
 **How it showed.** Plain use: an actor creates workers that hold CPUs, and either gives them each other's handles or starts a loop in each. The program then drops the supervisor.
 The supervisor exits, and its workers run on, though the program cannot reach them. The next supervisor's workers never get CPUs, so its first call hangs.
+A dropped actor's endless generator with `backpressure` is left likewise. It then runs unchecked, and a task had not got the only CPU 35 s later. The release ended it. No test shows this form.
 
 **The promise.** docs/actors.md: an actor "also dies with the process that created it".
 

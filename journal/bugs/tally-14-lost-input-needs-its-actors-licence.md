@@ -1,0 +1,17 @@
+# tally-14: A call hangs if its lost input needs its actor's resource (open)
+
+A tester of the core found it. Its kind is "crash or hang" (model-labelled). The release has it too.
+
+**How it showed.** One ordinary fault: the node with the only licence restarts. A task with that licence had made a result, and an actor has since taken the licence. The actor restarts, and is called with that result as an argument.
+The rebuild waits for the licence, which the idle actor keeps. The call had no answer and no error after 60 s. If the method reads the same handle itself, it lends the licence, and answers in about a second. A GPU should behave alike.
+
+**The promise.** Promise 1, and docs/guarantees.md: restarting a node "costs time, never a right answer".
+
+**The cause.** A call waits for its inputs at its caller, in `advance` in `owner/actors/calls.rs`. Its actor is not blocked in a read, so `runner/lending.rs` lends nothing.
+That comes from reading the code, and no patch has confirmed it.
+
+**A proposed fix.** Let an idle actor lend its resources to a rebuild.
+
+**A way round it.** Give the task `keep=True`, or pass the handle inside a list.
+
+**The test.** See `test_a_calls_lost_input_is_rebuilt_with_its_actors_licence` in `tests/ray_core/test_calls_that_lack_an_input.py`.

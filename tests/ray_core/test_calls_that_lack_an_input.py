@@ -1,0 +1,98 @@
+"""A call's input is lost, or has a dead owner, or its actor's creator is away."""
+
+import os
+import signal
+import time
+
+import pytest
+
+import tenure
+from support import MIB, OWNER_LOST_LIMIT_S
+from support.actors import Log, start
+from support.tasks import finish, get
+from support.trace import eventually
+
+
+def outcome(handle, within_s):
+    try:
+        return tenure.get(handle, timeout=within_s)
+    except tenure.exceptions.TenureError as error:
+        return type(error).__name__
+
+
+# tally-14
+
+
+@pytest.mark.parametrize("route", ["read_by_the_method", "argument"])
+def test_a_calls_lost_input_is_rebuilt_with_its_actors_licence(cluster, route):
+    licence = {"resources": {"licence": 1}}
+    [node] = cluster.start(1, **licence)
+    table = tenure.remote(**licence)(lambda: bytes(MIB)).remote()
+    finish(table)
+    actor = start(Log, max_restarts=-1, max_task_retries=-1, **licence)
+    get(actor.pid.remote())
+    node.kill()
+    node.start()
+    get(actor.pid.remote())
+    arguments = (len, table) if route == "argument" else (lambda: len(tenure.get(table)),)
+    assert outcome(actor.call.remote(*arguments), 30) == MIB
+
+
+# tally-15
+
+
+@pytest.mark.parametrize("reader", ["task", "call"])
+def test_a_dead_owners_argument_is_reported_in_time_with_no_head(cluster, reader):
+    sound, doomed = cluster.start(2)
+    actor = start(Log, **sound.pin)
+    get(actor.pid.remote())
+    [five] = get(tenure.remote(**doomed.pin)(lambda: [tenure.put(5)]).remote())
+    cluster.head.kill()
+    doomed.kill()
+    made = actor.call.remote(int, five) if reader == "call" else tenure.remote(lambda it: it).remote(five)
+    assert outcome(made, 2 * OWNER_LOST_LIMIT_S) == "OwnerLostError"
+
+
+# tally-16
+
+
+@tenure.remote
+def ask_the_service():
+    return tenure.get(tenure.get_actor("service", namespace="desk").answer.remote())
+
+
+@pytest.mark.parametrize("creator", ["running", "paused"])
+def test_a_task_finds_a_named_actor_whose_creator_was_paused(cluster, script, creator):
+    cluster.start(1)
+    other = script(f"""
+        import time, tenure
+        tenure.init({cluster.address!r})
+
+        @tenure.remote(name="service", namespace="desk", max_restarts=-1, max_task_retries=-1)
+        class Service:
+            def answer(self):
+                return 5
+
+        service = Service.remote()
+        print("serving", tenure.get(service.answer.remote()))
+        time.sleep(600)
+    """)
+    other.wait_for_output("serving")
+    if creator == "paused":
+        os.kill(other.process.pid, signal.SIGSTOP)
+        eventually(lambda: sum(each["alive"] for each in cluster.members()) < 3, "its verdict")
+    task = ask_the_service.remote()
+    tenure.wait([task], timeout=10)
+    os.kill(other.process.pid, signal.SIGCONT)
+    eventually(lambda: outcome(ask_the_service.remote(), 10) == 5, "the actor to answer")
+    deadline = time.monotonic() + 15
+    while (answer := outcome(task, 10)) != 5 and time.monotonic() < deadline:
+        time.sleep(0.2)
+    assert answer == 5
+
+
+OPEN_CASES = {
+    "test_a_calls_lost_input_is_rebuilt_with_its_actors_licence[argument]": "tally-14?",
+    "test_a_dead_owners_argument_is_reported_in_time_with_no_head[call]": "tally-15",
+    "test_a_task_finds_a_named_actor_whose_creator_was_paused[paused]": "tally-16?",
+}
