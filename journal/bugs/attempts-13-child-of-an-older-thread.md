@@ -1,9 +1,13 @@
-# attempts-13: a child from an older thread runs beside its parent's retry (open)
+# attempts-13: a child from an older thread outlives its parent
 
-**Found by** a tester of attempts.
+**Found by** a tester of attempts and workers.
 
-**How it showed.** A task submitted a child through a pool of Dask's threads that was older than the task. After the parent's time limit, that child ran beside the retry's child. The tester noted that the documents disagreed about this case.
+**How it showed.** A task submitted a child through Dask's pool, which an earlier task had started. After the parent's time limit, the child ran beside the retry's.
 
-**Cause**, as the tester gave it. `on_submit` in `node/requests.rs` counts a call as a child only if the task started the thread that made it.
+**Cause.** A thread worked for the task that had started it, so the child had no parent.
 
-**Test.** `tests/attempts/test_remains_of_attempts.py` has `test_a_child_from_an_older_thread_is_dead_before_its_parent_runs_again`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** Each call in a `ThreadPoolExecutor` works for the task that submitted it. The cost is one more Python call, which was not timed.
+
+**What is left.** Nothing shows whose work a thread takes from a queue of the program's own, or from `multiprocessing.pool.ThreadPool`.
+
+**Test.** `test_a_child_from_an_older_thread_is_dead_before_its_parent_runs_again`.

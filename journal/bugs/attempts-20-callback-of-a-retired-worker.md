@@ -1,9 +1,13 @@
-# attempts-20: `max_calls` ends a worker before a future's callback (open)
+# attempts-20: a future's callback never runs if `max_calls` retires its worker
 
-**Found by** a tester of attempts.
+**Found by** a tester of attempts and workers.
 
-**How it showed.** A task added a callback to a future, and its worker was then retired. The callback never ran.
+**How it showed.** A task with `max_calls=1` added a callback to a child's future and returned. The callback never ran.
 
-**Cause**, as the tester gave it. Callbacks run in the daemon thread `tenure-futures`, and `finish_threads` in `_connectors/worker_exit.py` does not wait for daemons.
+**Cause.** Callbacks run on a daemon thread, which the worker's exit did not wait for.
 
-**Test.** `tests/attempts/test_max_calls.py` has `test_a_futures_callback_runs_though_max_calls_retires_its_worker`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** A worker that is told to finish first waits for its pending futures.
+
+**Cost.** It stays for as long as they take, and a drain waits for that.
+
+**Test.** `test_a_futures_callback_runs_though_max_calls_retires_its_worker`.

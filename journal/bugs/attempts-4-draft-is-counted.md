@@ -16,6 +16,6 @@ Files that a writer makes beside its draft are published with it, unless [they a
 
 **Cost.** Each output makes and removes two folders and a lock file. A task whose node goes silent after it has begun its draft waits for the lease.
 
-**What is left.** A reader that searches hidden folders still sees a draft while it is being written, as by a rebuild. Writing drafts on the node's own disk would hide them, but a large output might not fit there.
+**What is left.** A reader that searches hidden folders still sees a draft while it is being written, as by a rebuild. No fix exists for every reader. A rename needs a named file on the same file system, and a search from that system's root finds any such file. Its name cannot hide it, since writers choose their formats by the suffix. A file with no name (`O_TMPFILE`) is not to be had on NFS. A draft on the node's own disk could be copied under a neutral name, but an output that fits today might not fit there.
 
 **Test.** `tests/attempts/test_drafts.py`.

@@ -1,4 +1,4 @@
-# desk-8: Some open logs are never flushed (open)
+# desk-8: Some open logs are never flushed
 
 Found by a tester of the clients and connectors. Its kind is lost data (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is lost data (model-la
 
 **Cause.** All three are in `_worker/open_files.py`. `_flush_all` tests the handler's exact type. `_layers` gives up at a layer that it does not know. `_find_files` relies on `gc.get_objects`, which leaves out frozen objects.
 
-**Proposed fix.** Flush subclasses of the handler. Flush a text file whose `fileno()` is a known descriptor, unless a layer is an archive. Search before `gc.freeze` runs.
+**Fix.** Subclasses are flushed too. One with a `flush` of its own may send a mail, so it waits for the worker's end. An unknown layer is followed by its attribute that has a file. A search unfreezes the heap if the program has frozen it, which costs that worker the pages that it shared.
 
 **Test.** `test_a_tasks_rows_are_flushed_however_its_log_was_opened`.

@@ -6,6 +6,13 @@
 
 **Cause.** A worker with such a thread is given further attempts.
 
-**Fix.** It is still open. In [the patch](../patches/leads-9-no-task-beside-a-left-thread.patch), up to 12 such workers take no more tasks and survive SIGTERM. Both cases then pass. But 6 of 88 existing cases with threads fail, since they need the next task to run in the same worker, as a program that joins the thread in a later task does. It was not landed.
+**Fix.** Such a worker is told before it is killed. It stops its task at once, and waits for the threads and the pools' calls that finished tasks have left.
+It does the same at SIGTERM, at its job's end, and before it exits after a fault. Its exit is reported only afterwards, and the kernel's timer is not put off meanwhile, so no attempts overlap.
 
-**Test.** `test_a_finished_tasks_thread_finishes_its_file`, which is expected to fail.
+In [an earlier try](../patches/leads-9-no-task-beside-a-left-thread.patch), such workers took no more tasks. Then 6 of 88 existing cases with threads failed, since they need the next task to run in the same worker.
+
+**Cost.** A retry, a forced cancel or an eviction waits up to 20 s for such a worker. A thread that is no daemon and never ends delays its job's end by 10 s, or by 60 s if it keeps working.
+
+**What is left.** A thread may be endless, so the wait has a limit. A later task that crashes the process still takes the thread with it.
+
+**Test.** `test_a_finished_tasks_thread_finishes_its_file` and `test_what_a_task_has_left_is_finished`.

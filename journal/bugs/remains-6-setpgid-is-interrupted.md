@@ -1,4 +1,4 @@
-# remains-6: `os.setpgid` raises `InterruptedError` in a task (open)
+# remains-6: `os.setpgid` raises `InterruptedError` in a task
 
 **Found by** a tester of the fixes to lost attempts. Its model-labelled kind is "crash or hang".
 
@@ -7,6 +7,6 @@ A third of 300 calls raised. The page of system-1 names this cost, but it is not
 
 **Cause.** The filter in `worker/group_watch.rs` makes the call wait for the fork server, and a signal interrupts it until the server has received it.
 
-**Proposed fix.** Have the worker's `os.setpgid` and `os.setsid` try again. Native programs would still meet it.
+**Fix.** The worker's `os.setpgid`, `os.setpgrp` and `os.setsid` try again. Other programs still meet it if a handler lacks `SA_RESTART`. Plain Python wrappers were tried first, but a module with `from os import setsid` then differed from its caller's, so the replacements are built-in functions.
 
 **Test.** `tests/attempts/test_side_effects_of_clearing_up.py` has `test_a_task_can_give_its_children_groups_while_others_exit`.

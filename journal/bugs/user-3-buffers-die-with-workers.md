@@ -7,10 +7,17 @@
 **Cause.** Workers are killed, or end with `os._exit`, so nothing flushed those buffers.
 
 **Fix.** A worker flushes them before it sends the outcome of each task or call, so no later kill can lose them. A failed flush fails the task. A flush at exit alone was rejected, since a node can die first.
-Closing compressed files and archives at a worker's exit was tried, and [undone](remains-2-worker-closes-an-archive.md).
+The buffers of C's `FILE`s are flushed then too. `fflush(NULL)` was rejected, since it waits for a thread that is blocked in a read.
 
-**Cost.** Each task makes one more Python call. One that has opened a file for writing also lists its descriptors, and one that leaves a new file open searches the heap once.
+Archives, the files of C++ and Fortran, and `atexit` handlers wait for the worker's end, and a driver that is leaving waits for them. [The design](../../docs/design/attempts.md#the-end-of-a-job) has the messages.
+A plain exit of the interpreter would harm sound programs, since each worker repeats the driver's imports. Closing every archive was tried, and [undone](remains-2-worker-closes-an-archive.md). So:
 
-**What is left.** Workers run no `atexit` handlers, since a module's would then run once in each. The buffers of native libraries are not flushed. A compressed file or an archive that no task closes is still lost.
+- An archive is closed only if a task has opened it or added to it, and no other process has written to its file since, unless it appends.
+- An import's handler runs only if a digest of the data that it refers to has changed or cannot be taken. It runs under the import's guard of files.
 
-**Test.** `tests/state/test_logs_of_tasks.py`.
+**Cost.** It was not timed. Each task makes one more Python call and two system calls. One that has opened a file for writing also lists its descriptors, and one that leaves a new file open searches the heap once.
+A job's end waits up to 5 s for such a worker that is in native code, and up to 90 s for a handler that hangs.
+
+**What is left.** A crash loses an open archive. Workers run no `__del__` at their end, and no handler of an installed package's import, since nothing tells whether those hold anything of a task's.
+
+**Test.** `tests/state/test_logs_of_tasks.py` and `tests/attempts/test_exit_work.py`.

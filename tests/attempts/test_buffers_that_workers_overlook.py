@@ -3,9 +3,6 @@
 import pytest
 
 OPEN_CASES = {
-    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[frozen]": "desk-8",
-    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[fsspec]": "desk-8",
-    "test_a_tasks_rows_are_flushed_however_its_log_was_opened[subclass]": "desk-8",
     "test_the_header_that_an_import_writes_comes_before_the_tasks_rows[False]": "desk-20",
 }
 

@@ -154,6 +154,4 @@ def test_a_finished_tasks_thread_finishes_its_file(cluster, trace, tmp_path, fau
 
 OPEN_CASES = {
     "test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task[long_child]": "leads-8",
-    "test_a_finished_tasks_thread_finishes_its_file[other_node_dies]": "leads-9",
-    "test_a_finished_tasks_thread_finishes_its_file[shutdown]": "leads-9",
 }

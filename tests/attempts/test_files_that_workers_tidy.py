@@ -177,10 +177,3 @@ def test_an_output_with_a_second_file_can_be_written_again(script, tmp_path, bes
             tenure.get(tenure.remote(write).remote(pathlib.Path({str(tmp_path)!r}, "prices.csv"), night))
         """).succeed()
     assert (tmp_path / "prices.csv").read_text() == "second"
-
-
-OPEN_CASES = {
-    "test_an_output_with_a_second_file_can_be_written_again[draft]": "aftermath-8",
-    "test_what_calls_that_end_together_have_written_is_there[threads]": "aftermath-9",
-}
-EXPECTED_ERRORS = {"test_an_output_with_a_second_file_can_be_written_again": "may not replace this"}

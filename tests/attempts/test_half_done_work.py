@@ -70,8 +70,21 @@ def test_half_an_output_does_not_count_if_a_shutdown_reaches_the_node_after_the_
     assert get(solved) == "1\n2"
 
 
+def test_half_an_output_does_not_count_if_a_shell_hides_the_signal(cluster, trace):
+    @tenure.remote
+    def solve():
+        ending = "kill $$" if trace.note("solve") == 1 else "echo 2"
+        return subprocess.getoutput(f"exec 2>&-; sh -c 'echo 1; {ending}' | cat")
+
+    [node] = cluster.start(1)
+    tenure.wait([solved := solve.remote()], timeout=30)
+    cluster.start(1)
+    node.process.terminate()
+    assert get(solved) == "1\n2"
+
+
 OPEN_CASES = {
+    "test_half_an_output_does_not_count_if_a_shell_hides_the_signal": "known-36",
     "test_a_final_error_leaves_no_half_filled_table_in_a_pool[crash]": "known-35",
     "test_a_caught_timeout_leaves_no_half_filled_table[timeout]": "known-35",
-    "test_half_an_output_does_not_count_if_a_shutdown_reaches_the_node_after_the_task_returns": "known-36",
 }

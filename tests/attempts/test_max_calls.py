@@ -47,12 +47,3 @@ def test_a_futures_callback_runs_though_max_calls_retires_its_worker(local, trac
 
 def test_control_a_futures_callback_runs_with_no_max_calls(local, trace):
     leave_a_callback(trace, max_calls=0)
-
-
-OPEN_CASES = {
-    "test_a_futures_callback_runs_though_max_calls_retires_its_worker": "attempts-20",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_futures_callback_runs_though_max_calls_retires_its_worker": "the callback",
-}

@@ -125,12 +125,3 @@ def test_a_forced_cancel_kills_a_child_that_a_plain_one_has_not_stopped(pair, tr
 
 def test_control_a_forced_cancel_kills_a_child_if_it_comes_first(pair, trace):
     cancel_a_parent(trace, is_asked_first=False)
-
-
-OPEN_CASES = {
-    "test_a_child_from_an_older_thread_is_dead_before_its_parent_runs_again": "attempts-13",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_child_from_an_older_thread_is_dead_before_its_parent_runs_again": "BlockingIOError",
-}

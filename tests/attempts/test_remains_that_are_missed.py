@@ -60,8 +60,3 @@ def test_the_draft_of_a_failed_tasks_helper_is_removed(local, trace, tmp_path, i
     with pytest.raises(tenure.exceptions.WorkerCrashedError):
         get(exported)
     assert total(folder) == 0
-
-
-OPEN_CASES = {
-    "test_the_draft_of_a_failed_tasks_helper_is_removed[subprocess]": "remains-13",
-}

@@ -116,9 +116,3 @@ def test_a_node_starts_workers_while_a_task_runs_many_commands(cluster, trace, h
     trace.open("running")
     get(running)
     assert len(ready) == 4
-
-
-OPEN_CASES = {
-    "test_a_command_that_runs_as_another_user_can_write_a_draft_in_an_open_folder[another]": "remains-10",
-    "test_a_task_can_give_its_children_groups_while_others_exit[handler]": "remains-6?",
-}

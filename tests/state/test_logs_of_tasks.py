@@ -40,7 +40,6 @@ def test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job(scrip
     assert log.read_text().count("priced") == 20
 
 
-@pytest.mark.xfail(reason="user-3: a worker closes no archive")
 @pytest.mark.parametrize("is_local", [True, False])
 def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_path, is_local):
     log = tmp_path / "audit.gz"

@@ -77,6 +77,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Fence>()?;
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
+    module.add_class::<worker::exit_work::Exiting>()?;
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<signs::Signs>()?;

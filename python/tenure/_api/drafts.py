@@ -11,13 +11,15 @@ the file removes those of a dead node's.
 import contextlib
 import errno
 import fcntl
+import filecmp
 import os
 import re
 import shutil
 import stat
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
+from pathlib import Path, PosixPath
+from typing import Any, Self
 
 from tenure._native import DRAFT_PREFIX, Worker, checksum
 
@@ -27,6 +29,26 @@ _LOCK = f"{DRAFT_PREFIX}lock"
 _ACL = "system.posix_acl_access"
 
 _own_folders: set[Path] = set()
+_draft_names: dict[Path, str] = {}
+
+
+class _DraftPath(PosixPath):
+    """It leads to the files that are beside the final one already, so that a block can change them."""
+
+    def with_name(self, name: str) -> Self:
+        return super().with_name(name)._placed()
+
+    def __truediv__(self, key: str | os.PathLike[str]) -> Self:
+        return super().__truediv__(key)._placed()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Path, (str(self),)
+
+    def _placed(self) -> Self:
+        draft = _draft_names.get(self.parent)
+        if draft is None or self.name == ".." or _is_named_after(self.name, draft) or os.path.lexists(self):
+            return self
+        return other if os.path.lexists(other := self.parents[2] / self.name) else self
 
 
 @contextlib.contextmanager
@@ -44,12 +66,14 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
     job, task = Worker.task_across_attempts() or (os.urandom(8).hex(), "0")
     folder = _make_folder(target, f"{job}-{task}-{os.urandom(8).hex()}")
     draft = folder / Path(path).name
+    _draft_names[folder] = draft.name
     try:
         with open(folder / _LOCK, "xb") as lock:
             with contextlib.suppress(OSError):  # Where nobody can lock it, nobody takes it for lost.
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             try:
-                yield draft
+                _share_as_the_target(folder, target)
+                yield _DraftPath(draft)
                 _publish(draft, target)
             except BaseException:
                 if not folder.exists():  # Another attempt has removed it, and the task must not see that.
@@ -59,6 +83,7 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
         if not os.path.isdir(draft):
             _remove(folder)
         _note(folder, is_unfinished=False)
+        del _draft_names[folder]
 
 
 def _check_target(target: Path) -> None:
@@ -90,6 +115,24 @@ def _make_folder(target: Path, name: str) -> Path:
             except OSError as error:  # Another writer may have just removed the parent.
                 if error.errno not in (errno.ENOENT, errno.ESTALE):
                     raise
+
+
+def _share_as_the_target(folder: Path, target: Path) -> None:
+    """A command may run as another user. The outer folder hides this one's name from all who are not told."""
+    with contextlib.suppress(OSError):  # Some file systems have no modes.
+        around = target.parent.stat()
+        mode = stat.S_IMODE(around.st_mode) | stat.S_IRWXU
+        if target.exists():
+            old = target.stat()
+            if _acl_of(target) or not old.st_mode & stat.S_IRGRP:
+                return
+            if not old.st_mode & stat.S_IROTH:
+                mode &= ~(stat.S_IRWXO | (0 if old.st_gid == around.st_gid else stat.S_IRWXG))
+        if mode & (stat.S_IWGRP | stat.S_IWOTH):
+            if mode & 0o777 != 0o777 and folder.stat().st_gid != around.st_gid:
+                os.chown(folder, -1, around.st_gid)
+            folder.chmod(mode)
+            folder.parent.chmod(0o711 | (mode & stat.S_ISGID))
 
 
 def _is_own_folder(path: Path) -> bool:
@@ -128,13 +171,12 @@ def _move_into_place(draft: Path, target: Path) -> None:
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
-    stem = draft.name.lstrip(".").partition(".")[0]
     for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
         # One that is named after the draft may be a scratch file, and must not replace a file of the user's.
-        if re.match(rf"\.?{re.escape(stem)}([\W_]|$)", name):
+        if _is_named_after(name, draft.name):
             message = f"tenure.output drops {name!r}, which was left beside the draft of {target}. "
             warnings.warn(message + "Give it a tenure.output of its own, or remove it.", stacklevel=5)
-        elif os.path.lexists(other := target.with_name(name)):  # The block may have meant to append to it.
+        elif _would_lose(other := target.with_name(name), draft.with_name(name)):
             message = "a file beside the draft of tenure.output may not replace this; use its own path"
             raise FileExistsError(errno.EEXIST, message, str(other))
         else:
@@ -146,6 +188,17 @@ def _move_into_place(draft: Path, target: Path) -> None:
         # This user may be unable to read the folder, and some file systems cannot sync one.
         if error.errno not in (errno.EACCES, errno.EINVAL):
             raise
+
+
+def _is_named_after(name: str, draft: str) -> bool:
+    stem = draft.lstrip(".").partition(".")[0]
+    return name == draft or bool(re.match(rf"\.?{re.escape(stem)}([\W_]|$)", name))
+
+
+def _would_lose(old: Path, new: Path) -> bool:
+    """The block could not see the old file, and may have meant to add to it."""
+    is_repeat = old.is_file() and new.is_file() and filecmp.cmp(old, new, shallow=False)
+    return os.path.lexists(old) and not is_repeat
 
 
 def _lost_drafts(own: Path) -> Iterator[Path]:

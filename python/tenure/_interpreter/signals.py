@@ -19,7 +19,7 @@ def reset_inherited() -> None:
 
 def survive_shutdown() -> None:
     """For the fork server, whose death would kill the workers. The node drains, and then ends it."""
-    for number in _shutdown_signals():
+    for number in shutdown_signals():
         survive(number)
 
 
@@ -28,11 +28,11 @@ def die_of_shutdown() -> None:
 
     Its node runs the task again, and keeps the results that the worker owns.
     """
-    for number in _shutdown_signals():
+    for number in shutdown_signals():
         signal.signal(number, signal.SIG_DFL)
 
 
-def _shutdown_signals() -> list[int]:
+def shutdown_signals() -> list[int]:
     """The end of a login session sends both to every process."""
     is_under_nohup = signal.getsignal(signal.SIGHUP) is signal.SIG_IGN
     return [signal.SIGTERM] if is_under_nohup else [signal.SIGTERM, signal.SIGHUP]

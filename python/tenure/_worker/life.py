@@ -3,7 +3,6 @@
 import _thread
 import contextlib
 import faulthandler
-import functools
 import logging
 import os
 import signal
@@ -18,17 +17,17 @@ from typing import Any, NoReturn
 
 import tblib  # noqa: F401 (a task that fails may have left no memory or descriptor to import it with)
 
-from tenure._api import session, task_output
+from tenure._api import futures, session, task_output
 from tenure._code.job_setup import Setup
 from tenure._code.sources import MADE_BY_HAND
 from tenure._connectors import joblib_hook, pool_worker, worker_exit
 from tenure._functions import loaded
 from tenure._inspection import declarations, refusal
 from tenure._interpreter import main_module, signals, worker_environment
-from tenure._native import LEAVES_COMMANDS, Newborn, Worker
-from tenure._state import proof, surroundings, turns
+from tenure._native import LEAVES_COMMANDS, Exiting, Newborn, Worker
+from tenure._state import proof, surroundings
 from tenure._values import digests, task_errors, trust  # noqa: F401 (the pickler is loaded before the fork)
-from tenure._worker import open_files
+from tenure._worker import exit_work, subprocesses, threads
 from tenure._worker.preload import LoadedFiles, Preloaded
 
 INTERRUPT = signal.SIGSTKFLT
@@ -42,7 +41,7 @@ _WORKING_THREADS = {"tenure-executor", "tenure-futures"}
 
 _DISCARD = "import posix\nwhile posix.read(0, 1 << 16): pass"
 
-_IMPORT_POLL_S = 0.01
+_POLL_S = 0.01
 
 
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
@@ -78,7 +77,7 @@ def run(newborn: Newborn) -> NoReturn:
         setup = Setup.decode(newborn.setup)
         worker_environment.enter(newborn.variables, newborn.gpus)
         worker = newborn.start()
-        open_files.watch()
+        exit_work.watch(worker.client)
         files = setup.apply(worker.client, lambda error: task_errors.pack(error)[0], _refuse_unless_local)
         _prepare(worker, setup)
         must_finish = worker.serve(_has_work, pool_worker.has_this_worker, files)
@@ -86,13 +85,17 @@ def run(newborn: Newborn) -> NoReturn:
             worker_exit.finish()
         elif must_finish:
             # As in a script, threads come first: finalizers close the pools and queues that they use.
+            _await_futures(worker)
             worker_exit.finish_threads()
             worker_exit.finish()
         code = LEAVES_COMMANDS if pool_worker.has_this_worker() and _hand_over_commands() else 0
+        exit_work.wind_up(code)
     except SystemExit as request:
         code = request.code if isinstance(request.code, int) else int(request.code is not None)
         if not isinstance(request.code, int | None):
             print(request.code, file=sys.stderr)
+        if session.is_initialized():  # It is not in a process that a task has forked.
+            exit_work.wind_up(code & 0xFF)
     except BaseException:
         traceback.print_exc(file=crash_log)
     finally:
@@ -122,8 +125,8 @@ def _prepare(worker: Worker, setup: Setup) -> None:
     worker.forward_descriptors(setup.log_to_driver)
     task_output.forward_streams(worker.client)
     _configure_logging(setup)
-    _trace_descent_of_threads()
     signals.die_of_shutdown()
+    subprocesses.watch()
     trust.watch_libraries(setup.keep)
     # `random` reseeds itself after a fork, but NumPy does not.
     if (numpy_random := sys.modules.get("numpy.random")) is not None:
@@ -178,16 +181,18 @@ def _handle_interrupts(worker: Worker) -> None:
 
         That is common here: this thread often gets the GIL because the other has released it to block.
         """
-        time.sleep(_IMPORT_POLL_S)
+        time.sleep(_POLL_S)
         while handled == handled_so_far:
             signal.pthread_kill(thread, INTERRUPT)
-            time.sleep(_IMPORT_POLL_S)
+            time.sleep(_POLL_S)
 
     def interrupt(number: int, frame: FrameType | None) -> None:
         nonlocal interrupted, discarded, handled
         handled += 1
         turn = Worker.turn_of_thread()
-        if _is_importing(frame) or (frame is not None and frame.f_code is on_discarded.__code__):
+        if Exiting.must_wind_up():
+            exit_work.wind_up()
+        elif threads.is_importing(frame) or (frame is not None and frame.f_code is on_discarded.__code__):
             # A module that is left half imported would fail the tasks that come after this one.
             _thread.start_new_thread(interrupt_soon, (threading.get_ident(), handled))
         elif worker.take_interrupt() or (turn is not None and turn == discarded and _is_running(worker)):
@@ -227,32 +232,13 @@ def _is_running(worker: Worker) -> bool:
     return worker.client.is_open and worker.client.running_task() is not None
 
 
-def _trace_descent_of_threads() -> None:
-    """A new thread works for the same task as the one that starts it. Python keeps no record of which."""
-    start = threading.Thread.start
-
-    @functools.wraps(start)
-    def start_for_this_task(thread: threading.Thread) -> None:
-        turn, run = Worker.turn_of_thread(), thread.run
-
-        def run_for_this_task() -> None:
-            vars(thread).pop(
-                "run", None
-            )  # It refers to the thread, which only the collector could then free.
-            Worker.set_turn_of_thread(turn)
-            run()
-
-        vars(thread)["run"] = run_for_this_task
-        turns.note_new_thread(thread)
-        start(thread)
-
-    threading.Thread.start = start_for_this_task  # type: ignore[method-assign,assignment]
-
-
-def _is_importing(frame: FrameType | None) -> bool:
-    while frame is not None and not frame.f_code.co_filename.startswith("<frozen importlib."):
-        frame = frame.f_back
-    return frame is not None
+def _await_futures(worker: Worker) -> None:
+    """Their callbacks run on a daemon thread. An open executor keeps that thread for good."""
+    resolver = futures.resolver(worker.client)
+    while resolver._pending:
+        time.sleep(_POLL_S)
+    if not resolver._keepers:
+        resolver.join()
 
 
 def _has_work(has_declined: bool, has_handles: bool) -> bool:
@@ -264,11 +250,11 @@ def _has_work(has_declined: bool, has_handles: bool) -> bool:
     """
     if pool_worker.has_this_worker():
         return pool_worker.is_only_worker()
-    threads = [it for it in threading.enumerate() if it is not threading.main_thread()]
-    if any(not it.name.startswith("tenure-") and not (has_declined and it.daemon) for it in threads):
+    others = [it for it in threading.enumerate() if it is not threading.main_thread()]
+    if any(not it.name.startswith("tenure-") and not (has_declined and it.daemon) for it in others):
         return True
     is_early = has_declined or has_handles
-    return is_early and (any(it.name in _WORKING_THREADS for it in threads) or any(_live_processes()))
+    return is_early and (any(it.name in _WORKING_THREADS for it in others) or any(_live_processes()))
 
 
 def _live_processes() -> Iterator[int]:

@@ -1,12 +1,13 @@
 """Empties the buffers of the files that tasks leave open, such as a module's log.
 
 A script's exit would do that. But a worker is usually killed, and a finished task does not run again.
-So they are flushed before each outcome is sent. An archive is left alone. Closing it would write
-over what a retry or the driver has written since.
+So they are flushed before each outcome is sent. An archive, or a file of C++ or Fortran, is whole only once
+it has been closed, and that waits for the worker's end. **It is not closed over what another process wrote.**
 """
 
 import contextlib
 import fcntl
+import gc
 import io
 import logging
 import os
@@ -17,10 +18,11 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from tenure._native import Worker, add_audit_hook, take_no_more_tasks
-from tenure._state.surroundings import file_guard
+from tenure._native import Exiting, Worker, add_audit_hook, take_no_more_tasks
+from tenure._worker.unclosed import Archive, Unclosed, is_appending
 
-_PLAIN = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_MOST_NAMES = 10_000
+
 
 _ARCHIVES = {
     ("tarfile", "TarFile"): "fileobj",
@@ -33,12 +35,30 @@ _ARCHIVES = {
 """For each class, the attribute that has the file which it writes to."""
 
 _has_opened = False
+_lowest_free: int | None = None
+_names_opened: set[str] = set()
+"""The files that Python has opened for writing in this task, without their folders."""
+
+_made: set[str] = set()
+"""The real paths of those that it made, by opening them to append to."""
+
 _known: set[tuple[int, int]] = set()
 """The descriptors that were open for writing at the last look, each with its inode."""
 
 _to_flush: list[weakref.ref[Any]] = []
-_archives: list[weakref.ref[Any]] = []
 _failing: weakref.WeakSet[Any] = weakref.WeakSet()
+
+archives: list[Archive] = []
+native: list[Unclosed] = []
+batching: list[logging.Handler] = []
+"""Those that have records, and a `flush` of their own, which may send a mail. They wait for the end."""
+
+
+class _Witness:
+    """The collector does not list this once the program has called `gc.freeze`, nor its open files."""
+
+
+_witness = _Witness()
 
 _flushing = threading.RLock()
 """A text file's bytes can change their order if two threads flush it while a third writes."""
@@ -47,23 +67,38 @@ _flushing = threading.RLock()
 def watch() -> None:
     _known.update(_written_descriptors())
     add_audit_hook(["open"], _note_opening)
-    file_guard.after_import = _discard_buffers
 
 
-def flush() -> None:
+def flush(lowest_free_descriptor: int | None) -> None:
     """Raises what a write has, as on a full disk."""
+    global _has_opened, _lowest_free
     with _flushing:
+        if lowest_free_descriptor != _lowest_free:  # Native code raises no audit event.
+            _has_opened, _lowest_free = True, lowest_free_descriptor
         _flush_all()
+        for file in (*archives, *native):
+            file.note_end_of_task()
+
+
+def _flush_handlers() -> None:
+    kinds, left = sys.modules["logging.handlers"], []
+    for handler in _alive(vars(logging)["_handlerList"]):
+        # One that is not flushed as it closes is meant to drop its records, unless an error follows.
+        if isinstance(handler, kinds.BufferingHandler) and getattr(handler, "flushOnClose", True):
+            if type(handler).flush is kinds.MemoryHandler.flush:
+                handler.flush()
+            elif getattr(handler, "buffer", None):
+                left.append(handler)
+    batching[:] = left
 
 
 def _flush_all() -> None:
-    if (handlers := sys.modules.get("logging.handlers")) is not None:
-        for handler in _alive(vars(logging)["_handlerList"]):
-            # One that is not flushed as it closes is meant to drop its records, unless an error follows.
-            if type(handler) is getattr(handlers, "MemoryHandler", None) and handler.flushOnClose:
-                handler.flush()
+    if hasattr(sys.modules.get("logging.handlers"), "MemoryHandler"):
+        _flush_handlers()
     if _has_opened:
         _find_files()
+        _names_opened.clear()
+        _made.clear()
     for file in _alive(_to_flush) if _to_flush else ():
         try:
             file.flush()
@@ -76,15 +111,30 @@ def _flush_all() -> None:
                 raise
 
 
-def _discard_buffers(reopened: dict[str, set[int]]) -> None:
-    """The caller's own import has appended these bytes already, as it would a table's header."""
-    of_import = {it for path, older in reopened.items() for it in file_guard.descriptors_of(path) - older}
-    with _flushing:
-        _find_files()
-        for file in _alive(_to_flush):
-            with contextlib.suppress(OSError, ValueError):
-                if file.fileno() in of_import and fcntl.fcntl(file, fcntl.F_GETFL) & os.O_APPEND:
-                    _flush_to_nowhere(file)
+@contextlib.contextmanager
+def repeating(is_set_up: bool) -> Iterator[None]:
+    """The caller's own import has appended the same bytes already, as it would a table's header."""
+    before = set(_written_descriptors())
+    try:
+        yield
+    finally:
+        opened = {descriptor for descriptor, _ in set(_written_descriptors()) - before}
+        repeated = [it for it in opened if not is_set_up and is_appending(it) and _path(it) not in _made]
+        Exiting.note_import(repeated)
+        if opened:
+            with _flushing:
+                _note_repeat(opened, repeated)
+
+
+def _note_repeat(opened: set[int], repeated: list[int]) -> None:
+    _find_files()
+    for unclosed in (*archives, *native):
+        if unclosed.descriptor in opened:
+            unclosed.note_opened_by_repeat()
+    for file in _alive(_to_flush):
+        with contextlib.suppress(OSError, ValueError):
+            if file.fileno() in repeated:
+                _flush_to_nowhere(file)
 
 
 def _flush_to_nowhere(file: Any) -> None:
@@ -109,6 +159,15 @@ def _note_opening(_event: str, args: tuple[Any, ...]) -> None:
     global _has_opened
     if args[2] & os.O_ACCMODE:
         _has_opened = True
+        if isinstance(args[0], str | bytes | os.PathLike) and len(_names_opened) < _MOST_NAMES:
+            _names_opened.add(os.path.basename(path := os.fsdecode(args[0])))
+            if args[2] & os.O_APPEND and not os.path.exists(path):
+                with contextlib.suppress(OSError):
+                    _made.add(os.path.realpath(path))
+
+
+def _path(descriptor: int) -> str:
+    return os.path.realpath(f"/proc/self/fd/{descriptor}")
 
 
 def _alive(references: list[weakref.ref[Any]]) -> list[Any]:
@@ -131,19 +190,34 @@ def _find_files() -> None:
     before, _known = _known, set(_written_descriptors())
     inner = {getattr(sys.modules.get(module), name, None): it for (module, name), it in _ARCHIVES.items()}
     inner = {kind: it for kind, it in inner.items() if isinstance(kind, type)}
+    compressors: tuple[Any, ...] = tuple(inner)
     inner |= {io.TextIOWrapper: "buffer", io.BufferedWriter: "raw", io.BufferedRandom: "raw"}
     # A file that has been closed and opened again may have its old descriptor.
-    if _known <= before and all(_layers(it(), inner) for it in (*_to_flush, *_archives)):
+    native[:] = [it for it in native if (it.descriptor, it.inode) in _known]
+    tops = (*_to_flush, *(it.layers[0] for it in archives))
+    if _known <= before and all(_layers(it(), inner) for it in tops):
         return
     kinds: list[Any] = [*inner]
     for kind in kinds:
         kinds.extend(type.__subclasses__(kind))
-    wanted = set(map(id, kinds))
-    stacks = [_layers(it, inner) for it in Worker.objects_of(wanted)]
+    wanted = set(map(id, [*kinds, _Witness]))
+    found = Worker.objects_of(wanted)
+    if not any(it is _witness for it in found):
+        gc.unfreeze()
+        found = Worker.objects_of(wanted)
+    stacks = [_layers(it, inner) for it in found]
     stacks = sorted(filter(None, stacks), key=len, reverse=True)
-    archived = {id(it[-1]) for it in stacks if not all(isinstance(layer, _PLAIN) for layer in it[:-1])}
+    archived = {id(it[-1]) for it in stacks if any(isinstance(layer, compressors) for layer in it)}
     _to_flush[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) not in archived]
-    _archives[:] = [weakref.ref(it[0]) for it in stacks if id(it[-1]) in archived]
+    earlier = {id(it.layers[-1]()): it for it in archives}
+    tallest = {id(it[-1]): it for it in reversed(stacks) if id(it[-1]) in archived}
+    with contextlib.suppress(OSError, ValueError):  # Another thread has closed one.
+        archives[:] = [
+            earlier[key].with_layers(it) if key in earlier else Archive(it) for key, it in tallest.items()
+        ]
+        for descriptor in {it for it, _ in _known - before} - {it[-1].fileno() for it in stacks}:
+            if os.fstat(descriptor).st_nlink and os.path.basename(_path(descriptor)) not in _names_opened:
+                native.append(Unclosed(descriptor))
 
 
 def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
@@ -151,7 +225,14 @@ def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
     layers = [file]
     with contextlib.suppress(AttributeError, ValueError, StopIteration):
         while not isinstance(file, io.FileIO):
-            layers.append(file := getattr(file, next(inner[it] for it in type(file).__mro__ if it in inner)))
+            name = next((inner[it] for it in type(file).__mro__ if it in inner), None)
+            # A library's wrapper, such as fsspec's, has the file in an attribute.
+            name = name or next(
+                key for key, it in vars(file).items() if isinstance(it, io.BufferedIOBase | io.FileIO)
+            )
+            if any(it is getattr(file, name) for it in layers):
+                return []
+            layers.append(file := getattr(file, name))
         if any(descriptor == file.fileno() for descriptor, _ in _known):
             return layers
     return []

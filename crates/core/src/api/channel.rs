@@ -145,6 +145,16 @@ pub enum Request {
     Obstacle(RequestId, Vec<ResultId>),
     Stream(crate::StreamRequest),
     Actor(crate::ActorRequest),
+    ExitWork(ExitWork),
+}
+
+/// What finished tasks have left for a worker to do before it ends: threads to wait for, handlers to run, and files to close.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExitWork {
+    #[default]
+    None,
+    Pending,
+    UnderWay,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -307,6 +317,8 @@ pub enum Reply {
     Obstacle(RequestId, Option<Box<crate::Obstacle>>),
     Stream(RequestId, crate::StreamReply),
     Actor(crate::ActorReply),
+    /// The worker is about to be killed. Abandon any task, do the [`ExitWork`], and run nothing more.
+    WindUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

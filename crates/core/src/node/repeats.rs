@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Node;
 use crate::context::Context;
 use crate::timing::VERDICT_AFTER;
-use crate::{AttemptId, JobId, Message, NodeId, Reply, RequestId, Stop, Time};
+use crate::{AttemptId, JobId, Message, NodeId, RequestId, Stop, Time};
 
 /// The descendants of a try that raised may never end, and their functions' times are known only to their owners.
 const DESCENDANTS_AWAITED_FOR: Duration = Duration::from_secs(15);
@@ -77,13 +77,14 @@ impl Node {
         self.repeats.submitters.retain(|&node| is_in_reach(node, &mut self.services.cx));
         if self.repeats.submitters.is_empty() {
             self.repeats.request = None;
-            self.tell_driver(Reply::Waited { request, ready: Vec::new() });
+            self.winding_up.on_leaving(request, &mut self.services.cx);
+            self.route_signals();
         }
     }
 }
 
 /// A driver that is cut off suspects nobody, so silence is counted too.
-fn is_in_reach(node: NodeId, cx: &mut Context) -> bool {
+pub(super) fn is_in_reach(node: NodeId, cx: &mut Context) -> bool {
     node == cx.me.node || {
         cx.expect(node);
         cx.roster.peer(node).is_some()

@@ -258,6 +258,12 @@ pub enum Message {
     Hint(HintMessage),
     Stream(crate::StreamMessage),
     Actor(crate::ActorMessage),
+
+    /// To a job's driver: one of that job's workers on the sender has [work to do at its exit](crate::ExitWork).
+    HasExitWork,
+    /// The sender's driver is about to leave, so that work is due now. Answered by `WoundUp`.
+    WindUp,
+    WoundUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use rustix::fs::{FlockOperation, flock};
 use rustix::process::{Pid, test_kill_process_group};
 use tenure_store::Footprint;
 
@@ -35,7 +36,10 @@ impl Remains {
     pub fn may_exist(&self) -> bool {
         let has_group =
             Pid::from_raw(self.worker.cast_signed()).is_some_and(|it| test_kill_process_group(it).is_ok());
-        has_group || self.footprint.began().is_some() || !self.footprint.drafts().is_empty()
+        has_group
+            || self.footprint.began().is_some()
+            || !self.footprint.drafts().is_empty()
+            || !self.footprint.drafts_of_forks().is_empty()
     }
 
     /// Kills the processes, and waits for none.
@@ -81,7 +85,8 @@ pub fn clear_away(all: &[Remains]) {
             break;
         }
     }
-    remove_drafts(all.iter().flat_map(|it| it.footprint.drafts()).collect());
+    let of_forks = all.iter().flat_map(|it| it.footprint.drafts_of_forks()).collect();
+    remove_drafts(all.iter().flat_map(|it| it.footprint.drafts()).collect(), of_forks);
 }
 
 fn find(all: &[Remains]) -> Vec<Process> {
@@ -129,15 +134,24 @@ fn await_exits(mut killed: Vec<Process>, began: Instant) -> bool {
 }
 
 /// A file system that hangs must not keep the next attempt waiting.
-fn remove_drafts(folders: Vec<PathBuf>) {
-    if !folders.is_empty() {
+fn remove_drafts(folders: Vec<PathBuf>, of_forks: Vec<PathBuf>) {
+    if !folders.is_empty() || !of_forks.is_empty() {
         let (done, removal) = mpsc::channel();
         let _ = thread::Builder::new().name("tenure-drafts".into()).spawn(move || {
-            folders.iter().for_each(|it| remove_draft(it));
+            folders
+                .iter()
+                .chain(of_forks.iter().filter(|it| is_abandoned(it)))
+                .for_each(|it| remove_draft(it));
             done.send(())
         });
         let _ = removal.recv_timeout(KILL_PATIENCE);
     }
+}
+
+/// A daemon may still be writing it, and then holds its lock.
+fn is_abandoned(folder: &Path) -> bool {
+    let lock = fs::File::options().write(true).open(folder.join(format!("{DRAFT_PREFIX}lock")));
+    lock.is_ok_and(|it| flock(it, FlockOperation::NonBlockingLockExclusive).is_ok())
 }
 
 /// Each draft has a folder, in a hidden one that it shares with the other drafts of its file.

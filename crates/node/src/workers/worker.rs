@@ -44,7 +44,7 @@ pub struct Worker {
     crash_log: File,
     bell: Waker,
     life: Life,
-    /// An `Interrupt` is in the outbox. A busy worker looks for it only when it is signalled.
+    /// An `Interrupt` or a `WindUp` is in the outbox. A busy worker looks for it only when it is signalled.
     owes_signal: bool,
     /// A `Run` is in the outbox, which is not written until the fork server's kill timer is known to be set.
     pub awaits_timer: bool,
@@ -101,6 +101,11 @@ impl Worker {
 
     pub fn is_dying(&self) -> bool {
         self.life != Life::Running
+    }
+
+    /// How long it asks to be given before it is killed.
+    pub fn grace(&self) -> Duration {
+        if self.is_dying() { Duration::ZERO } else { self.remains.footprint.grace() }
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -174,11 +179,12 @@ impl Worker {
             Reply::Welcome { job, .. } => self.job = Some(job.id),
             Reply::Actor(ActorReply::Call(_)) => self.unanswered_calls += 1,
             Reply::Retire | Reply::Finish => self.is_leaving = true,
+            Reply::WindUp => self.remains.footprint.order_wind_up(),
             Reply::Run(run) => (self.is_leaving, self.awaits_timer, self.last_turn) = (false, true, run.turn),
             _ => {}
         }
         if self.life == Life::Running {
-            self.owes_signal |= matches!(reply, Reply::Interrupt { .. });
+            self.owes_signal |= matches!(reply, Reply::Interrupt { .. } | Reply::WindUp);
             let outcome = self.channel.outbox.push(reply);
             self.kill_if_broken(outcome.map_err(Broken::from));
         }

@@ -25,6 +25,7 @@ use crate::misses::Missed;
 use crate::session::Unsent;
 use crate::streams::ItemSender;
 use crate::value::{self, Encoded, Source};
+use crate::worker::exit_work::{self, RunningCall};
 use crate::worker::{self, COLLECT_WITHIN};
 
 /// A cancel that has been on its way for this long is seen before the call that it is for starts.
@@ -51,6 +52,8 @@ impl ActorServer {
         {
             return Err(errors::failed(py, &failure));
         }
+        exit_work::after_task(py, true)?;
+        worker::await_shutdown(py, Duration::ZERO, || ());
         let channel = &session.channel;
         channel.cork();
         answers::report_subprocesses(session);
@@ -97,6 +100,7 @@ impl ActorServer {
                 }
                 Some(Reply::Actor(ActorReply::Cancel(turn))) => _ = self.cancelled.insert(turn),
                 Some(Reply::Finish) => return Ok(None),
+                Some(Reply::WindUp) => exit_work::wind_up_if_told(py)?,
                 Some(other) => unreachable!("{other:?} is not for an actor"),
                 None => py.check_signals()?,
             }
@@ -107,6 +111,7 @@ impl ActorServer {
     #[staticmethod]
     fn exit(py: Python<'_>, client: &Client) {
         if let Some((actor, _)) = client.activity.running() {
+            exit_work::end_actor(py).unwrap_or_else(|error| error.write_unraisable(py, None));
             py.detach(|| {
                 client.session.channel.send(Request::Actor(ActorRequest::Kill(actor, Killing::Exit)))
             });
@@ -136,6 +141,7 @@ pub struct IncomingCall {
     /// When it stops waiting for faults to pass, once it has met one.
     gives_up_at: Option<Instant>,
     unfinished: Option<worker::footprint::UnfinishedCall>,
+    running: Option<RunningCall>,
     has_ended: bool,
 }
 
@@ -153,6 +159,7 @@ impl IncomingCall {
         function: &Bound<'py, PyAny>,
         on_loaded: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
+        self.running.get_or_insert_with(RunningCall::begin);
         disturbances::begin(function.py(), self.turn)?;
         let Some(inputs) = &mut self.inputs else {
             return Err(ObjectLostError::new_err(format!(
@@ -183,9 +190,8 @@ impl IncomingCall {
 
     /// If the value cannot be pickled or must not count, this raises and the call has not ended.
     fn succeed(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.note_end_of_code(value.py())?;
         let (py, session, method) = (value.py(), &self.client.get().session, self.method()?);
-        session.channel.check_open()?;
-        worker::flush_open_files(py)?;
         let values = worker::split_outputs(method.name, method.num_returns as usize, value);
         let unpicklable = |error| errors::unpicklable(py, &format!("what {} returned", method.name), error);
         let seal = |value: PyResult<Bound<'_, PyAny>>| {
@@ -228,10 +234,10 @@ impl IncomingCall {
     }
 
     fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
+        // The call's own error matters more.
+        let _ = self.note_end_of_code(error.py());
         let (py, session) = (error.py(), &self.client.get().session);
         session.channel.check_open()?;
-        // The call's own error matters more.
-        let _ = worker::flush_open_files(py);
         let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
         let mut inner = SmallVec::new();
         self.end(
@@ -243,6 +249,7 @@ impl IncomingCall {
 
     /// Ends a call whose caller no longer waits for it.
     fn abandon(&mut self, py: Python<'_>) {
+        let _ = self.note_end_of_code(py);
         self.end(py, Ending::Raised { summary: Blob::default(), exception: None, retry: false });
     }
 }
@@ -266,8 +273,14 @@ impl IncomingCall {
             inputs,
             gives_up_at: None,
             unfinished: Some(worker::footprint::UnfinishedCall::begin()),
+            running: Some(RunningCall::begin()),
             has_ended: false,
         }
+    }
+
+    fn note_end_of_code(&mut self, py: Python<'_>) -> PyResult<()> {
+        self.client.get().session.channel.check_open()?;
+        self.running.take().map_or(Ok(()), |it| it.end(py))
     }
 
     fn method(&self) -> PyResult<Method<'_>> {
@@ -285,6 +298,7 @@ impl IncomingCall {
     fn end(&mut self, py: Python<'_>, ending: Ending) {
         if !std::mem::replace(&mut self.has_ended, true) {
             let session = &self.client.get().session;
+            worker::await_shutdown(py, Duration::ZERO, || ());
             let channel = &session.channel;
             channel.cork();
             drop((self.inputs.take(), self.unfinished.take(), disturbances::end(self.turn)));

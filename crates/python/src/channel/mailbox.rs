@@ -228,6 +228,7 @@ impl Contents {
             | Reply::Run(_)
             | Reply::Actor(ActorReply::Call(_))
             | Reply::Retire
+            | Reply::WindUp
             | Reply::Finish => {
                 self.orders.push_back(reply);
                 Topic::Orders

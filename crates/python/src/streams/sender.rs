@@ -51,6 +51,7 @@ impl ItemSender {
         let unsent = answers::seal(py, session, || encode(item).map_err(unpicklable))?
             .map_err(|full| errors::store_full(&format!("Could not store what {method} yielded"), &full))?;
         answers::confirm(py, self.turn)?;
+        crate::worker::await_shutdown(py, std::time::Duration::ZERO, || ());
         answers::report_subprocesses(session);
         self.producer.send(py, session, unsent, false)
     }

@@ -58,10 +58,6 @@ pub struct UnfinishedCall(());
 static UNFINISHED_CALLS: LazyLock<Mutex<(usize, Subprocesses)>> = LazyLock::new(Mutex::default);
 
 impl UnfinishedCall {
-    pub fn count() -> usize {
-        UNFINISHED_CALLS.lock().0
-    }
-
     pub fn begin() -> Self {
         UNFINISHED_CALLS.lock().0 += 1;
         Self(())
@@ -91,6 +87,12 @@ pub fn note_draft(folder: PathBuf, is_unfinished: bool) {
         drafts.retain(|it| *it != folder);
         drafts.extend(is_unfinished.then_some(folder));
         own.footprint.set_drafts(&drafts);
+    } else if let Some(Own { footprint, .. }) = OWN.get() {
+        if is_unfinished {
+            footprint.add_draft_of_fork(&folder)
+        } else {
+            footprint.remove_draft_of_fork(&folder)
+        }
     }
 }
 
@@ -99,6 +101,10 @@ fn unless_forked() -> Option<&'static Own> {
     OWN.get().filter(|it| it.pid == std::process::id())
 }
 
-fn own() -> &'static Footprint {
+pub fn of_this_process() -> Option<&'static Footprint> {
+    unless_forked().map(|it| &it.footprint)
+}
+
+pub fn own() -> &'static Footprint {
     &OWN.get().expect("the worker has started").footprint
 }

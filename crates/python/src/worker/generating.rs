@@ -75,6 +75,7 @@ impl Generating<'_> {
                 break;
             }
             if self.subprocesses.has_had_any() {
+                super::await_shutdown(py, std::time::Duration::ZERO, || ());
                 session.channel.post(Request::HadSubprocess);
             }
             producer.send(py, session, unsent, activity.has_loaded_names())?;

@@ -2,11 +2,43 @@
 //!
 //! The kernel is asked, so it makes no difference whether Python or native code started that process.
 
-use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fs, thread};
 
+use pyo3::Python;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
+use tenure_core::timing::TICK;
+use tenure_node::since_boot;
 
 use super::process::faults_of_reaped_children;
+
+/// After a subprocess has died of a shutdown's signal, the node has this long to get its own.
+const SIGNAL_AWAITED_FOR: Duration = Duration::from_secs(10);
+
+/// A shell may hide that status. So any task with a subprocess waits for this part of its time, up to a limit.
+const WAITS_FOR_ONE_IN: u32 = 50;
+const LONGEST_PLAIN_WAIT: Duration = Duration::from_secs(1);
+
+/// Since the boot.
+static HELD_UNTIL_MS: AtomicU64 = AtomicU64::new(0);
+
+pub fn note_terminated() {
+    HELD_UNTIL_MS.store((since_boot() + SIGNAL_AWAITED_FOR).as_millis() as u64, Relaxed);
+}
+
+/// Call it before `HadSubprocess` is sent. If a shutdown has reached the node by then, the outcome does not count.
+/// `meanwhile` is called often, without the GIL.
+pub fn await_shutdown(py: Python<'_>, ran_for: Duration, meanwhile: impl Fn() + Sync) {
+    let held_until = Duration::from_millis(HELD_UNTIL_MS.load(Relaxed));
+    let until = held_until.max(since_boot() + LONGEST_PLAIN_WAIT.min(ran_for / WAITS_FOR_ONE_IN));
+    while let Some(left) = until.checked_sub(since_boot()).filter(|it| !it.is_zero()) {
+        py.detach(|| {
+            meanwhile();
+            thread::sleep(left.min(TICK / 2));
+        });
+    }
+}
 
 /// By default it counts from the start of the process.
 #[derive(Default)]

@@ -33,15 +33,14 @@ class _Guarded(threading.local):
         self.plugin: str | None = None
         self.set_up: str | None = None
         """The function of that module which is being repeated, if it is not the import."""
-        self.reopened: dict[str, set[int]] = {}
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
 
 
 _thread = _Guarded()
 
-after_import: Callable[[dict[str, set[int]]], None] | None = None
-"""It gets the existing files that a repeated import has opened to add to, with their older descriptors."""
+around_repeat: Callable[[str | None, bool], contextlib.AbstractContextManager[object]] | None = None
+"""A worker's view of each import or set-up. It gets the job's module, if any, and whether it is a set-up."""
 
 
 @contextlib.contextmanager
@@ -49,27 +48,27 @@ def guarding(
     module: str | None, callers: native_writes.Unguarded | None, set_up: str | None = None
 ) -> Iterator[None]:
     """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
+    watch = around_repeat(module, set_up is not None) if around_repeat else contextlib.nullcontext()
     if (
         module is not None
         and f"{module}.{'__setup__' if set_up else '__import__'}" in declarations.in_force.local
     ):
         module = None
     outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
-    outer_reopened, _thread.reopened = _thread.reopened, {}
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
     try:
         if module is not None:
             _watch()
             _check_beforehand(callers or native_writes.Unguarded())
-        with contextlib.nullcontext() if _thread.plugin is None else _guarding_native_code(module, callers):
+        native = (
+            contextlib.nullcontext() if _thread.plugin is None else _guarding_native_code(module, callers)
+        )
+        with watch, native:
             yield
     finally:
         _thread.module, _thread.made, _thread.set_up = outer
         if outer[1] is None:
             databases.release_shared()
-        reopened, _thread.reopened = _thread.reopened, outer_reopened
-        if reopened and after_import is not None:
-            after_import(reopened)
 
 
 @contextlib.contextmanager
@@ -158,14 +157,8 @@ def _check_change(path: str, event: str) -> None:
     if not _NOT_DATA.search(path) and _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
         is_lock = is_data and _thread.set_up and event == "open" and _may_be_lock(path)
-        if event == "update" and not _thread.set_up:
-            _thread.reopened.setdefault(path, descriptors_of(path))
         if is_data and event in _HARMS and not is_lock:
             _refuse(f"{_HARMS[event]} {path}")
-
-
-def descriptors_of(path: str) -> set[int]:
-    return {int(it) for it in os.listdir("/proc/self/fd") if os.path.realpath(f"/proc/self/fd/{it}") == path}
 
 
 def _may_be_lock(path: str) -> bool:

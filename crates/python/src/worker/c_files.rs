@@ -1,0 +1,69 @@
+//! The buffers that native code has for its files.
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::os::fd::{AsRawFd, RawFd};
+
+use libc::FILE;
+use rustix::event::{EventfdFlags, eventfd};
+
+unsafe extern "C" {
+    fn _IO_list_lock();
+    fn _IO_list_unlock();
+    fn _IO_iter_begin() -> *mut c_void;
+    fn _IO_iter_end() -> *mut c_void;
+    fn _IO_iter_next(place: *mut c_void) -> *mut c_void;
+    fn _IO_iter_file(place: *mut c_void) -> *mut FILE;
+    fn ftrylockfile(file: *mut FILE) -> c_int;
+    fn funlockfile(file: *mut FILE);
+    fn __fpending(file: *mut FILE) -> usize;
+    fn __fpurge(file: *mut FILE);
+    fn __cxa_finalize(library: *mut c_void);
+}
+
+/// `fflush(NULL)` would wait for any thread that is blocked in a read.
+pub fn flush() {
+    // SAFETY: the file is open, and locked.
+    each_with_unwritten_bytes(|file| _ = unsafe { libc::fflush(file) });
+}
+
+pub fn discard(descriptors: &[RawFd]) {
+    // SAFETY: as above.
+    each_with_unwritten_bytes(|file| unsafe {
+        if descriptors.contains(&libc::fileno(file)) {
+            __fpurge(file);
+        }
+    });
+}
+
+/// It leaves out those that another thread is using.
+fn each_with_unwritten_bytes(act: impl Fn(*mut FILE)) {
+    // SAFETY: no file is opened or closed while glibc's list of them is locked.
+    unsafe {
+        _IO_list_lock();
+        let mut place = _IO_iter_begin();
+        while place != _IO_iter_end() {
+            let file = _IO_iter_file(place);
+            if ftrylockfile(file) == 0 {
+                if __fpending(file) > 0 && libc::fileno(file) >= 0 {
+                    act(file);
+                }
+                funlockfile(file);
+            }
+            place = _IO_iter_next(place);
+        }
+        _IO_list_unlock();
+    }
+}
+
+/// Runs what `exit` would, by which C++, Fortran and HDF5 close their files. No library may be called afterwards.
+pub fn finalize_libraries() {
+    // SAFETY: a null pointer stands for every library.
+    unsafe { __cxa_finalize(std::ptr::null_mut()) };
+    flush();
+}
+
+/// It changes when a file is left open, and is far cheaper to find than a list of them.
+pub fn lowest_free_descriptor() -> Option<RawFd> {
+    eventfd(0, EventfdFlags::CLOEXEC).ok().map(|it| it.as_raw_fd())
+}

@@ -1,0 +1,196 @@
+"""What finished tasks have left for their worker's exit is done, and what the driver does itself is not repeated."""
+
+import atexit
+import ctypes
+import gzip
+import os
+import shutil
+import subprocess
+import tarfile
+import textwrap
+import threading
+import time
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tenure
+from support.privileges import require
+from support.processes import is_running
+from support.tasks import get
+from tenure.exceptions import TenureError
+
+pytestmark = pytest.mark.by_version
+
+JOB = """
+    import tenure, book
+    tenure.init(num_cpus=1)
+    tenure.get([tenure.remote(book.record).remote(it) for it in range(5)])
+    """
+
+ARCHIVES = {
+    "gzip": (
+        "gzip.open(PATH, 'at')",
+        "print(row, file=FILE)",
+        lambda it: gzip.decompress(it.read_bytes()).split(),
+    ),
+    "tar": (
+        "tarfile.open(PATH, 'w:gz')",
+        "FILE.addfile(tarfile.TarInfo(str(row)))",
+        lambda it: list(tarfile.open(it)),  # noqa: SIM115
+    ),
+    "zip": (
+        "zipfile.ZipFile(PATH, 'w')",
+        "FILE.writestr(str(row), 'x')",
+        lambda it: zipfile.ZipFile(it).namelist(),
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ARCHIVES)
+def test_an_actors_archive_is_whole_when_its_job_has_ended(script, tmp_path, kind):
+    opening, adding, rows = ARCHIVES[kind]
+    script(f"""
+        import gzip, tarfile, zipfile, tenure
+        PATH = {str(tmp_path / "archive")!r}
+        @tenure.remote(max_restarts=-1)
+        class Book:
+            def __init__(self):
+                self.file = {opening}
+            def record(self, row):
+                {adding.replace("FILE", "self.file")}
+        tenure.init(num_cpus=1)
+        book = Book.remote()
+        tenure.get([book.record.remote(it) for it in range(5)])
+        """).succeed()
+    assert len(rows(tmp_path / "archive")) == 5
+
+
+def write_module(folder, source):
+    head = f"import atexit, gzip, os\nPATH = {str(folder / 'rows')!r}\n__tenure_local__ = ['ROWS']\n"
+    (folder / "book.py").write_text(head + textwrap.dedent(source))
+
+
+def test_an_archive_that_an_import_opens_has_the_rows_of_tasks(script, tmp_path):
+    write_module(tmp_path, "ROWS = gzip.open(PATH, 'at')\ndef record(row): print(row, file=ROWS)")
+    script(JOB + "book.ROWS.close()").succeed()
+    assert len(gzip.decompress((tmp_path / "rows").read_bytes()).split()) == 5
+
+
+@pytest.mark.parametrize("tasks_add_rows", [True, False])
+def test_an_imports_exit_handler_runs_where_it_has_rows_to_save(script, tmp_path, tasks_add_rows):
+    module = f"""
+        from atexit import register
+        from os import setsid, system
+        ROWS = []
+        def record(row):
+            ROWS.extend([row] * {tasks_add_rows})
+            return callable(register) and callable(setsid) and callable(system)
+        @register
+        def save():
+            with open(PATH, "a") as file:
+                print(len(ROWS), file=file)
+        """
+    write_module(tmp_path, module)
+    script(JOB).succeed()
+    assert sorted((tmp_path / "rows").read_text().split()) == ["0", "5"][: 1 + tasks_add_rows]
+
+
+def test_an_imports_exit_handler_does_not_replace_the_drivers_file(script, tmp_path):
+    module = """
+        ROWS = []
+        def record(row):
+            ROWS.append(row)
+        atexit.register(lambda: print(ROWS, file=open(PATH, "w")))
+        """
+    write_module(tmp_path, module)
+    (program := script(JOB + "book.record('driver')")).succeed()
+    assert "driver" in (tmp_path / "rows").read_text()
+    assert 'tenure.local("book.__import__")' in program.stderr
+
+
+def test_what_c_has_buffered_is_there_when_its_task_returns(local, tmp_path):
+    def write():
+        libc = ctypes.CDLL(None)
+        libc.fopen.restype = ctypes.c_void_p
+        libc.fputs(b"priced", ctypes.c_void_p(libc.fopen(bytes(tmp_path / "rows"), b"w")))
+
+    get(tenure.remote(write).remote())
+    assert (tmp_path / "rows").read_text() == "priced"
+
+
+def test_what_a_stream_of_cpp_has_buffered_is_there_after_the_job(local, tmp_path):
+    require(shutil.which("g++"), "g++")
+    source = """#include <fstream>
+        extern "C" void record(const char* path) { static std::ofstream log(path); log << "priced"; }"""
+    library = tmp_path / "book.so"
+    subprocess.run(
+        ["g++", "-shared", "-fPIC", "-xc++", "-o", library, "-"], input=source, text=True, check=True
+    )
+    get(tenure.remote(lambda: ctypes.CDLL(library).record(bytes(tmp_path / "rows"))).remote())
+    tenure.shutdown()
+    assert (tmp_path / "rows").read_text() == "priced"
+
+
+@pytest.mark.parametrize("left", ["thread", "call_in_a_pool", "handler"])
+@pytest.mark.parametrize("ending", ["job_ends", "later_task_times_out"])
+def test_what_a_task_has_left_is_finished(local, trace, tmp_path, left, ending):
+    def write():
+        trace.stop_at("ending")
+        time.sleep(1)
+        (tmp_path / "rows").write_text("whole")
+
+    def leave():
+        if left == "thread":
+            threading.Thread(target=write).start()
+        else:
+            (atexit.register if left == "handler" else ThreadPoolExecutor().submit)(write)
+        return os.getpid()
+
+    def hang(worker):
+        if os.getpid() == worker:
+            trace.open("ending")
+            time.sleep(600)
+
+    worker = get(tenure.remote(leave).remote())
+    if ending == "job_ends":
+        trace.open("ending")
+        tenure.shutdown()
+    else:
+        with pytest.raises(TenureError, match="limit"):
+            while True:
+                get(tenure.remote(timeout=0.3, max_retries=0)(hang).remote(worker))
+    assert (tmp_path / "rows").read_text() == "whole"
+
+
+def test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job(script, tmp_path):
+    module = """
+        class Writer(list):
+            def __del__(self, open=open, path=PATH):
+                with open(path, "a") as file:
+                    file.write("x" * len(self))
+        ROWS = Writer()
+        def record(row):
+            ROWS.append(row)
+        """
+    write_module(tmp_path, module)
+    script(JOB).succeed()
+    assert (tmp_path / "rows").read_text() == "xxxxx"
+
+
+def test_a_thread_outlasts_the_crash_of_a_later_task(trace):
+    tenure.init(num_cpus=1)
+    get(tenure.remote(lambda: threading.Thread(target=trace.stop_at, args=["half"]).start()).remote())
+    worker = trace.wait_for("half").pid
+    with pytest.raises(TenureError):
+        get(tenure.remote(max_retries=0)(lambda: os._exit(1)).remote())
+    is_alive = is_running(worker)
+    trace.open("half")
+    assert is_alive
+
+
+OPEN_CASES = {
+    "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job": "user-3",
+    "test_a_thread_outlasts_the_crash_of_a_later_task": "leads-9",
+}
