@@ -1,4 +1,4 @@
-# cron-18: A success does not close a run that only an earlier launch opened (open)
+# cron-18: A success does not close a run that only an earlier launch opened
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -13,6 +13,6 @@ curve.
 
 **A way round it.** Give each night its own address.
 
-**A proposed fix.** Keep each launch's notes with the submission, and close the runs of all of them.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k run_that_an_earlier_launch_had`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k run_that_an_earlier_launch_had`.
+**The fix.** Each launch's notes are saved with the submission every second, and a success closes the runs of all of them. A run is still missed if the machine dies within a second of its `init`, and no later launch opens it.

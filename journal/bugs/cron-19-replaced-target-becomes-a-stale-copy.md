@@ -1,4 +1,4 @@
-# cron-19: A link whose target has been replaced becomes a stale copy (open)
+# cron-19: A link whose target has been replaced becomes a stale copy
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). 0.2.0 made a copy of every link, in every launch.
 
@@ -13,6 +13,6 @@ written `paid`.
 
 **A way round it.** Link to the file's folder, or use its absolute path.
 
-**A proposed fix.** Also record the inodes of the target's folders, and keep the link if its own folder is the same.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k target_has_been_replaced`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k target_has_been_replaced`.
+**The fix.** A link is also kept if its target's folder is the very one that the submitter had, by the test that workers use for a driver's folders.

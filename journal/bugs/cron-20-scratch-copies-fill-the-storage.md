@@ -1,4 +1,4 @@
-# cron-20: Copies of deleted scratch files fill the storage, and the report is not saved (open)
+# cron-20: Copies of deleted scratch files fill the storage, and the report is not saved
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). It is a regression: 0.2.0 saves the report of such a
 script.
@@ -16,6 +16,6 @@ those only after it has given up on the others.
 
 **A way round it.** Keep scratch files in the temporary folder.
 
-**A proposed fix.** Drop the copies of deleted files at each save, with the care that cron-2 needs.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k deleted_scratch_files`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k deleted_scratch_files`.
+**The fix.** Each save ends by dropping the copies of files that the script has deleted.

@@ -1,4 +1,4 @@
-# cron-21: `tenure logs --job` refuses the id of a job that was launched twice (open)
+# cron-21: `tenure logs --job` refuses the id of a job that was launched twice
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too, until its head restarts. It
 then shows the last launch.
@@ -13,6 +13,6 @@ then shows the last launch.
 
 **A way round it.** Use `tenure logs -f ID`, or a launch's id from `tenure jobs --past`.
 
-**A proposed fix.** Show the lines of all the launches of a submission.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k id_of_a_job_with_two_launches`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k id_of_a_job_with_two_launches`.
+**The fix.** A submitted job's id leads to all its launches. `logs` merges their lines, and the other commands take the latest.

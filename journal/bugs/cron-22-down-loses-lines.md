@@ -1,4 +1,4 @@
-# cron-22: `tenure down` loses a running job's last lines from the history (open)
+# cron-22: `tenure down` loses a running job's last lines from the history
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). 0.2.0 has it too.
 
@@ -13,6 +13,6 @@ for a node's death, which `down` may be taken for.
 
 **A way round it.** Drain the nodes first.
 
-**A proposed fix.** Have `down` ask the head to save all lines first.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k taking_a_cluster_down_keeps`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k taking_a_cluster_down_keeps`.
+**The fix.** A node that is told to stop first gives the head up to 3 s to save its lines. That covers Ctrl-C too.

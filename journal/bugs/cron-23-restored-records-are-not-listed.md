@@ -1,4 +1,4 @@
-# cron-23: Records that are restored under a running head are not listed (open)
+# cron-23: Records that are restored under a running head are not listed
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
@@ -13,6 +13,6 @@ no trouble.
 
 **A way round it.** Restart the head after a restore.
 
-**A proposed fix.** List again for a question, if the list is over a few seconds old.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k restored_under_a_running_head`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k restored_under_a_running_head`.
+**The fix.** A search lists the records again if the last listing is 50 times as old as it took. So a large bucket is not listed for every question.

@@ -1,4 +1,4 @@
-# cron-24: A submitted job whose nodes have all died cannot be killed (open)
+# cron-24: A submitted job whose nodes have all died cannot be killed
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
@@ -13,6 +13,6 @@ A tester of the operator's tools found it at 652fb6c0. Its kind is "other promis
 
 **A way round it.** Start `tenure wait ID`, and then kill the job.
 
-**A proposed fix.** Look a whole id up in the storage, as `wait` does, and record the kill there.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k killed_after_its_nodes_have_died`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k killed_after_its_nodes_have_died`.
+**The fix.** `kill` looks a whole id up in the storage, and records the kill there. It takes the same `--run` as `wait`.

@@ -1,4 +1,4 @@
-# cron-25: In a bucket, a file whose name has `?versionId=` replaces another (open)
+# cron-25: In a bucket, a file whose name has `?versionId=` replaces another
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). 0.2.0 cuts the name too, though it may save the two
 in another order.
@@ -13,6 +13,6 @@ in another order.
 
 **A way round it.** Give the file another name.
 
-**A proposed fix.** Escape it, as bytes that are not UTF-8 are.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k name_with_a_version`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k name_with_a_version`.
+**The fix.** That question mark is escaped, as bytes that are not UTF-8 are.

@@ -1,4 +1,4 @@
-# cron-26: After the loss of a cluster, `tenure logs --job NAME` shows the job before (open)
+# cron-26: After the loss of a cluster, `tenure logs --job NAME` shows the job before
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -16,6 +16,6 @@ job is only among the troubles, which it ignores once it has any match.
 
 **A way round it.** Give the whole id, which `tenure jobs --past` names.
 
-**A proposed fix.** Have `find_job` see the records of jobs that were saved as running.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k shown_after_the_loss_of_the_cluster`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k shown_after_the_loss_of_the_cluster`.
+**The fix.** The search for a name also sees the jobs that were saved as running.

@@ -1,4 +1,4 @@
-# cron-27: A burst of a script's output is dropped although the storage is sound (open)
+# cron-27: A burst of a script's output is dropped although the storage is sound
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too. An earlier tester had it as a
 lead.
@@ -14,6 +14,6 @@ second.
 
 **A way round it.** Write large output to a file.
 
-**A proposed fix.** Save at once when the buffer is full, and hold the script up while the storage works.
+**The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k burst_of_output`.
 
-**The test.** Run `pytest --runxfail tests/operations/test_second_launches_and_restores.py -k burst_of_output`.
+**The fix.** A full buffer holds the script up while the storage works. Output is dropped only after a write has failed, or has taken 30 s.

@@ -15,4 +15,4 @@ target, it arrives.
 
 **The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k written_through_its_link`.
 
-**The fix.** Links are found by a walk of the folder. One that leads nowhere is recorded with the inode of its target's folder.
+**The fix.** Links are found by a walk of the folder. One that leads nowhere is recorded with the identity of its target's folder.

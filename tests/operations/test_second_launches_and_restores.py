@@ -15,19 +15,6 @@ from support.scenes.operators import ask, comes_true
 from support.scenes.operators import office as office
 from support.trace import eventually
 
-OPEN_CASES = {
-    "test_a_success_closes_the_run_that_an_earlier_launch_had[skipped]": "cron-18",
-    "test_a_link_is_kept_after_its_target_has_been_replaced[replaced]": "cron-19",
-    "test_copies_of_deleted_scratch_files_leave_room_for_the_report[scratch]": "cron-20",
-    "test_logs_take_the_id_of_a_job_with_two_launches[2]": "cron-21",
-    "test_taking_a_cluster_down_keeps_the_lines_of_a_running_job[down]": "cron-22?",
-    "test_records_that_are_restored_under_a_running_head_are_listed[running]": "cron-23",
-    "test_a_job_can_be_killed_after_its_nodes_have_died[died]": "cron-24",
-    "test_a_file_in_a_bucket_keeps_a_name_with_a_version[versionId]": "cron-25",
-    "test_saved_lines_are_shown_after_the_loss_of_the_cluster[unknown]": "cron-26",
-    "test_a_burst_of_output_is_kept_on_sound_storage[150]": "cron-27?",
-}
-
 PRELUDE = """
 import os, pathlib, sys, time, tenure
 root = pathlib.Path(sys.argv[1])

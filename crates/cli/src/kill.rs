@@ -1,14 +1,18 @@
 //! `tenure kill`.
 
-use std::env;
+use std::{env, path};
 
 use anyhow::Result;
 use tenure_link::Credentials;
 
 use crate::arguments::Kill;
 
-pub(crate) fn run(Kill { job, target }: Kill, credentials: Credentials) -> Result<()> {
-    let job = target.cluster(credentials)?.survey()?.kill(&job, &this_user())?;
+pub(crate) fn run(Kill { job, run, target }: Kill, credentials: Credentials) -> Result<()> {
+    let absolute = |it: String| {
+        if it.contains("://") { Ok(it) } else { path::absolute(it).map(|it| it.display().to_string()) }
+    };
+    let run = run.map(absolute).transpose()?;
+    let job = target.cluster(credentials)?.survey()?.kill(&job, run, &this_user())?;
     eprintln!("Job {job} has been killed.");
     Ok(())
 }

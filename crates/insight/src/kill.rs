@@ -8,10 +8,12 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tenure_core::{JobId, NodeId, Profile, ToLedger, Verdict};
 
+use crate::survey::is_a_submissions_id;
 use crate::{Error, Survey};
 
 /// Fewer digits of an id could be a slip, and still match somebody's job.
 const FEWEST_DIGITS: usize = 4;
+const NODES_ASKED: usize = 3;
 const MEMORY_PATIENCE: Duration = Duration::from_secs(5);
 const STORAGE_PATIENCE: Duration = Duration::from_secs(20);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(15);
@@ -46,7 +48,9 @@ impl Target<'_> {
 
 impl Survey {
     /// Kills the one running job that has this name, or an id that starts so, and returns its id.
-    pub fn kill(&mut self, text: &str, by: &str) -> Result<String, Error> {
+    ///
+    /// `run` is where to look for a submitted job that no node knows of, if not in the history's folder.
+    pub fn kill(&mut self, text: &str, run: Option<String>, by: &str) -> Result<String, Error> {
         let (mut submissions, deadline) = (self.running_submissions(), Instant::now() + SILENCE_PATIENCE);
         // A node that does not answer may have another job of this name. Soon it answers, or is declared dead.
         while !self.targets(text, &submissions).iter().any(|it| it.has_id(text))
@@ -67,7 +71,9 @@ impl Survey {
             ));
         }
         let no_such_job = || Error::NoRunningJob(text.to_owned());
-        let Target { id, submission, mut drivers } = targets.pop().ok_or_else(no_such_job)?;
+        let Some(Target { id, submission, mut drivers }) = targets.pop() else {
+            return self.kill_stored(text, run, by)?.then(|| text.to_owned()).ok_or_else(no_such_job);
+        };
         let recorded = submission.map(|it| self.record_kill(it, by));
         // A driver that joins after the record finds word of it, and one may have joined just before.
         if let (Some(submission), Some(Ok(true))) = (submission, &recorded)
@@ -82,6 +88,16 @@ impl Survey {
             has_killed_a_driver |= self.ask_ledger::<bool>(ToLedger::Kill { driver, by: by.to_owned() })?;
         }
         recorded.unwrap_or(Ok(has_killed_a_driver))?.then_some(id).ok_or_else(no_such_job)
+    }
+
+    /// Returns false unless the storage has such a job with no outcome.
+    fn kill_stored(&mut self, id: &str, run: Option<String>, by: &str) -> Result<bool, Error> {
+        let default = self.past(None, 0)?.history.map(|it| format!("{it}/runs/{id}"));
+        let Some(address) = run.or(default).filter(|_| is_a_submissions_id(id)) else { return Ok(false) };
+        let hosts = self.living().filter(|&node| self.profile(node).is_some_and(|it| !it.has_driver));
+        let request = json!(["kill_stored", {"address": address, "id": id, "by": by}]);
+        let hosts = hosts.take(NODES_ASKED).collect();
+        Ok(self.call_agents(Some(hosts), &request, STORAGE_PATIENCE).into_values().any(|it| it == Ok(true)))
     }
 
     fn targets<'a>(&self, text: &str, submissions: &'a [Submission]) -> Vec<Target<'a>> {

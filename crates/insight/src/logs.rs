@@ -50,7 +50,21 @@ pub(crate) struct NewLines {
 impl Survey {
     /// The last `count` lines. Those of one job come from the history too, since its nodes may be gone.
     pub fn logs(&mut self, job: Option<&str>, task: Option<String>, count: u32) -> Result<Log, Error> {
-        let job = job.map(|text| self.find_job(text)).transpose()?;
+        let Some(text) = job else { return self.logs_of(None, task, count) };
+        let launches = self.find_launches(text)?;
+        let mut log = self.logs_of(Some(launches[0]), task.clone(), count)?;
+        for &launch in &launches[1..] {
+            let room @ 1.. = count.saturating_sub(log.lines.len() as u32) else { break };
+            let earlier = self.logs_of(Some(launch), task.clone(), room)?;
+            log.lines.splice(..0, earlier.lines);
+            log.lost_bytes = log.lost_bytes.saturating_add(earlier.lost_bytes);
+            log.is_partial |= earlier.is_partial;
+            log.trouble = log.trouble.or(earlier.trouble);
+        }
+        Ok(log)
+    }
+
+    fn logs_of(&mut self, job: Option<JobId>, task: Option<String>, count: u32) -> Result<Log, Error> {
         let nodes = self.living().map(|node| (node, Moment(0))).collect();
         let (merger, losses) = self.gather_lines(&LogQuery { job, task: task.clone() }, count, &nodes);
         let (has_older, lost_bytes) = (merger.is_partial(), words::total(losses.into_values()));

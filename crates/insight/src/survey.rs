@@ -22,6 +22,8 @@ use tokio::time::timeout;
 
 use crate::{Past, Status, words};
 
+/// The most sessions of one submitted job that are looked for in the history.
+const LAUNCHES: u32 = 100;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A driver that is cut off waits this long for the head as it ends, and as long for the nodes.
 const END_PATIENCE: Duration = Duration::from_secs(2);
@@ -134,6 +136,11 @@ impl Survey {
     ///
     /// A whole id need not be in either.
     pub fn find_job(&self, text: &str) -> Result<JobId, Error> {
+        self.find_launches(text).map(|all| all[0])
+    }
+
+    /// As [`Self::find_job`], but a submitted job's id leads to all its launches, the latest first.
+    pub(crate) fn find_launches(&self, text: &str) -> Result<Vec<JobId>, Error> {
         let whole_id = |id: &str| u64::from_str_radix(id, 16).ok().filter(|_| id.len() == 16).map(NodeId);
         let listed =
             self.drivers().map(|(job, it)| (job.driver(), (it.program.clone(), words::seconds(it.started))));
@@ -144,7 +151,9 @@ impl Survey {
         };
         // A roster may be old. But a job that is running is not kept waiting for the storage.
         if latest(&known).map_or(whole_id(text).is_none(), |driver| !self.is_alive(driver)) {
-            let past = self.past(Some(text.to_owned()), 2)?;
+            let mut past =
+                self.past(Some(text.to_owned()), if is_a_submissions_id(text) { LAUNCHES } else { 2 })?;
+            past.jobs.append(&mut past.unreported);
             if let (None, [], [trouble, ..]) = (latest(&known), &past.jobs[..], &past.troubles[..])
                 && !known.keys().any(|driver| driver.to_string().starts_with(text))
             {
@@ -154,9 +163,14 @@ impl Survey {
                 past.jobs.into_iter().filter_map(|it| Some((whole_id(&it.id)?, (it.name, it.started)))),
             );
         }
-        let mut alike = known.keys().copied().filter(|driver| driver.to_string().starts_with(text));
-        match (latest(&known), alike.next().or(whole_id(text)), alike.next()) {
-            (Some(driver), ..) | (None, Some(driver), None) => Ok(JobId::of_driver(driver)),
+        let mut alike =
+            Vec::from_iter(known.keys().copied().filter(|driver| driver.to_string().starts_with(text)));
+        alike.sort_by(|a, b| known[b].1.total_cmp(&known[a].1));
+        match (latest(&known), alike.first().copied().or(whole_id(text)), alike.get(1)) {
+            (Some(driver), ..) | (None, Some(driver), None) => Ok(vec![JobId::of_driver(driver)]),
+            (None, Some(_), Some(_)) if is_a_submissions_id(text) => {
+                Ok(alike.into_iter().map(JobId::of_driver).collect())
+            }
             (None, Some(_), Some(_)) => Err(Error::SeveralJobs(text.to_owned())),
             (None, None, _) => Err(Error::NoSuchJob(text.to_owned())),
         }
@@ -308,4 +322,9 @@ impl fmt::Display for Unanswered {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.iter().try_for_each(|Silence { node, why }| write!(f, "\nNode {node} is left out: {why}."))
     }
+}
+
+/// The id of each of that job's drivers starts with it.
+pub(crate) fn is_a_submissions_id(text: &str) -> bool {
+    text.len() == 10 && text.bytes().all(|it| it.is_ascii_hexdigit())
 }

@@ -22,6 +22,7 @@ const FUNCTIONS: usize = 128;
 const URGENT_BYTES: usize = 1 << 20;
 /// For so long a node that has drained waits for the head to save its lines.
 const SAVE_PATIENCE: Duration = Duration::from_secs(60);
+const STOP_PATIENCE: Duration = Duration::from_secs(3);
 const KILLS_REMEMBERED: usize = 64;
 const PASSED_ON_AT_ONCE: usize = 16;
 const WITNESSES: usize = 3;
@@ -133,10 +134,19 @@ impl JobReporter {
 
     /// Call it once the core has drained. The node's lines go with it, so it stays until the head has saved them.
     pub fn may_leave(&mut self) -> bool {
+        self.has_waited_for_logs(SAVE_PATIENCE)
+    }
+
+    /// Call it once the node has been told to stop with no drain.
+    pub fn may_stop(&mut self) -> bool {
+        self.are_logs_saved() || self.has_waited_for_logs(STOP_PATIENCE)
+    }
+
+    fn has_waited_for_logs(&mut self, patience: Duration) -> bool {
         if self.drained_at.is_none() {
             self.due = Instant::now();
         }
-        self.drained_at.get_or_insert_with(Instant::now).elapsed() >= SAVE_PATIENCE || self.are_logs_saved()
+        self.drained_at.get_or_insert_with(Instant::now).elapsed() >= patience || self.are_logs_saved()
     }
 
     pub fn are_logs_saved(&self) -> bool {

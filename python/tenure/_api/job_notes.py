@@ -13,6 +13,7 @@ from tenure._native import append_after_failure
 from tenure.exceptions import JobKilledError
 
 VARIABLE = "TENURE_RUN_NOTES"
+SUPERVISOR = "TENURE_SUPERVISOR"
 INNER_RUNS = "runs-of-the-script"
 """The folder of a job's run that has the runs whose addresses were in its script's folder."""
 
@@ -37,7 +38,7 @@ def note_launch(address: str, folder: str) -> None:
     """This process has claimed the run, so the script's success closes it."""
     global _launch
     _append(_launch := (address, folder), is_to_be_closed=True)
-    if _path:
+    if _path and os.environ.get(SUPERVISOR) != str(os.getppid()):
         # A script may succeed though this subprocess of its has failed.
         append_after_failure(_path, _line(_launch, is_to_be_closed=False))
         atexit.register(_leave_alone_after_ctrl_c, _launch, os.getpid())
@@ -74,17 +75,16 @@ def note_end_of_session(is_killed: bool) -> None:
     _launch = None
 
 
-def runs_to_close(path: os.PathLike[str]) -> dict[str, str]:
+def runs_to_close(notes: bytes) -> dict[str, str]:
     """By each run's address, the folder of the script's last launch there."""
     runs: dict[str, str] = {}
-    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
-        for line in file:
-            with contextlib.suppress(ValueError):  # A full disk has cut it short, and its writer has raised.
-                address, folder, is_to_be_closed = json.loads(line)
-                if is_to_be_closed:
-                    runs[address] = folder
-                elif runs.get(address) == folder:
-                    del runs[address]
+    for line in notes.splitlines():
+        with contextlib.suppress(ValueError):  # A full disk has cut it short, and its writer has raised.
+            address, folder, is_to_be_closed = json.loads(line)
+            if is_to_be_closed:
+                runs[address] = folder
+            elif runs.get(address) == folder:
+                del runs[address]
     return runs
 
 

@@ -74,8 +74,8 @@ class Bucket(Storage):
     @contextlib.contextmanager
     def _at(self, path: str) -> Iterator[tuple[Any, str]]:
         """Gives the file system and the key, and turns the client's many kinds of error into `OSError`."""
-        # A key is UTF-8, and a file's name need not be.
-        escaped = re.sub("[\udc80-\udcff]", lambda it: f"%{ord(it[0]) & 0xFF:X}", path)
+        # A key is UTF-8, and a file's name need not be. s3fs would cut off what looks like a version.
+        escaped = re.sub("[\udc80-\udcff]|[?](?=versionId=)", lambda it: f"%{ord(it[0]) & 0xFF:X}", path)
         address = f"{self.address}/{escaped}".rstrip("/")
         try:
             yield _file_system(os.getpid()), address.removeprefix("s3://")

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from tenure._native import checksum, make_private_folder
 from tenure._submit.agents import Agents, Found
-from tenure._submit.submission import Job, Position, Submission
+from tenure._submit.submission import Job, Outcome, Position, Submission, killed_by
 from tenure._submit.supervisor import Supervisor
 
 _LONGEST_READ_S, _POLL_S = 10.0, 0.25
@@ -108,6 +108,11 @@ class Agent:
     def kill(self, id: str, by: str) -> bool:
         unfinished = [it for it in self._of(id) if not it.outcome] or self._of(id)[-1:]
         return max(it.kill(by) for it in unfinished)
+
+    def kill_stored(self, address: str, id: str, by: str) -> bool:
+        """For a job that no agent knows of, which `tenure wait` would otherwise take up."""
+        submission = Submission(address, id)
+        return not Outcome.of(submission.launches.last_claim()) and submission.end_now(killed_by(by)).is_kill
 
     def read(self, address: str, id: str, position: Position | None) -> object:
         """As `Submission.read`, but it waits some seconds for news, and until the last launch is over."""

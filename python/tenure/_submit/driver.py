@@ -15,25 +15,39 @@ from tenure._submit import exit_note
 
 _MOST_UNSAVED_BYTES = 64 << 20
 _LAST_OUTPUT_S = 2.0
+_ROOM_PATIENCE_S = 30.0
+_LAST_BYTES = 2 << 20
+"""More than a pipe holds. So much is taken beyond the limit once the script has ended."""
 
 
 class Output:
-    """It never holds up the script. What does not fit while the storage fails is dropped, and counted."""
+    """A burst waits for storage that works. What does not fit while that fails is dropped, and counted."""
 
     def __init__(self, write: Callable[[int, bytes], None]) -> None:
-        self._write, self._lock = write, threading.Lock()
+        self._write, self._lock = write, threading.Condition()
         self._new, self._dropped_bytes = bytearray(), 0
         self._unconfirmed, self._pieces = b"", 0
+        self._limit_bytes, self._is_failing = _MOST_UNSAVED_BYTES, False
 
     def add(self, data: bytes) -> None:
         with self._lock:
-            if len(self._new) < _MOST_UNSAVED_BYTES:
+            self._lock.wait_for(
+                lambda: self._is_failing or len(self._new) < self._limit_bytes, _ROOM_PATIENCE_S
+            )
+            if len(self._new) < self._limit_bytes:
                 self._new += data
             else:
+                self._is_failing = True
                 self._dropped_bytes += len(data)
 
+    def make_room_for_the_end(self) -> None:
+        with self._lock:
+            self._limit_bytes = _MOST_UNSAVED_BYTES + _LAST_BYTES
+            self._lock.notify()
+
     def say(self, text: str) -> None:
-        self.add(os.fsencode(f"tenure: {text}\n"))
+        with self._lock:
+            self._new += os.fsencode(f"tenure: {text}\n")
 
     def save(self) -> None:
         """A piece whose write failed is written again unchanged, since somebody may have read it."""
@@ -42,12 +56,19 @@ class Output:
             if self._dropped_bytes:
                 self._new += b"\ntenure: %d bytes of output were dropped.\n" % self._dropped_bytes
             self._unconfirmed, self._new, self._dropped_bytes = bytes(self._new), bytearray(), 0
+            self._lock.notify()
         self._confirm()
 
     def _confirm(self) -> None:
         if self._unconfirmed:
-            self._write(self._pieces, self._unconfirmed)
-            self._unconfirmed, self._pieces = b"", self._pieces + 1
+            try:
+                self._write(self._pieces, self._unconfirmed)
+            except Exception:
+                with self._lock:
+                    self._is_failing = True
+                    self._lock.notify()
+                raise
+            self._unconfirmed, self._pieces, self._is_failing = b"", self._pieces + 1, False
 
 
 class Driver:
@@ -65,9 +86,10 @@ class Driver:
         output: Output,
         longest_pause_s: float | None,
     ) -> None:
-        self._fence = Fence()
+        self._fence, self._output = Fence(), output
         self._note_file, self._runs_file = scratch / "exit-note", scratch / "runs"
         notes = {exit_note.VARIABLE: str(self._note_file), job_notes.VARIABLE: str(self._runs_file)}
+        notes[job_notes.SUPERVISOR] = str(os.getpid())
         self._process = subprocess.Popen(
             [sys.executable, "-u", folder / argv[0], *argv[1:]],
             cwd=folder,
@@ -83,7 +105,7 @@ class Driver:
         except OSError:
             self.kill()
             raise
-        self._reader = threading.Thread(target=self._read, args=[output], daemon=True)
+        self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 
     def status(self, within_s: float) -> int | None:
@@ -94,6 +116,7 @@ class Driver:
             return None
         self._kill_group()
         self._fence.close(has_succeeded=status == 0)
+        self._output.make_room_for_the_end()
         self._reader.join(_LAST_OUTPUT_S)  # A daemon may keep the pipe open.
         return status
 
@@ -102,8 +125,10 @@ class Driver:
         note = exit_note.ExitNote.read(self._note_file)
         return note._replace(may_pass=note.may_pass and status != 0)
 
-    def runs_to_close(self) -> dict[str, str]:
-        return job_notes.runs_to_close(self._runs_file)
+    def notes_of_runs(self) -> bytes:
+        with contextlib.suppress(FileNotFoundError):
+            return self._runs_file.read_bytes()
+        return b""
 
     def kill(self) -> None:
         if self._process.returncode is None:
@@ -113,8 +138,8 @@ class Driver:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGKILL)
 
-    def _read(self, output: Output) -> None:
+    def _read(self) -> None:
         assert self._process.stdout is not None
         with self._process.stdout as pipe:
             while data := os.read(pipe.fileno(), 1 << 16):
-                output.add(data)
+                self._output.add(data)

@@ -9,6 +9,7 @@ import tarfile
 from pathlib import Path
 
 from tenure._code import cache, local, parcels
+from tenure._code.folders import identity, is_same
 from tenure._code.secret import Secrets
 from tenure._resume.contents import Contents, submissions_of
 from tenure._resume.run import CLAIM_NAME, SUBMISSION_NAME, Run, claim_path
@@ -16,9 +17,8 @@ from tenure._storage import open_address
 
 _LIMIT_BYTES = 100 << 20
 _LINKS = "TENURE.links"
-"""A header of the archive. For each link to data outside the folder, it has the target and its inode.
-
-If the target does not exist yet, it has the negative of its folder's inode."""
+"""A header of the archive. For each link to data outside the folder, it has the target, its inode, and
+the identity of its folder, which tells if the target is made or replaced later."""
 
 
 def pack(script: str, run: str | None) -> bytes:
@@ -60,7 +60,9 @@ def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
     return names
 
 
-def _links_to_data(folder: str, files: dict[str, str], of_run: set[str]) -> dict[str, tuple[str, int]]:
+def _links_to_data(
+    folder: str, files: dict[str, str], of_run: set[str]
+) -> dict[str, tuple[str, int, str | None]]:
     """A link that leads to code is always a copy, so that every launch runs what was submitted."""
     names = {it for name in files for it in parcels.with_folders(name)}
     # No file is sent for a link that leads nowhere, to an empty folder, or only to what is left out.
@@ -77,7 +79,7 @@ def _links_to_data(folder: str, files: dict[str, str], of_run: set[str]) -> dict
         it: Path(os.path.realpath(Path(folder, it))) for it in sorted(names) if Path(folder, it).is_symlink()
     }
     return {
-        name: (str(it), _inode_of(str(it)) or -_inode_of(str(it.parent)))
+        name: (str(it), _inode_of(str(it)), identity(str(it.parent)))
         for name, it in targets.items()
         if not it.is_relative_to(folder)
     }
@@ -91,10 +93,13 @@ def unpack(packed: bytes, path: Path) -> dict[str, str]:
         archive.extractall(path)
         links = json.loads(archive.pax_headers.get(_LINKS, "{}"))
     restored, copied = set[str](), {}
-    for name, (target, inode) in links.items():
+    for name, (target, inode, *of_folder) in links.items():
         if not restored.isdisjoint(parcels.with_folders(name)):
             continue  # This path now leads out of the copy.
-        if inode and _inode_of(target if inode > 0 else os.path.dirname(target)) == abs(inode):
+        shares_folder = any(is_same(os.path.dirname(target), it) for it in of_folder)
+        if 0 != inode == _inode_of(target) or (
+            shares_folder and (_inode_of(target) or not os.path.exists(target))
+        ):
             cache.remove(str(path / name))
             (path / name).parent.mkdir(parents=True, exist_ok=True)
             (path / name).symlink_to(target)

@@ -48,6 +48,7 @@ class Launch:
         self._stop_at = math.inf
         self._killed: Outcome | None = None
         self._driver: Driver | None = None
+        self._saved_notes = b""
         self._keeps_folder = self._is_abandoned = False
 
     def run(self) -> None:
@@ -102,7 +103,14 @@ class Launch:
         with self._writing:
             if not self._is_over.is_set():
                 self._submission.launches.renew(self.claim, 0)
+                self._save_notes()
                 self._output.save()
+
+    def _save_notes(self) -> None:
+        """A later launch's success closes this one's runs too, though it may never open them."""
+        if self._driver is not None and len(notes := self._driver.notes_of_runs()) > len(self._saved_notes):
+            self._submission.write_notes(self.claim, notes)
+            self._saved_notes = notes
 
     def _run_script(self) -> tuple[Outcome, bool]:
         """Also returns whether another launch might fare better."""
@@ -129,7 +137,7 @@ class Launch:
         self._has_script_ended.set()
         saver.join()
         files.settle()
-        note, runs = driver.note(status), driver.runs_to_close()
+        note, notes_of_runs = driver.note(status), driver.notes_of_runs()
         is_whole = scratch.exists()  # A node that stops moves this away before it removes any file.
         failures = self._save_for_good(files)
         if note.was_killed:
@@ -140,7 +148,7 @@ class Launch:
             return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
-        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(runs)
+        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(notes_of_runs)
         return outcome._replace(
             reason=outcome.reason + _unsaved(files, failures)
         ), status < 0 or note.may_pass
@@ -152,7 +160,7 @@ class Launch:
         return open_address(f"{tempfile.gettempdir()}/tenure-files-{os.urandom(8).hex()}")
 
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
-        if files.names().items() <= files.saved.items():
+        if files.names() == files.saved:
             return {}
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
         return files.save(limit_bytes)
@@ -171,9 +179,7 @@ class Launch:
             return failures
 
         failures = despite_outages(self._job.id, save)
-        for name in (
-            files.saved.keys() - (files.names().keys() - failures.keys()) if self._scratch.exists() else ()
-        ):
+        for name in failures if self._scratch.exists() else ():
             files.drop(name)
         for name, error in failures.items():
             self._output.say(f"The file {name!r} could not be saved: {error}")
@@ -183,9 +189,10 @@ class Launch:
         self._keeps_folder = bool(failures)
         return len(failures)
 
-    def _success(self, runs: dict[str, str]) -> Outcome:
+    def _success(self, notes: bytes) -> Outcome:
         """A run that stayed open after a success would give its values to the next job at that address."""
-        deadline = time.monotonic() + _RUN_PATIENCE_S
+        earlier = despite_outages(self._job.id, lambda: self._submission.notes_before(self.claim))
+        runs, deadline = job_notes.runs_to_close(earlier + notes), time.monotonic() + _RUN_PATIENCE_S
         while True:
             try:
                 for address in runs:
@@ -210,6 +217,7 @@ class Launch:
         def write(is_released: bool) -> None:
             submission.job()
             with self._writing:
+                self._save_notes()
                 self._output.save()
                 submission.launches.renew(self.claim, 0, is_released)
 

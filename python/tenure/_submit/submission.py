@@ -42,6 +42,10 @@ class Outcome(NamedTuple):
         fields = {"status": "1", "reason": "was pruned", "runs": "{}"} | claim.manifest
         return cls(int(fields["status"]), fields["reason"], json.loads(fields["runs"]))
 
+    @property
+    def is_kill(self) -> bool:
+        return self.reason.startswith(KILLED.reason)
+
     def close_runs(self) -> None:
         """It is safe to repeat. A run that another launch has claimed since is left as it is."""
         for address, folder in self.runs.items():
@@ -56,6 +60,10 @@ class Outcome(NamedTuple):
 
 
 KILLED = Outcome(128 + signal.SIGKILL, "was killed")
+
+
+def killed_by(user: str) -> Outcome:
+    return KILLED._replace(reason=f"{KILLED.reason} by {user}")
 
 
 Position = tuple[int, int]
@@ -98,6 +106,16 @@ class Submission:
 
     def write_output(self, launch: Claim, piece: int, data: bytes) -> None:
         self.storage.write(f"{launch.folder}/output/{piece}", data)
+
+    def write_notes(self, launch: Claim, notes: bytes) -> None:
+        self.storage.write(f"{launch.folder}/runs", notes)
+
+    def notes_before(self, launch: Claim) -> bytes:
+        notes = b""
+        for number in range(1, launch.number):
+            with contextlib.suppress(FileNotFoundError, DamagedError):
+                notes += self.storage.read(f"{self.launches.claim(number).folder}/runs")
+        return notes
 
     def read(self, position: Position | None) -> tuple[bytes, Position | None, Outcome | None]:
         """Some output from a position on, the next position, and the outcome if no more is to come."""

@@ -14,7 +14,7 @@ from tenure._submit import agents
 from tenure._submit.agents import AgentError, Agents
 from tenure._submit.launch import Launch
 from tenure._submit.outages import TICK_S, despite_outages
-from tenure._submit.submission import KILLED, Job, Outcome, Submission
+from tenure._submit.submission import Job, Outcome, Submission, killed_by
 from tenure.exceptions import ClusterConnectionError
 
 _STANDBYS = 4
@@ -48,11 +48,11 @@ class Supervisor:
 
     def kill(self, by: str) -> bool:
         """False if the job has another outcome. If the storage fails, it raises, and records this later."""
-        self._killed = killed = KILLED._replace(reason=f"{KILLED.reason} by {by}")
+        self._killed = killed = killed_by(by)
         if (launch := self.launch) is not None:
             launch.kill(killed)
         self.ended_at, self.outcome = time.monotonic(), (outcome := self.submission.end_now(killed))
-        return outcome.reason.startswith(KILLED.reason)
+        return outcome.is_kill
 
     def is_outdated_by(self, submission: Submission) -> bool:
         """Whether the job has no outcome there, as when its run has been restored from a backup."""

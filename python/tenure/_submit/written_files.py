@@ -47,7 +47,7 @@ class WrittenFiles:
         return {name: stamp for name, stamp in self._stamps().items() if stamp != self._as_sent.get(name)}
 
     def save(self, limit_bytes: float) -> dict[str, Exception]:
-        """Saves as many as fit the limit, smallest first. Returns those that have failed."""
+        """Saves as many as fit the limit, smallest first, and drops the deleted. Returns the failures."""
         written, failures = self.names(), {}
         gone = {it: set(with_folders(it)) for it in self.saved.keys() - written.keys()}
         for name, stamp in sorted(written.items(), key=lambda it: it[1].size):
@@ -62,6 +62,8 @@ class WrittenFiles:
                     self.saved[name] = stamp
                 except Exception as error:
                     failures[name] = error
+        for name in gone if self._top.parent.exists() else ():  # Otherwise the node has removed them.
+            self.drop(name)
         return failures
 
     def _save_early(self, name: str, data: bytes) -> None:

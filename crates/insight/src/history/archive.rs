@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Instant;
 
 use tenure_core::{JobId, Moment, NodeId, Window};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,11 +16,15 @@ use crate::words;
 
 /// So many old records are looked at in one step, between which newer ones are saved.
 const PRUNED_AT_ONCE: usize = 8;
+/// A search lists the records again once the last listing is so many times as old as it took, since a backup may have
+/// been restored.
+const LISTINGS_LIFE: u32 = 50;
 
 pub(super) struct Archive {
     storage: Storage,
     /// The records that exist. `None` until they have been listed.
     index: Option<BTreeSet<Key>>,
+    stale_at: Instant,
     /// The last record that pruning has looked at, since they were listed.
     pruned_to: Key,
     /// What the address last led to.
@@ -42,7 +47,7 @@ pub(super) struct Found {
 
 impl Archive {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, index: None, pruned_to: Key::default(), identity: None }
+        Self { storage, index: None, stale_at: Instant::now(), pruned_to: Key::default(), identity: None }
     }
 
     /// The next call lists the records again, and so finds those that another head has saved.
@@ -83,6 +88,7 @@ impl Archive {
         count: usize,
         running: &BTreeSet<JobId>,
     ) -> io::Result<Found> {
+        self.index.take_if(|_| Instant::now() > self.stale_at);
         let hash = job.map(|name| xxh3_64(name.as_bytes()));
         let is_a_name = self.index()?.iter().any(|key| Some(key.name_hash) == hash);
         let id_start = job.filter(|text| !is_a_name && text.bytes().all(|it| it.is_ascii_hexdigit()));
@@ -171,8 +177,10 @@ impl Archive {
 
     fn index(&mut self) -> io::Result<&mut BTreeSet<Key>> {
         if self.index.is_none() {
+            let began = Instant::now();
             self.index =
                 Some(self.storage.names("jobs")?.iter().filter_map(|name| Key::parse(name)).collect());
+            self.stale_at = began + began.elapsed() * LISTINGS_LIFE;
         }
         Ok(self.index.get_or_insert_default())
     }

@@ -21,6 +21,9 @@ pub struct Past {
     pub(crate) jobs: Vec<Record>,
     /// Why some jobs may be missing.
     pub(crate) troubles: Vec<String>,
+    /// Those that were saved as running, and have not reported to this head.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) unreported: Vec<Record>,
 }
 
 impl Past {
@@ -35,7 +38,8 @@ impl Past {
         let Found { records, mut troubles } = saved;
         let records: Vec<_> = records.into_iter().map(|it| lost_if_abandoned(it, gone)).collect();
         let is_unknown = |it: &&Record| !it.state.has_ended() && recent.iter().all(|own| own.id != it.id);
-        troubles.extend(records.iter().filter(is_unknown).map(|Record { id, name, until, .. }| {
+        let unreported = Vec::from_iter(records.iter().filter(is_unknown).cloned());
+        troubles.extend(unreported.iter().map(|Record { id, name, until, .. }| {
             format!(
                 "Job {id} ({name}) was running {} ago, and has not reported to this head.",
                 words::since(*until)
@@ -51,7 +55,7 @@ impl Past {
         }
         jobs.sort_by(|a, b| b.started.total_cmp(&a.started));
         jobs.truncate(count);
-        Self { history, jobs, troubles }
+        Self { history, jobs, troubles, unreported }
     }
 
     /// A column for each run, and a row for each function.
