@@ -1,4 +1,4 @@
-# cron-3: Pruning deletes the checkpoints of a submitted job that is running (open)
+# cron-3: Pruning deletes the checkpoints of a submitted job that is running
 
 A tester of the operator's tools found it at 0da81b0d. Its kind is "lost data" (model-labelled). 0.2.0 has it too with an absolute address, and never
 resumed a relative one.
@@ -13,8 +13,6 @@ resumed a relative one.
 
 **The cause**, from reading the code. `prune` in `_resume/command.py` looks only at the submissions that are stored in the very same run.
 
-**A way round it.** Use `resume=True`, or prune with `--older-than`.
+**The fix.** A submitted driver's claim has the address of its submission. Pruning spares the run while that job has a live agent, or is taken over. That may take 40 s for each such run.
 
-**A proposed fix.** Spare the inner runs of a job that is in use. Have a submitted driver's claim name its submission, and look at that too.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k checkpoints_of_a_running_submission`.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k checkpoints_of_a_running_submission`.

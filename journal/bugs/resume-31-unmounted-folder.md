@@ -1,4 +1,4 @@
-# resume-31: a launch starts afresh while its shared folder is not mounted (open)
+# resume-31: a launch starts afresh while its shared folder is not mounted
 
 **Found by** a tester of saved runs.
 
@@ -6,4 +6,7 @@
 
 **Cause**, as the tester gave it. `Folder.names` and `_make_folder` take a missing folder for a new one, even if its parent is missing too.
 
-**Test.** `tests/resuming/test_absent_storage.py` has `test_a_launch_does_not_start_afresh_while_its_shared_folder_is_away`. That file's `OPEN_CASES` lists what still fails.
+**The fix.** `init` raises if a new run's nearest folder is empty and should be a mount: `/etc/fstab` lists it, or this user has had a run on it from this machine.
+The folder itself shows nothing, since an empty mount point and a new empty folder are alike. So a machine that has neither source still starts afresh. Requiring the parent to exist was not chosen, since the manual's first example makes it.
+
+**Test.** `tests/resuming/test_absent_storage.py` has `test_a_launch_does_not_start_afresh_while_its_shared_folder_is_away`.

@@ -40,6 +40,18 @@ def test_a_launch_does_not_start_afresh_while_its_shared_folder_is_away(night, t
     assert answer(night) in ("True", REFUSED)
 
 
+def test_a_machine_that_is_new_to_the_run_knows_an_absent_mount_by_its_table(night, tmp_path):
+    (mount := tmp_path / "risk share").mkdir()
+    (tmp_path / "fstab").write_text(
+        f"# A comment\n\nserver:/risk {tmp_path}/risk\\040share/ nfs defaults 0 0\n"
+    )
+    night.address = f"{mount}/2027-01-01"
+    night.write(f"from tenure._resume import mounts\nmounts.TABLE = pathlib.Path('{tmp_path}/fstab')\ninit()")
+    assert "does not seem to be mounted" in night.fail()
+    (mount / "README").touch()
+    night.succeed()
+
+
 # A request to a bucket times out
 
 
@@ -186,8 +198,3 @@ def test_control_every_field_and_line_of_the_first_history_is_shown(desk, tmp_pa
         (file,) = sample.glob(f"logs/{job}/*")
         shown = json.loads(command("logs", f"--job={job}", "--json").stdout)["lines"]
         assert shown == [json.loads(it) for it in file.read_text().splitlines()]
-
-
-OPEN_CASES = {
-    "test_a_launch_does_not_start_afresh_while_its_shared_folder_is_away[True]": "resume-31",
-}

@@ -11,8 +11,3 @@ def test_a_run_resumes_though_its_newest_claim_is_damaged(night, trace):
     claim = Path(night.address, "launch-2")
     claim.write_bytes(claim.read_bytes()[:-10])
     assert (answer(night), trace.count("square")) == ("9", 1)
-
-
-OPEN_CASES = {
-    "test_a_run_resumes_though_its_newest_claim_is_damaged": "known-12",
-}

@@ -20,8 +20,6 @@ OPEN_CASES = {
     "test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[paused]": "cron-28?",
     "test_a_second_launch_takes_a_path_beside_its_folder[beside]": "cron-29",
     "test_a_link_within_a_submitted_folder_leads_to_its_target[link]": "cron-30",
-    "test_pruning_spares_the_checkpoints_of_a_running_submission[relative]": "cron-3",
-    "test_pruning_spares_the_checkpoints_of_a_running_submission[absolute]": "cron-3",
 }
 
 PRELUDE = """

@@ -14,6 +14,8 @@ from support.processes import Program, command
 from support.scenes.nights import NIGHT, REFUSED, answer, comes_true, saved
 from support.scenes.nights import desk as desk
 from support.trace import eventually
+from tenure._resume import documents
+from tenure._storage import open_address
 
 # Pruning
 
@@ -58,6 +60,19 @@ def test_pruning_spares_a_submitted_job_that_waits_for_its_next_launch(desk, nig
     desk.cluster.head.start()
     eventually(lambda: command("status").returncode == 0, "the head")
     assert (states, desk.status(job, 25), trace.count("square")) == (["running"], 0, 2)
+
+
+@pytest.mark.parametrize(
+    ("days", "options", "state"),
+    [(0.01, [], "abandoned"), (2, ["--older-than=1"], "pruned"), (8, [], "pruned")],
+)
+def test_pruning_spares_a_driver_that_is_silent_on_another_machine(night, tmp_path, days, options, state):
+    night.write("init()")
+    night.succeed()
+    [path] = (str(it.relative_to(night.address)) for it in tmp_path.glob("run/1-*/lease"))
+    elsewhere = {"processes": "another machine", "is_released": False, "time": time.time() - days * 86400}
+    documents.write(storage := open_address(night.address), path, documents.read(storage, path) | elsewhere)
+    assert [it["state"] for it in night.listed("--prune", *options)] == [state]
 
 
 def commands_of(machine):

@@ -1,6 +1,7 @@
 """Drivers die or pause, and storage fails. The answer is right or there is a clear error, and never a mixture."""
 
 import itertools
+import json
 import os
 import re
 import signal
@@ -221,6 +222,30 @@ def test_saving_stops_and_lets_go_of_its_values_if_storage_fails_for_too_long(ni
     assert driver.succeed() == "4\n4194304\n"
 
 
+def test_saving_goes_on_once_storage_that_failed_for_long_is_back(night, trace):
+    night.write("""
+        import tenure._resume.values
+        init()
+        tenure._resume.values.PATIENCE_S = 0
+        trace.stop_at("outage")
+        large = tenure.checkpoint("large", tenure.remote(lambda: os.urandom(4 << 20)).remote)
+        start = tenure.checkpoint("start", tenure.remote(lambda it: int.from_bytes(it[:8])).remote, large)
+        tenure.get(tenure.checkpoint("during", square.remote, 2))
+        trace.stop_at("back")
+        print(tenure.get(tenure.checkpoint("after", square.remote, 3)), int.from_bytes(tenure.get(large)[:8]) == tenure.get(start))
+    """)
+    driver = night.start()
+    trace.wait_for("outage")
+    os.rename(f"{night.address}/launch-1", away := f"{night.address}-away")
+    trace.open("outage")
+    driver.wait_for_output("until the storage is back")
+    trace.wait_for("back")
+    os.rename(away, f"{night.address}/launch-1")
+    night.wait_until_saved(1)
+    trace.open("back")
+    assert (driver.succeed(), night.succeed(), trace.count("square")) == ("9 True\n", "9 True", 2)
+
+
 def flip_a_bit(path):
     data = bytearray(path.read_bytes())
     data[-6] ^= 1
@@ -237,17 +262,49 @@ def values_of_segment(night, number):
 
 @pytest.mark.parametrize("damage", DAMAGE)
 @pytest.mark.parametrize("stage", [0, 1])
-@pytest.mark.parametrize("part", ["index", "values"])
-def test_a_damaged_stage_and_all_after_it_are_computed_again(night, trace, part, stage, damage):
+@pytest.mark.parametrize("part", ["index", "index_and_its_copy", "values"])
+def test_damage_costs_only_the_stages_that_may_stem_from_it(night, trace, part, stage, damage):
     night.write(STAGES)
     night.succeed(ONE_BY_ONE="1")
     file = values_of_segment(night, stage)
+    if part == "index_and_its_copy":
+        DAMAGE[damage](file.parents[1] / "index-copy" / str(stage))
     DAMAGE[damage](file := file if part == "values" else file.parents[1] / "index" / str(stage))
     if part == "values" and damage != "missing":
         assert f"{file}, which is damaged or missing. Launch the script again." in night.fail()
     launch = night.start()
     assert launch.succeed() == "right\n" and f"{file} is " in launch.stderr
-    assert (night.succeed(), executions(trace)) == ("right", [1] * stage + [2] * (3 - stage))
+    repeated = {"index": [], "index_and_its_copy": range(stage, 3), "values": [1] if stage else range(3)}[
+        part
+    ]
+    assert (night.succeed(), executions(trace)) == ("right", [1 + (it in repeated) for it in range(3)])
+
+
+def test_a_missing_part_of_a_batch_costs_no_other_part(night, trace):
+    night.write("""
+        @tenure.remote
+        def draw(item):
+            if item == 1 and os.environ.get("DOWN"):
+                raise ConnectionError
+            return trace.note(f"draw{item}") and os.urandom(8)
+        init()
+        drawn = tenure.checkpoint("drawn", lambda: draw.map(range(2), chunksize=1))
+        tenure.wait(drawn)
+        if not env("DOWN"):
+            print(tenure.get(tenure.checkpoint("copy", lambda: tenure.put(tenure.get(drawn)))) == tenure.get(drawn))
+    """)
+    assert [night.succeed(DOWN="1"), night.succeed()] == ["", "True"]
+    segments = (json.loads(it.read_text().splitlines()[1]) for it in Path(night.address).glob("2-*/index/*"))
+    [path] = [
+        path for it in segments for path, _, entries in it["files"] if "drawn" in [row[0] for row in entries]
+    ]
+    Path(night.address, path).unlink()
+    assert [night.succeed(), night.succeed(), trace.count("draw0"), trace.count("draw1")] == [
+        "True",
+        "True",
+        1,
+        2,
+    ]
 
 
 def test_once_a_load_has_met_damage_the_next_launch_finds_all_of_it(night, trace):
@@ -274,10 +331,11 @@ def test_a_value_that_is_cut_short_in_a_bucket_is_computed_again(night, s3):
     assert night.succeed() == "right"
 
 
-def test_a_damaged_claim_is_refused_and_can_be_pruned(night):
+def test_a_damaged_claim_with_a_damaged_copy_is_refused_and_can_be_pruned(night):
     night.write(STAGES)
     night.succeed()
     flip_a_bit(Path(night.address, "launch-1"))
+    flip_a_bit(*Path(night.address).glob("1-*/claim"))
     assert "launch-1 is damaged. To start afresh" in night.fail()
     night.listed("--prune")
     assert night.succeed() == "right"

@@ -79,12 +79,18 @@ class Checkpoints:
             except OutdatedError as error:
                 self._outdated.warn(name, str(error))
             else:
-                return self._use(request, saved, reach, states, agreement)
+                if intact := self._intact(saved):
+                    return self._use(request, intact, reach, states, agreement)
         return self._keep(name, self._call(request, reach), sets_aside=bool(saved))
+
+    def _intact(self, saved: list[Found]) -> list[Found]:
+        return [it for it in saved if it.file.path not in self._index.damaged_files]
 
     def _check(self, saved: list[Found], reach: Reach, states: Mapping[str, str]) -> Agreement:
         entry, stamp = saved[0].entry, saved[-1].stamp
-        waits = entry.kind == "put" or (entry.items is not None and _items_in(saved) < entry.items[2])
+        waits = entry.kind == "put" or (
+            entry.items is not None and _items_in(self._intact(saved)) < entry.items[2]
+        )
         follows_a_change = functools.partial(self._stems.follows_a_replaced_value, stamp)
         agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
@@ -202,6 +208,8 @@ class Checkpoints:
             return self._keep(name, called, sets_aside=True)
         parts = self._parts(saved, agreed)
         called = called._replace(result=completing.completed(batch, parts))
+        if len(saved) < len(self._index.latest(name)):  # Later names may stem from the damaged parts.
+            return self._keep(name, called, sets_aside=True, verdict=agreed.verdict)
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
     def _call(self, request: _Request, reach: Reach) -> _Called:

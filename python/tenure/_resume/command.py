@@ -70,6 +70,11 @@ def prune(run: Run, older_than_s: float) -> Summary:
     summary = _summary(own, submissions)
     if older_than_s and not 0 < summary.last_active <= time.time() - older_than_s:
         return summary
+    if not older_than_s and pruning.may_have_a_silent_driver(own):
+        if summary.state != "running":
+            why = f"its driver {summary.driver} may only be paused or cut off"
+            warn(printable(f"{summary.address} is spared: {why}. Prune it there, or with --older-than."))
+        return summary
     return summary._replace(state="pruned" if pruning.prune(own, submissions) else "running")
 
 

@@ -1,7 +1,7 @@
 """Which names a run has saved. Each launch adds segments, in the order in which their names became ready.
 
-A launch inherits the segments only up to the first that has any damage. The later ones may have values that
-stem from a lost one, which might come out differently when it is computed again.
+Each segment has a copy. If both are damaged, a launch inherits only the segments before it, since nothing
+then says what the later values stem from.
 """
 
 import dataclasses
@@ -138,6 +138,10 @@ def segment_path(folder: str, number: int) -> str:
     return f"{folder}/index/{number}"
 
 
+def copy_path(folder: str, number: int) -> str:
+    return f"{folder}/index-copy/{number}"
+
+
 class Index:
     """All that a launch inherits from the one before it."""
 
@@ -162,22 +166,24 @@ class Index:
         """By name and generation, the launch that computed it again."""
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
-        self.damage: str | None = None
-        """Why it ends early."""
+        self.damaged_files = set[str]()
+        self.damaged_names = set[tuple[str, int]]()
+        """With their generations."""
+        self.warnings: list[str] = []
         self._storage = storage
         if last is not None:
             try:
                 self._read(last)
             except DamagedError as error:
-                self.damage = str(error)
+                self.warnings.append(f"{error}. Its checkpoints, and all later ones, will be computed again.")
+            self._find_damaged_files({*self.segments, *dict(last.segments), last.folder})
 
     def _read(self, last: Claim) -> None:
-        written = [int(it) + 1 for it in self._storage.names(f"{last.folder}/index") if it.isdecimal()]
+        names = (
+            it for part in ("index", "index-copy") for it in self._storage.names(f"{last.folder}/{part}")
+        )
+        written = [int(it) + 1 for it in names if it.isdecimal()]
         counts = [*last.segments, (last.folder, max(written, default=0))]
-        self._reported = set(self._storage.names(f"{last.folder}/damaged"))
-        self._present = {
-            f"{it}/values/{name}" for it, _ in counts for name in self._storage.names(f"{it}/values")
-        }
         wanted = [(folder, number) for folder, count in counts for number in range(count)]
         readers = ThreadPoolExecutor(_READERS)
         try:
@@ -203,7 +209,6 @@ class Index:
                 self._note_generation(entry, stamp)
                 self.imports.update(entry.imports)
                 self.entries.setdefault(entry.name, []).append(Found(file, position, stamp))
-                self.count += 1
                 changed = entry.changes[0] if entry.changes else {}
                 for generator, (before, _) in (changed | (entry.draws or {})).items():
                     self.draw_starts.setdefault(generator, set()).add(before)
@@ -218,7 +223,7 @@ class Index:
 
     def _note_generation(self, record: Entry | Unsaved, stamp: Stamp) -> None:
         if record.generation > self.generations.get(record.name, 0):
-            self.count -= len(replaced := self.latest(record.name))
+            replaced = self.latest(record.name)
             earliest = self.replacements.get(stamp.launch, stamp)
             self.replacements[stamp.launch] = min([earliest, *(it.stamp for it in replaced)])
             self.replaced_by[record.name, self.generations.get(record.name, 0)] = stamp.launch
@@ -227,21 +232,47 @@ class Index:
     def _segment(self, place: tuple[str, int]) -> tuple[Segment, bool]:
         """Also returns whether it has format 1."""
         try:
-            fields = documents.read(self._storage, path := segment_path(*place))
-        except FileNotFoundError:
-            raise DamagedError(f"{self._storage.address}/{path} is missing") from None
-        files = [self._file(*it) for it in fields["files"]]
+            fields = self._document(segment_path(*place))
+        except DamagedError as error:
+            try:
+                fields = self._document(copy_path(*place))
+            except DamagedError:
+                raise error from None
+            self.warnings.append(f"{error}, so its copy is used.")
+        files = [File(path, classes, [Entry(*it) for it in rows]) for path, classes, rows in fields["files"]]
         unsaved = [Unsaved(*it) for it in fields.get("unsaved", ())]
         return Segment(**fields | {"files": files, "unsaved": unsaved}), "unsaved" not in fields
 
-    def _file(self, path: str, classes: list[str], rows: list[Any]) -> File:
-        file = File(path, classes, [Entry(*it) for it in rows])
-        if path not in self._present:
-            raise DamagedError(f"{self._storage.address}/{path} is missing")
+    def _document(self, path: str) -> Any:
+        try:
+            return documents.read(self._storage, path)
+        except FileNotFoundError:
+            raise DamagedError(f"{self._storage.address}/{path} is missing") from None
+
+    def _find_damaged_files(self, folders: set[str]) -> None:
+        reported = {name for it in folders for name in self._storage.names(f"{it}/damaged")}
+        present = {f"{it}/values/{name}" for it in folders for name in self._storage.names(f"{it}/values")}
+        in_use = {it.file.path for name in self.entries for it in self.latest(name)}
+        files = {it.file.path: it.file for each in self.entries.values() for it in each}
         # Once a load has met damage, every value is checked, so that this launch does not fail as well.
-        if self._reported and (path.rpartition("/")[2] in self._reported or not self._is_whole(file)):
-            raise DamagedError(f"{self._storage.address}/{path} is damaged")
-        return file
+        checks_all = any(it.rpartition("/")[2] in reported for it in in_use)
+        for path, file in files.items():
+            if (
+                path in present
+                and path.rpartition("/")[2] not in reported
+                and (not checks_all or path not in in_use or self._is_whole(file))
+            ):
+                continue
+            self.damaged_files.add(path)
+            self.damaged_names.update((it.name, it.generation) for it in file.entries)
+            if path in in_use:
+                self.warnings.append(
+                    f"{self._storage.address}/{path} is {'damaged' if path in present else 'missing'}. "
+                    "Its checkpoints, and those that stem from them, will be computed again."
+                )
+        self.count = sum(
+            it.file.path not in self.damaged_files for name in self.entries for it in self.latest(name)
+        )
 
     def _is_whole(self, file: File) -> bool:
         return values.intact(self._storage.read(file.path), 0, [it.place for it in file.entries]) is not None

@@ -9,7 +9,7 @@ from tenure._api import job_notes
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._decorator import remote
 from tenure._native import Client
-from tenure._resume import handles, manifest, sharing, values
+from tenure._resume import handles, manifest, mounts, sharing, values
 from tenure._resume.checkpoints import Checkpoints
 from tenure._resume.comparison import Comparer
 from tenure._resume.index import Index, Segment
@@ -18,12 +18,13 @@ from tenure._resume.lease import LeaseKeeper
 from tenure._resume.loader import Loader
 from tenure._resume.manifest import Manifest
 from tenure._resume.notices import warn
-from tenure._resume.run import Claim, Run
+from tenure._resume.run import SUBMISSION_PREFIX, SUBMITTED_AS, Claim, Run
 from tenure._resume.saver import Saver
 from tenure._resume.tallies import Tallies
 from tenure._storage import open_address
 from tenure.exceptions import JobKilledError, ResumeError
 
+_MOST_WARNINGS = 10
 _LEAVING_S = 15.0
 """For how long a driver that is leaving waits for its last saves, and then for its last writes."""
 
@@ -65,6 +66,8 @@ class Launch:
                 f"The run at {run.storage.address} has a live driver: process {driver.pid} on {driver.host}. "
                 "Wait for that one, stop it, or use another address."
             )
+        if last is None:
+            mounts.check(run.storage.address)
         self.is_resumed = last is not None and not last.is_end
         self._index = index = Index(run.storage, last if self.is_resumed else None)
         if self.is_resumed:
@@ -72,16 +75,18 @@ class Launch:
             if any(it["alive"] for it in self._client.nodes()):
                 self._check_a_worker()
         claim = Claim.after(last)._replace(
-            manifest=dict(self._manifest.entries), segments=[*index.segments.items()]
+            manifest=self._manifest.entries | _submission(), segments=[*index.segments.items()]
         )
         if not run.make(claim):
             raise ResumeError(f"Another driver has just launched the run at {run.storage.address}.")
         run.renew(claim, index.count)
+        run.keep_copy(claim)
+        mounts.remember(run.storage.address)
         sharing.check_nodes_may_write(self._client, run, claim)
         if not self.is_resumed:
             run.delete_values(before=claim.number)  # The driver that closed the last run may have died first.
-        if index.damage is not None:
-            warn(f"{index.damage}. Its checkpoints, and all that were saved later, will be computed again.")
+        for text in index.warnings[:_MOST_WARNINGS]:
+            warn(text)
         return claim
 
     def _check_a_worker(self) -> None:
@@ -176,3 +181,8 @@ class Launch:
 
     def _why_superseded(self) -> str:
         return f"A later launch has taken over the run at {self._run.storage.address}, so this driver stops."
+
+
+def _submission() -> dict[str, str]:
+    run, id = os.environ.get("TENURE_RUN"), os.environ.get("TENURE_SUBMISSION")
+    return {SUBMITTED_AS: f"{run}/{SUBMISSION_PREFIX}{id}"} if run and id else {}

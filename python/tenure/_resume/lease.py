@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from tenure._resume import documents
 from tenure._resume.documents import DamagedError
-from tenure._resume.index import Segment, segment_path
+from tenure._resume.index import Segment, copy_path, segment_path
 from tenure._resume.lease_helper import LeaseHelper
 from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
@@ -102,7 +102,9 @@ class LeaseKeeper:
 
     def _confirm(self) -> None:
         if self._unconfirmed is not None:
-            path = segment_path(self._claim.folder, self._written)
-            documents.write(self._run.storage, path, vars(self._unconfirmed))
+            for path in segment_path, copy_path:
+                documents.write(
+                    self._run.storage, path(self._claim.folder, self._written), vars(self._unconfirmed)
+                )
             self._checkpoints += sum(len(it.entries) for it in self._unconfirmed.files)
             self._unconfirmed, self._written = None, self._written + 1

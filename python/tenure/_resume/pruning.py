@@ -3,8 +3,10 @@
 import errno
 import time
 
+from tenure._resume import processes
 from tenure._resume.contents import Contents, start_of_claim, submissions_of, submitted_at
-from tenure._resume.run import claim_path
+from tenure._resume.run import SUBMITTED_AS, Run, claim_path
+from tenure._storage import open_address
 
 _TAKEOVER_S = 40.0
 """A node that stands by has launched a job again within this time."""
@@ -13,12 +15,16 @@ _RECENT_S = 3600.0
 _NEWS_S = 3.0
 """The nodes that stand by, and so `tenure wait`, have read a job's outcome within this time."""
 _POLL_S = 0.5
+_SILENCE_S = 7 * 24 * 3600.0
+"""For this long, a driver on another machine that has not said that it left may only be paused or cut off."""
 
 
 def prune(own: Contents, submissions: list[Contents]) -> bool:
     """False if the run is in use."""
     unfinished = [it for it in submissions if not (it.last and it.last.is_end)]
     if any(map(_has_live_process, [*submissions, own])) or any(map(_is_taken_over, unfinished)):
+        return False
+    if _is_of_a_running_job(own):
         return False
     if any(map(_has_just_ended, submissions)):
         time.sleep(_NEWS_S)
@@ -42,6 +48,30 @@ def prune(own: Contents, submissions: list[Contents]) -> bool:
             _delete(each)
         _delete(own)
     return is_closed
+
+
+def may_have_a_silent_driver(own: Contents) -> bool:
+    if own.last is None or own.last.is_end or (lease := own.run.lease(own.last)) is None:
+        return False
+    is_elsewhere = lease.processes is None or lease.processes != processes.table()
+    job = _job_of(own)
+    has_left = lease.is_released or bool(job and job.last and job.last.is_end)
+    return is_elsewhere and not has_left and time.time() - lease.time < _SILENCE_S
+
+
+def _job_of(own: Contents) -> Contents | None:
+    """The submission whose script made the run's last launch. It may be stored in another run."""
+    address = own.last.manifest.get(SUBMITTED_AS) if own.last else None
+    return Contents.of(Run(open_address(address))) if address else None
+
+
+def _is_of_a_running_job(own: Contents) -> bool:
+    """One that is stored in the run itself has been looked at already."""
+    job = _job_of(own)
+    if job is None or job.last is None or job.last.is_end:
+        return False
+    is_inside = job.run.storage.address.rpartition("/")[0] == own.run.storage.address
+    return not is_inside and (_has_live_process(job) or _is_taken_over(job))
 
 
 def _has_live_process(contents: Contents) -> bool:

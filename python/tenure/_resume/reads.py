@@ -46,6 +46,6 @@ class Reads:
 
     def _may_name_something(self, found: Found) -> bool:
         """Numbers cannot. Only paths count if the value may have been replaced with no change of input."""
-        if found.stamp.is_format_1:
+        if found.stamp.is_format_1 or (found.entry.name, found.entry.generation) in self._index.damaged_names:
             return self._loader.has_paths(found)
         return not self._loader.has_only_numbers(found)

@@ -23,6 +23,9 @@ LEASE_S = 10.0
 SUBMISSION_PREFIX = "submission-"
 """Starts the name of each folder in which `tenure submit` keeps a job of the run."""
 
+SUBMITTED_AS = "submission"
+"""The key of a claim's manifest that has the address of such a folder, if its driver was submitted."""
+
 _POLL_S = 0.25
 _CLAIM_START_BYTES = 100
 _NO_DOCUMENT = FileNotFoundError, NotADirectoryError, IsADirectoryError, DamagedError
@@ -84,7 +87,17 @@ class Run:
         return self.claim(max(numbers)) if numbers else None
 
     def claim(self, number: int) -> Claim:
-        return Claim(**documents.read(self.storage, claim_path(number)))
+        try:
+            return Claim(**documents.read(self.storage, claim_path(number)))
+        except DamagedError:
+            for folder in (it for it in self.storage.names() if it.startswith(f"{number}-")):
+                with contextlib.suppress(*_NO_DOCUMENT):
+                    return Claim(**documents.read(self.storage, f"{folder}/claim"))
+            raise
+
+    def keep_copy(self, claim: Claim) -> None:
+        """Only the launch that has made a claim does, so no two folders have one with the same number."""
+        documents.write(self.storage, f"{claim.folder}/claim", claim._asdict())
 
     def make(self, claim: Claim) -> bool:
         """False if another process has made a claim with that number."""
@@ -140,7 +153,7 @@ class Run:
         """Those of the launches before this one. Claims stay, so that an old driver still finds its heir."""
         for folder in filter(None, map(FOLDER_NAME.fullmatch, self.storage.names())):
             if int(folder[1]) < before and self.has_launch_in(folder[0]):
-                for part in "index", "damaged", "values":
+                for part in "index-copy", "index", "damaged", "values":
                     self.storage.remove(f"{folder[0]}/{part}")
 
     def has_launch_in(self, folder: str) -> bool:

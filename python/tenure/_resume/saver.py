@@ -33,6 +33,8 @@ _FILE_NAMES, _FILE_BYTES = 1000, 32 << 20
 _SAVES_PER_NODE = 2
 _TRIES_TOGETHER, _TRIES = 2, 6
 """After so many saving tasks have failed, each of their values gets its own, and is then given up."""
+_HELD_BYTES = 64 << 10
+"""Once storage has failed for long, larger values are given up, or they would fill the cluster's memory."""
 _INPUTS_S = 2.0
 """For how long a round waits for the digests of its names' inputs. The rest follow in later segments."""
 
@@ -78,6 +80,9 @@ class Saver:
         self._common_inputs = set[str]()
         self._root, self._warn_of_unread, self._start = root, warn_of_unread, time.monotonic()
         self._unsavable = Reasons("is not saved, so each launch computes it again")
+        self._open = Segment()
+        """It is appended only once all that were ready before its names are in it."""
+        self._is_failing = False
         self._late: dict[str, Mapping[str, ObjectRef[Digest]]] = {}
         """The saved names for which the index still lacks some digests."""
         # A partial function carries the driver's state, and one of tenure's own does not. Set-ups cost each
@@ -141,12 +146,17 @@ class Saver:
             ):
                 now = time.monotonic()
                 due = now + min(max((now - start) / 10, _SHORTEST_ROUND_S), _LONGEST_ROUND_S)
-                self._save_round([self._ready.popleft() for _ in range(min(len(self._ready), _ROUND_NAMES))])
-        if self._late:
+                count = len(self._ready) if self._is_failing else min(len(self._ready), _ROUND_NAMES)
+                self._save_round([self._ready.popleft() for _ in range(count)])
+                if self._is_failing:
+                    break
+        if self._late and not self._is_failing:
             self._save_round([], _INPUTS_S)
 
     def _save_round(self, unsaved: list[Named], wait_for_late_s: float = 0) -> None:
-        segment, last_success, has_warned = Segment(), time.monotonic(), False
+        segment, last_success, has_warned = self._open, time.monotonic(), self._is_failing
+        postponed = set[int]()
+        in_order = unsaved
         failures = Counter[ObjectRef[Any]]()
         written: list[tuple[list[Named], values.Saved]] = []
         while unsaved:
@@ -157,8 +167,9 @@ class Saver:
                     last_success = time.monotonic()
                 elif not isinstance(outcome, str | NodeCrashedError | TaskTimeoutError):
                     failed += self._blame(group, outcome, failures, segment)
-                elif time.monotonic() - last_success > values.PATIENCE_S:
-                    raise _StopSavingError(f"saving has failed for {values.PATIENCE_S:.0f} s: {outcome}")
+                elif self._is_failing or time.monotonic() - last_success > values.PATIENCE_S:
+                    self._note_long_failure(outcome)
+                    postponed.update(map(id, group))
                 else:
                     failed += group
                     if not has_warned:
@@ -170,9 +181,28 @@ class Saver:
         known = self._ready_digests([it.inputs.pending for group, _ in written for it in group], _INPUTS_S)
         for group, saved in written:
             self._enter(group, saved, known, segment)
-        if segment.files or segment.unsaved or segment.late_inputs:
+        if postponed:
+            self._postpone([it for it in in_order if id(it) in postponed], segment)
+        elif segment.files or segment.unsaved or segment.late_inputs:
+            self._open, self._is_failing = Segment(), self._is_failing and not written
             segment.manifest, segment.age_s = self._manifest.take_additions(), time.monotonic() - self._start
             self._append(segment)
+
+    def _note_long_failure(self, why: object) -> None:
+        if not self._is_failing:
+            self._is_failing = True
+            warn(
+                f"Saving has failed for {values.PATIENCE_S:.0f} s: {why}. No more checkpoints will be saved, "
+                "and the job goes on, until the storage is back. Large results of that time stay unsaved."
+            )
+
+    def _postpone(self, unsaved: list[Named], segment: Segment) -> None:
+        places = self._client.whereabouts([it.handle for it in unsaved])
+        for named, place in reversed([*zip(unsaved, places, strict=True)]):
+            if place is not None and place[1] > _HELD_BYTES:
+                self._enter_unsaved(named, values.Unsavable(None, handles.FAILED), segment)
+            else:
+                self._ready.appendleft(named)
 
     def _blame(
         self, group: list[Named], error: TenureError, failures: Counter[ObjectRef[Any]], segment: Segment

@@ -26,7 +26,7 @@ from tenure._values import references
 from tenure.exceptions import ResumeError
 
 PATIENCE_S = 300.0
-"""For how long storage may fail before saving stops, or a load raises."""
+"""For how long storage may fail before large values are given up, or a load raises."""
 
 RETRY_S = 1.0
 
@@ -142,7 +142,7 @@ def fetch(folder: Folder, name: str, path: str, places: list[Place]) -> bytes | 
     if not pickles:
         raise ResumeError(
             f"The checkpoint {name!r} is in {folder.address}/{path}, which is damaged or missing. Launch the "
-            "script again. It will compute that value again, and all that were saved after it."
+            "script again. It will compute that value again, and those that stem from it."
         )
     return pickles if len(pickles) > 1 else pickles[0]
 
