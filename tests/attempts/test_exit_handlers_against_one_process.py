@@ -1,0 +1,81 @@
+"""The `atexit` handlers of a job's module leave the files that they leave in one process."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_a_handler_saves_the_tasks_rows_however_it_reaches_them[function]": "desk-30",
+    "test_a_handler_saves_the_tasks_rows_however_it_reaches_them[deque]": "desk-30",
+    "test_a_jobs_last_line_is_written_once[DATABASE.close()]": "desk-31",
+    "test_a_jobs_last_line_is_written_once[LOG.close()]": "desk-31",
+    "test_a_tasks_file_stays_until_the_job_ends[1]": "desk-32",
+}
+
+JOB = """
+    import tenure, desk
+
+    tenure.init(num_cpus=1)
+    for row in "ab":
+        tenure.get(tenure.remote(desk.note).remote(row))
+    tenure.shutdown()
+"""
+
+STORE = """
+import collections
+ROWS, RECENT = [], collections.deque()
+def write(rows):
+    with open(PATH, "a") as file:
+        print(*rows, file=file)
+def save(): write(ROWS)
+"""
+
+HANDLERS = {
+    "direct": "rows.save",
+    "function": "lambda: rows.save()",
+    "deque": "lambda: rows.write(rows.RECENT)",
+}
+
+
+def lines_after(script, folder, module):
+    (folder / "rows.py").write_text(f"PATH = {str(folder / 'log')!r}{STORE}")
+    (folder / "desk.py").write_text(f"import atexit, sqlite3, rows\n{module}\n")
+    script(JOB).succeed()
+    return (folder / "log").read_text().split()
+
+
+@pytest.mark.parametrize("handler", HANDLERS)
+def test_a_handler_saves_the_tasks_rows_however_it_reaches_them(script, tmp_path, handler):
+    note = "def note(row): rows.ROWS.append(row), rows.RECENT.append(row)"
+    assert lines_after(script, tmp_path, f"atexit.register({HANDLERS[handler]})\n{note}") == ["a", "b"]
+
+
+@pytest.mark.parametrize("closing", ["None", "DATABASE.close()", "LOG.close()"])
+def test_a_jobs_last_line_is_written_once(script, tmp_path, closing):
+    module = [
+        "LOG, DATABASE = open(rows.PATH, 'a'), sqlite3.connect(':memory:')",
+        "__tenure_local__ = ['DATABASE']",
+        f"atexit.register(lambda: [{closing}, rows.write(['END'])])",
+        "def note(row): print(row, file=LOG, flush=True)",
+    ]
+    assert lines_after(script, tmp_path, "\n".join(module)) == ["a", "b", "END"]
+
+
+@pytest.mark.parametrize("max_calls", [0, 1])
+def test_a_tasks_file_stays_until_the_job_ends(script, tmp_path, max_calls):
+    source = f"""
+        import atexit, os, shutil, time, tenure
+
+        @tenure.remote(max_calls={max_calls})
+        def simulate(scratch):
+            os.mkdir(scratch)
+            atexit.register(shutil.rmtree, scratch)
+            open(path := scratch + "/paths", "w").close()
+            return path, os.getpid()
+
+        tenure.init(num_cpus=1)
+        path, worker = tenure.get(simulate.remote("{tmp_path}/scratch"))
+        deadline = time.monotonic() + 20
+        while {max_calls} and os.path.exists(f"/proc/{{worker}}") and time.monotonic() < deadline:
+            time.sleep(0.02)
+        print(os.path.exists(path))
+    """
+    assert script(source).succeed().strip() == "True"
