@@ -91,7 +91,33 @@ def test_a_task_finds_a_named_actor_whose_creator_was_paused(cluster, script, cr
     assert answer == 5
 
 
+# tally-17
+
+
+@tenure.remote(resources={"licence": 1})
+def solve():
+    return 5
+
+
+@tenure.remote(resources={"licence": 1})
+def solve_through(actor, route):
+    if route == "method":
+        return tenure.get(actor.call.remote(lambda: tenure.get(solve.remote())))
+    call = actor.call.remote(int, solve.remote())
+    return tenure.get(call if route == "argument" else actor.call.remote(int, 5))
+
+
+@pytest.mark.parametrize("route", ["argument", "method", "earlier_call"])
+def test_a_task_lends_its_licence_through_an_actor(cluster, route):
+    cluster.start(1, resources={"licence": 1})
+    actor = start(Log)
+    get(actor.pid.remote())
+    assert outcome(solve_through.remote(actor, route), 30) == 5
+
+
 OPEN_CASES = {
+    "test_a_task_lends_its_licence_through_an_actor[method]": "tally-17",
+    "test_a_task_lends_its_licence_through_an_actor[earlier_call]": "tally-17",
     "test_a_calls_lost_input_is_rebuilt_with_its_actors_licence[argument]": "tally-14?",
     "test_a_dead_owners_argument_is_reported_in_time_with_no_head[call]": "tally-15",
     "test_a_task_finds_a_named_actor_whose_creator_was_paused[paused]": "tally-16?",
