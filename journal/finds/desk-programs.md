@@ -1,6 +1,6 @@
 # Programs of a trading desk, against one process
 
-A tester of the clients and connectors wrote small programs such as a bank's engineers would. Each ran in one process, on the release e24b8baa, and on the newest code. The 32 finds are `desk-1` to `desk-32` in `journal/bugs/`, and their kinds are model-labelled. None needs a fault.
+A tester of the clients and connectors wrote small programs such as a bank's engineers would. Each ran in one process, on the release e24b8baa, and on the newest code. The 33 finds are `desk-1` to `desk-33` in `journal/bugs/`, and their kinds are model-labelled. None needs a fault.
 
 ## What held
 
@@ -25,4 +25,5 @@ The first two runs of the subclasses failed, for a missing import and for the fi
 - An Executor that a task has made misses the script's subclasses in `__subclasses__()`.
 - Dask's `store` into a target that only adds to a number loses the sum, with no error.
 - An import's header was discarded from a worker's own file, if a command had just made that file.
+- A nested `tenure.output(draft.with_suffix(".sha"))` is dropped with the outer draft, though the warning advises a `tenure.output` of its own.
 - Submitted jobs, other versions of Python and network file systems were not tried.
