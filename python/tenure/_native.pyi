@@ -1,5 +1,6 @@
 from collections.abc import Callable, Container, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from contextvars import Context
 from pathlib import Path
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
@@ -468,6 +469,10 @@ class ActorServer:
     def next(self) -> IncomingCall | int | None: ...
     @staticmethod
     def exit(client: Client) -> None: ...
+    @staticmethod
+    def share_failed_reads(context: Context) -> None: ...
+    @staticmethod
+    def confirm_no_fallback(client: Client) -> None: ...
     @staticmethod
     def was_restarted(client: Client) -> bool: ...
 

@@ -1,5 +1,6 @@
 """Actors that tasks create or call, and the tasks and results that an actor makes."""
 
+import contextlib
 import os
 import signal
 import time
@@ -320,6 +321,27 @@ def test_a_task_cannot_turn_an_unavailable_actor_into_a_value(cluster, trace, dr
     trace.wait_for("reading")
     through_a_pause(creator, seconds, lambda: trace.open("reading") or task)
     assert outcome(task) != ["fallback"]
+
+
+def read_log(log, tries):
+    for _ in range(tries):
+        with contextlib.suppress(tenure.exceptions.ActorUnavailableError):
+            return tenure.get(log.read.remote())
+    return ["fallback"]
+
+
+def test_nor_can_a_method_though_it_may_try_again(cluster, driver):
+    cluster.start(2)
+    readers = start(Log), start(Log)
+    get([it.pid.remote() for it in readers])
+    creator = driver(CREATOR)
+    log = tenure.get_actor("log", "shared")
+    creator.process.send_signal(signal.SIGSTOP)
+    once, often = readers[0].call.remote(read_log, log, 1), readers[1].call.remote(read_log, log, 100)
+    tenure.wait([often], timeout=13)
+    creator.process.send_signal(signal.SIGCONT)
+    assert outcome(once) != ["fallback"]
+    assert get(often) == ["entry"]
 
 
 BUILDER = """

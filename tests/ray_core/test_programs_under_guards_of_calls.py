@@ -6,15 +6,17 @@ import multiprocessing
 import os
 import pickle
 import signal
+import threading
 import time
 
 import pytest
 
+import tenure
 from support.actors import Log, start
 from support.processes import is_running
 from support.tasks import get
 from support.trace import eventually
-from tenure.exceptions import OwnerLostError
+from tenure.exceptions import OwnerLostError, StateError
 from tenure.util import ActorPool
 
 LENDER = """
@@ -205,6 +207,63 @@ def test_a_fallback_for_a_read_that_another_call_began_is_no_answer(loan, shares
     assert answers == ["failed"] * 3
 
 
-OPEN_CASES = {
-    "test_a_fallback_for_a_read_that_another_call_began_is_no_answer[shared]": "keeping-6",
-}
+class Sharer:
+    """The first call reads, and the others get the outcome from it in some way."""
+
+    def __init__(self):
+        self.outcome, self.lock = None, asyncio.Lock()
+
+    async def length(self, handles):
+        if self.outcome is not None:
+            return await asyncio.shield(self.outcome)
+        self.outcome = asyncio.get_running_loop().create_future()
+        try:
+            self.outcome.set_result(len(await handles[0]))
+        except OwnerLostError:
+            await asyncio.sleep(0.1)
+            self.outcome.set_result(-1)
+            raise
+
+    async def in_turn(self, handles):
+        async with self.lock:
+            return [await it for it in handles]
+
+
+class Cache:
+    def __init__(self):
+        self.found, self.lock = None, threading.Lock()
+
+    def length(self, handles, keeps=True):
+        if self.found is not None:
+            return self.found
+        try:
+            found = len(tenure.get(handles[0]))
+        except OwnerLostError:
+            found = -1
+        self.found = found if keeps else None
+        return found
+
+    def load_again(self, handles):
+        self.found = None
+        return self.length(handles)
+
+
+def test_a_fallback_reaches_no_other_call_through_a_future_or_the_actor(loan):
+    (lender, handle), sharer = loan, start(Sharer)
+    caches = plain, retrying, forgetful = start(Cache), start(Cache, max_task_retries=-1), start(Cache)
+    get([it.__ray_ready__.remote() for it in (sharer, *caches)])
+    lender.send_signal(signal.SIGSTOP)
+    retried = retrying.length.remote([handle])
+    failing = [it.length.remote([handle]) for it in (sharer, sharer, plain)]
+    failing += forgetful.length.remote([handle], keeps=False), sharer.in_turn.remote([handle])
+    assert get(sharer.in_turn.remote([])) == []
+    for call in failing:
+        with pytest.raises(OwnerLostError):
+            get(call)
+    lender.send_signal(signal.SIGCONT)
+    for call in retried, plain.length.remote([handle]):
+        with pytest.raises(StateError, match="may hold a fallback"):
+            get(call)
+    assert get(forgetful.__ray_ready__.remote())
+    assert get(plain.load_again.options(max_task_retries=1).remote([handle])) == 5000
+    assert get(plain.length.remote([handle])) == 5000

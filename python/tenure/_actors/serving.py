@@ -132,6 +132,7 @@ class Actor:
         if self._ending.locked():
             raise ActorExit
         checks.confirm()
+        ActorServer.confirm_no_fallback(self.client)
 
     def end(self) -> NoReturn:
         """Runs the exit handlers, and waits to be killed."""

@@ -15,6 +15,8 @@ use crate::session::{Session, Unsent};
 use crate::value::Encoded;
 use crate::worker::Subprocesses;
 
+pyo3::import_exception!(tenure.exceptions, StateError);
+
 /// Waits for room, since a method that has changed its actor cannot make the value again.
 pub fn seal(
     py: Python<'_>,
@@ -35,7 +37,22 @@ pub fn seal(
 
 /// Raises if what this turn's call has made must not count.
 pub fn confirm(py: Python<'_>, turn: u64) -> PyResult<()> {
-    disturbances::failure_of(turn).map_or(Ok(()), |failure| Err(caught(py, &failure)))
+    if let Some(failure) = disturbances::failure_of(turn) {
+        disturbances::on_caught(py, turn)?;
+        return Err(caught(py, &failure));
+    }
+    Ok(())
+}
+
+/// Raises if nothing that the actor makes may count.
+pub fn confirm_actor(py: Python<'_>, session: &Session) -> PyResult<()> {
+    let Some(failure) = disturbances::stored_failure(py, session)? else { return Ok(()) };
+    Err(StateError::new_err(format!(
+        "An earlier call could not read result {} during a fault, caught the error and changed this actor. The actor may \
+         hold a fallback, so its answers do not count until one of its methods has read that result. Read it again, or \
+         replace the actor. To avoid this, let such an error leave the method, and give the call max_task_retries.",
+        failure.result
+    )))
 }
 
 pub fn caught(py: Python<'_>, failure: &Failure) -> PyErr {

@@ -84,6 +84,10 @@ impl MethodTemplate {
         carried.insert(0, actor);
         let site = session.sites.current(py, Some(&template.name), &session.channel)?;
         let seq = TaskSeq::of_first_output(session.number(template.numbers()));
+        super::disturbances::on_call_made(
+            seq.first_output()..=seq.output(template.returns as usize - 1),
+            actor,
+        );
         let call = Call { seq, template: template.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, activity.caller()));
         drop(handles);

@@ -118,6 +118,18 @@ impl ActorServer {
         }
     }
 
+    /// The running call is waking this context's, which may then see whatever it has made of a failed read.
+    #[staticmethod]
+    fn share_failed_reads(context: &Bound<'_, PyAny>) -> PyResult<()> {
+        disturbances::share_with(context)
+    }
+
+    /// Raises if a method may have stored a fallback in the actor.
+    #[staticmethod]
+    fn confirm_no_fallback(py: Python<'_>, client: &Client) -> PyResult<()> {
+        answers::confirm_actor(py, &client.session)
+    }
+
     #[staticmethod]
     fn was_restarted(py: Python<'_>, client: &Client) -> PyResult<bool> {
         super::ask(py, &client.session, ActorRequest::WasRestarted)
