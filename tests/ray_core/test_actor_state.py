@@ -1,4 +1,4 @@
-"""Programs whose actors still answer unlike one process, with no error."""
+"""An actor and its argument both have a class or a global of the script's."""
 
 import textwrap
 
@@ -34,6 +34,26 @@ CASES = {
 
         desk, model = tenure.remote(Desk).remote(), Model()
     """,
+    "global_of_a_class_that_an_actor_mentions": """
+        class Desk:
+            def ask(self, model: Model):
+                try:
+                    return model.price()
+                except Exception:
+                    return -1
+
+        desk, model = tenure.remote(Desk).remote(), Model()
+        BUMP = 2
+    """,
+    "key_that_a_task_passes_on": """
+        class Desk:
+            def ask(self, model):
+                return LIMITS.get(model, 1)
+
+        LIMITS = {(model := Model()): 2}
+        inner = tenure.remote(Desk).remote()
+        desk = type("Relay", (), {"ask": tenure.remote(lambda it: tenure.get(inner.ask.remote(it)))})
+    """,
     "key_of_an_actors_table": """
         class Desk:
             def ask(self, model):
@@ -54,7 +74,88 @@ else:
 """
 
 
-@pytest.mark.xfail(reason="An actor's globals are not compared with a call's arguments.", strict=True)
 @pytest.mark.parametrize("case", CASES)
 def test_an_actor_answers_as_one_process_or_raises(case, script):
     script(PRELUDE + "tenure.init(num_cpus=1)\n" + textwrap.dedent(CASES[case]) + CHECK).succeed()
+
+
+SOUND = """
+import dataclasses, enum
+
+class Side(enum.Enum):
+    BUY = 1
+
+@dataclasses.dataclass
+class Trade:
+    side: Side
+    made = 0
+
+    def __post_init__(self):
+        Trade.made += 1
+
+    @property
+    def bump(self):
+        return BUMP
+
+@tenure.remote
+class Desk:
+    def echo(self, model: Model, trade: Trade):
+        return model, Trade(trade.side)
+
+    def ask(self, model: Model):
+        return model.price(), LIMITS.get(model)
+
+    def bump(self):
+        global BUMP
+        BUMP, Model.scale = 5, 3
+
+LIMITS = {Model(): 2}
+tenure.init(num_cpus=1)
+desk = Desk.remote()
+BUMP, Model.scale, Model.extra = 2, 2, 7
+assert tenure.get(desk.echo.remote(Model(), Trade(Side.BUY)))[1] == Trade(Side.BUY)
+BUMP, Model.scale = 1, 1
+desk.bump.remote()
+assert tenure.get(desk.ask.remote(Model())) == (15, None)
+assert tenure.get(desk.__ray_call__.remote(lambda _: BUMP)) == 5
+BUMP = 2
+try:
+    raise AssertionError(tenure.get(desk.__ray_call__.remote(lambda _: BUMP)))
+except tenure.exceptions.StateError as error:
+    assert "both changed BUMP" in str(error)
+"""
+
+
+def test_a_call_raises_only_if_it_reads_what_cannot_be_had(script):
+    script(PRELUDE + SOUND).succeed()
+
+
+CONSTRUCTORS = """
+import asyncio
+
+class Quote:
+    def __init__(self):
+        self.price = BUMP
+
+@tenure.remote
+class Desk:
+    def __init__(self):
+        self.both = asyncio.Barrier(2)
+
+    async def ask(self, kind):
+        await self.both.wait()
+        return kind().price
+
+tenure.init(num_cpus=1)
+desk = Desk.remote()
+first, BUMP = desk.ask.remote(Quote), 2
+try:
+    assert tenure.get(desk.ask.remote(Quote)) == 2
+except tenure.exceptions.StateError:
+    pass
+assert tenure.get(first) == 1
+"""
+
+
+def test_a_call_does_not_use_the_constructor_that_an_overlapping_call_has_brought(script):
+    script(PRELUDE + CONSTRUCTORS).succeed()

@@ -186,8 +186,6 @@ def test_functions_that_leave_quantlibs_date_changed_can_alternate_without_new_w
 
 
 OPEN_CASES = {
-    "test_a_bump_to_the_scripts_name_for_a_part_of_a_module_is_not_missed[in_an_actor]": "New",
-    "test_a_native_library_is_not_told_a_wrong_size_for_an_ignored_file[in_an_actor]": "New",
     "test_native_code_may_list_a_folder_that_has_an_ignored_file": "W15",
     "test_a_functions_attribute_may_equal_the_process_id_by_chance": "New",
     "test_a_dict_that_keeps_growing_while_it_is_pickled_can_be_sent": "W37",

@@ -5,51 +5,36 @@ does so only if it stems from a later state of the driver's. No class changes un
 """
 
 import contextlib
-import contextvars
 import dis
+import functools
 import io
+import itertools
 import marshal
-import threading
 from types import CodeType, FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
 from tenure import _native
-from tenure._inspection import reach
+from tenure._actors import uses
+from tenure._actors.uses import Use
+from tenure._inspection import declarations, reach
 from tenure._values import classes
 from tenure.exceptions import StateError
 
-_OWN_ARGUMENTS, _INPUTS = range(2)
 _CONSTRUCTORS = "__init__", "__new__", "__post_init__"
-
-_current: contextvars.ContextVar["Use | None"] = contextvars.ContextVar("tenure_classes", default=None)
-_lock = threading.RLock()
-
-_in_use: dict[type, tuple[str, set["Use"]]] = {}
-"""For each class that running calls have brought: its digest as it was sent, and those calls."""
+_REMEDY = "Keep what differs in the objects themselves, or wait for the earlier call."
 
 
-class Use:
-    """One try's use of the classes that it brings. It lasts until `end`."""
+class _InUse(NamedTuple):
+    digest: str
+    of_making: dict[str, str]
+    """The digests of the constructors, and of what they assign in the class, such as a count."""
+    users: set[Use]
 
-    __slots__ = "brought", "may_overlap", "stage"
 
-    def __init__(self, may_overlap: bool) -> None:
-        self.stage, self.may_overlap, self.brought = _OWN_ARGUMENTS, may_overlap, set[type]()
-        _current.set(self)
-
-    def on_loaded(self) -> None:
-        self.stage += 1
-
-    def end(self) -> None:
-        self.stage = _INPUTS + 1
-        while self.brought:
-            with _lock:
-                _, users = _in_use[cls := self.brought.pop()]
-                users.discard(self)
-                if not users:
-                    del _in_use[cls]
+_in_use: dict[type, _InUse] = {}
+"""The classes that running calls have brought, as they were sent."""
 
 
 def may_set(cls: type, body: classes.Attributes, newer_by: float) -> bool:
@@ -58,26 +43,43 @@ def may_set(cls: type, body: classes.Attributes, newer_by: float) -> bool:
     Raises:
         StateError: They are an argument's, and a running call has brought others.
     """
-    if (use := _current.get()) is None or use.stage > _INPUTS:
+    if (use := uses.current.get()) is None or use.stage > uses.INPUTS:
         return newer_by > 0 and cls not in _in_use
-    digest = _digest(body) if use.may_overlap else ""
-    with _lock:
+    sent = _as_sent(body) if use.may_overlap else _InUse("", {}, set())
+    with uses.lock:
         # Two tasks that were sent the same state may have changed it in different ways, at the same time.
-        is_first = cls not in use.brought and (use.stage == _OWN_ARGUMENTS or newer_by == 0)
-        is_wanted = is_first or newer_by > 0
-        present, users = _in_use.get(cls, (digest, set()))
-        is_shared = len(users) > (use in users)
-        if is_wanted and is_shared and digest != present:
-            raise StateError(
-                f"This call's class {cls.__qualname__} has other attributes or globals than that of a call "
-                "which the actor is still running, and an actor has one copy of each class. Keep what "
-                "differs in the objects themselves, or wait for the earlier call."
-            )
-        if is_wanted:
-            users.add(use)
+        is_first = cls not in use.brought and (use.stage == uses.OWN_ARGUMENTS or newer_by == 0)
+        if not is_first and newer_by <= 0:
+            return False
+        present = _in_use.get(cls, sent)
+        if is_shared := len(present.users) > (use in present.users):
+            _share(use, cls, sent, present)
+        else:
+            present = _in_use[cls] = sent
+        present.users.add(use)
+        if cls not in use.brought:
             use.brought.add(cls)
-            _in_use[cls] = digest, users
-        return is_wanted and not is_shared
+            use.at_end.append(lambda: _leave(use, cls))
+        return not is_shared
+
+
+def _share(use: Use, cls: type, sent: _InUse, present: _InUse) -> None:
+    text = (
+        f"This call's class {cls.__qualname__} has other attributes or globals than that of a call which the "
+        f"actor is still running, and an actor has one copy of each class. {_REMEDY}"
+    )
+    if sent.digest != present.digest:
+        raise StateError(text)
+    for name in {name for name, _ in sent.of_making.items() ^ present.of_making.items()}:
+        if not declarations.is_local(variable := f"__main__.{cls.__qualname__}.{name}"):
+            use.after_loading.append(functools.partial(use.forbid, cls, name, text, variable))
+
+
+def _leave(use: Use, cls: type) -> None:
+    use.brought.discard(cls)
+    _in_use[cls].users.discard(use)
+    if not _in_use[cls].users:
+        del _in_use[cls]
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -100,14 +102,28 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return list, (), None, iter([obj.__code__, *map(obj.__globals__.get, names), *reach.kept_by(obj)])
 
 
-def _digest(body: classes.Attributes) -> str:
-    """It leaves out the constructors, and what they assign in the class, such as a count of its objects."""
-    left_out = set(_CONSTRUCTORS)
+def assigned_by_constructors(body: classes.Attributes) -> set[str]:
+    assigned = set[str]()
     for method in filter(None, map(body.get, _CONSTRUCTORS)):
         function = getattr(method, "__func__", method)
         if type(function) is FunctionType and not body.keys().isdisjoint(function.__code__.co_names):
-            left_out |= {it.argval for it in dis.get_instructions(function) if it.opname == "STORE_ATTR"}
-    compared = {name: it for name, it in sorted(body.items()) if name not in left_out}
+            steps = itertools.pairwise(dis.get_instructions(function))
+            assigned |= {it.argval for of, it in steps if it.opname == "STORE_ATTR" and not _is_self(of)}
+    return assigned
+
+
+def _is_self(step: dis.Instruction) -> bool:
+    """Python 3.13 may load two variables in one step."""
+    return step.argrepr.rpartition(" ")[2] == "self"
+
+
+def _as_sent(body: classes.Attributes) -> _InUse:
+    making = body.keys() & {*_CONSTRUCTORS, *assigned_by_constructors(body)}
+    rest = {name: it for name, it in sorted(body.items()) if name not in making}
+    return _InUse(_digest(rest), {name: _digest({name: body[name]}) for name in making}, set())
+
+
+def _digest(compared: classes.Attributes) -> str:
     pickler = _Pickler(file := io.BytesIO(), protocol=4)
     # A part that leads back to the class may be only half loaded. What comes before it still counts.
     for name, value in compared.items():

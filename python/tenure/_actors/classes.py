@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, NoReturn, TypeVar
 
-from tenure._actors import interface, names, serving
+from tenure._actors import interface, names, serving, table_keys
 from tenure._actors.handles import ActorHandle
 from tenure._api.options import Options, check_name, whole_number
 from tenure._api.remote import TaskFunction, _Function
@@ -107,7 +107,11 @@ class ActorClass(Generic[T]):
         concurrency = options.max_concurrency or (_ASYNC_CONCURRENCY if is_async else 1)
         harness = Harness(serving.live, (description, options.name, concurrency, is_async))
         life: Any = TaskFunction(function, options.of_life()).remote(harness, *args, **kwargs)
+        if keys := function.sending and function.sending.keys:
+            description = interface.with_tables(description, table_keys.note(life, keys))
         new: ActorHandle[T] = ActorHandle(life, description)
+        if keys:
+            table_keys.forget_with(new, life)
         holder = new if options.name is None else names.settle(options.name, options.namespace, new)
         if holder is None or (holder is not new and not options.get_if_exists):
             del life, new, holder  # The traceback would keep them.

@@ -3,12 +3,14 @@
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from tenure import _native
+from tenure._actors import table_keys
 from tenure._actors.interface import Method, MethodOptions, interface_of
 from tenure._api import session
 from tenure._api.options import STREAMING
 from tenure._code import sender
 from tenure._interpreter import unsupported
 from tenure._native import MethodTemplate, ObjectRef
+from tenure._state import caller
 
 T = TypeVar("T")
 
@@ -65,6 +67,10 @@ class ActorMethod:
             method.check_call(shape, args, kwargs)
         if (template := method.template) is None or template.client is not session.current:
             template = self._define()
+        if (
+            tables := interface_of(self._handle._tenure_description).tables
+        ) is not None or caller.reader.keys:
+            table_keys.check(self._handle._tenure_life, tables or {}, [*args, *kwargs.values()])
         if (code := sender.current) is not None:
             code.note_call()
         return template.submit(self._handle._tenure_life, args, kwargs)

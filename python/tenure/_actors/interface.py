@@ -112,6 +112,8 @@ def _variant(plain: Method, options: MethodOptions) -> Method:
 class Interface(NamedTuple):
     class_name: str
     methods: dict[str, Method]
+    tables: dict[str, str] | None = None
+    """See `table_keys`. Few actors have any."""
 
 
 def describe(cls: type, max_task_retries: int) -> bytes:
@@ -126,14 +128,18 @@ def describe(cls: type, max_task_retries: int) -> bytes:
     return json.dumps([cls.__name__, methods], separators=(",", ":")).encode()
 
 
+def with_tables(description: bytes, tables: dict[str, str]) -> bytes:
+    return json.dumps([*json.loads(description), tables]).encode()
+
+
 @functools.lru_cache(maxsize=1024)
 def interface_of(description: bytes) -> Interface:
-    class_name, described = json.loads(description)
+    class_name, described, *tables = json.loads(description)
     methods = {
         name: Method(f"{class_name}.{name}", name, parameters, MethodOptions(*options))
         for name, (parameters, options) in described.items()
     }
-    return Interface(class_name, methods)
+    return Interface(class_name, methods, *tables)
 
 
 def methods_of(cls: type) -> dict[str, Callable[..., Any]]:

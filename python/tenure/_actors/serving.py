@@ -17,8 +17,9 @@ from queue import SimpleQueue
 from types import CoroutineType
 from typing import Any, NoReturn
 
-from tenure._actors import call_classes, checks
+from tenure._actors import checks
 from tenure._actors.handles import ActorHandle
+from tenure._actors.uses import Use
 from tenure._api import cluster, session
 from tenure._native import ActorServer, IncomingCall
 from tenure._per_worker import cache
@@ -73,7 +74,7 @@ class Actor:
     def was_restarted(self) -> bool:
         return ActorServer.was_restarted(self.client)
 
-    def start(self, call: IncomingCall, use: call_classes.Use) -> Any:
+    def start(self, call: IncomingCall, use: Use) -> Any:
         if (name := call.name) in _BUILT_IN:
             return call.start(functools.partial(_BUILT_IN[name], self.instance), use.on_loaded)
         return call.start(getattr(self.instance, name), use.on_loaded)
@@ -91,7 +92,7 @@ class Actor:
 
     async def _try(self, call: IncomingCall, wait: Wait) -> bool:
         """Returns whether the method is to be called again."""
-        turn, use = call.turn, call_classes.Use(self._may_overlap)
+        turn, use = call.turn, Use(self._may_overlap)
         try:
             if turn in self.cancelled:
                 call.abandon()
@@ -188,6 +189,7 @@ def live(
     cluster.running_actor = actor = Actor(description, name, concurrency)
 
     def build() -> ActorServer:
+        checks.begin_building()
         actor.instance = cache.call(cls, args, kwargs)
         checks.begin_serving()
         return ActorServer(actor.client, concurrency)

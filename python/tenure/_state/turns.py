@@ -6,6 +6,7 @@ turn has ended.** A thread that the import starts takes part in the turn, as the
 """
 
 import contextlib
+import os
 import sys
 import threading
 import time
@@ -120,6 +121,9 @@ class Turn:
 _taken: dict[None, Turn] = {}
 """One `setdefault` takes the turn or finds who has it, which a lock could not."""
 
+between = threading.RLock()
+"""No turn begins while a thread has this."""
+
 _resting: set[threading.Thread] = set()
 
 
@@ -142,10 +146,15 @@ class taking:
                 self._leave.callback(turn.guests.discard, thread)
                 self._leave.callback(turn.threads.discard, thread)
         self._leave.callback(turn.end)
-        return turn
+        with between:
+            return turn
 
     def __exit__(self, *_: object) -> None:
         self._leave.close()
+
+
+def is_taken() -> bool:
+    return bool(_taken)
 
 
 def own() -> Turn | None:
@@ -187,3 +196,6 @@ def wait_for_changes() -> None:
 def note_new_thread(thread: threading.Thread) -> None:
     if (turn := own()) is not None:
         turn.threads.add(thread)
+
+
+os.register_at_fork(after_in_child=between._at_fork_reinit)  # type: ignore[attr-defined]

@@ -110,6 +110,8 @@ class Task:
         """It is an actor, so each of its calls may bring newer classes."""
         self.may_set: Callable[[type, Attributes, float], bool] | None = None
         """Decides that for an actor, given how much newer the attributes are than its present ones."""
+        self.on_own_class: Callable[[type, Attributes, float], None] | None = None
+        """Is told the same of a class that the actor's own code uses, which no pickle changes."""
         self.time = 0
         """Later than that of any class that it has loaded."""
 
@@ -658,6 +660,8 @@ def settings_of(attributes: Attributes) -> str:
 def _may_replace(task: Task, cls: type, body: Attributes, time: int, origin: str) -> bool:
     if cls in _of_modules or cls in _kept:
         return False
+    if task.on_own_class is not None and cls in task.of_the_function:
+        task.on_own_class(cls, body, time - task.settled.get(cls, -1))
     if task.of_the_function.get(cls, origin) != origin:
         return False  # The caller has set those back since, for the function was checked at the call.
     settled = task.settled.get(cls, -1)
