@@ -15,7 +15,7 @@ No replacement was found to accept a wrong value that the old test refused. Seve
 | `test_results_do_not_wait_for_a_slow_link_and_outlive_nodes_that_die_in_turn` is gone. | `test_results_wait_for_a_slow_link_and_then_outlive_every_node` | It is stricter about losses, since every node dies at once. The old claim about speed is given up on purpose. The link has 40 Mbit/s instead of 4, so the wait is 8 s and not minutes. Deaths in turn are left to scale-4's tests. |
 | The simulator's `results_do_not_wait_for_their_owners_slow_link` | `results_wait_for_their_owners_slow_link_and_then_outlive_every_other_node` | The same trade. Three nodes now die, but it has 3 results instead of 20, and no bound of 3 s. |
 | `acceptance/kept_results.py` | It only reports its figures. | Both goals are gone: a third of plain data's rate, and under 5% of the bytes to the driver. Only its time limit can now fail a slower run. |
-| `test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head` (actors-13) | `test_a_generator_method_is_closed_once_a_head_finds_its_caller_dead` | The assertion is the same, but a head returns after 10 s. The tester's case is not fixed, and no expected failure records it. [The reason](bugs/actors-13-generator-of-a-dead-caller.md) is sound: only a head can declare the caller dead. |
+| `test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head` (actors-13) | `test_a_generator_method_is_closed_once_a_head_finds_its_caller_dead` | The assertion is the same, but a head returns after 10 s. The tester's case is not fixed, and has since been restored as an expected failure. [The reason](bugs/actors-13-generator-of-a-dead-caller.md) is sound: only a head can declare the caller dead. |
 | `test_a_file_that_is_written_beside_the_draft_appears_beside_the_output`, which is new since the release | The second file is `index.shx` instead of `sites.shx`. | The test was fitted to the fix of [remains-4](bugs/remains-4-scratch-file-is-published.md). A real shapefile's index has the draft's stem, and is dropped with a warning. The test's name claims more than it shows. |
 | `test_a_modules_compressed_log_is_whole_after_the_job`, which is new | It is expected to fail, with the same condition and time limit. | Its fix was undone for [remains-2](bugs/remains-2-worker-closes-an-archive.md), so this part of user-3 still loses data. |
 | `tests/support/expected_failures.py` | A case with an expected text may fail with any exception. The text may match the exception's class, and may have alternatives. | More failures count as the known bug. The weakest entry is `"ValueError"` for clients-20, which should be "Only tenure itself can load this pickle". A case with no text is judged as before, and an unexpected pass still fails the run. |

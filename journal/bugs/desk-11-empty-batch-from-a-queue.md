@@ -1,4 +1,4 @@
-# desk-11: `get_nowait_batch` sometimes returns an empty list (open)
+# desk-11: `get_nowait_batch` sometimes returns an empty list
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 **Proposed fix.** Ask again, as `get` does.
 
 **Test.** `test_a_batch_from_a_queue_that_is_being_filled_is_never_empty`.
+
+**The fix.** A read with no patience answers at once, without yielding.

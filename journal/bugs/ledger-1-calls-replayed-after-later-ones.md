@@ -9,7 +9,8 @@ The actor never dies, but the calls that were unanswered run a second time in th
 
 **The cause.** At its own verdict, `part_calls_from` in `node/actors.rs` ends each call with no outcome. `on_unfinished` in `owner/actors/answers.rs` then retries it, though the epoch is the same. `fetch_again` in that file refuses just this, because "a second run would come after later calls".
 
-**The fix.** A line remembers its latest call that was sent and will not be sent again. An earlier call that may have run is not sent to that epoch again, and fails with `ActorUnavailableError`.
-Unanswered calls still run again together, in their order, if no later call has been answered. Their retries allow that, and the last write is still the last.
+**The fix.** The actor's host remembers the latest call of each driver's that the process has had, and refuses to repeat an earlier one. That call fails with `ActorUnavailableError`. Calls that never reached the process still run.
+A first fix kept that note in the caller, which knew only of the calls that had been answered. It still allowed 0, 1, 2, 0, 1, 2.
+The cost is that such a call fails even if it is safe to repeat. The simulation of actors now checks the order of repeated calls too.
 
 **The test.** See `test_a_call_does_not_run_again_after_a_later_one_in_the_same_process` in `tests/ray_core/test_actors_among_tasks.py`.

@@ -9,7 +9,7 @@ The actor is killed with its state, though the driver holds a handle and has wri
 
 **The cause.** `on_submit` in `node/requests.rs` enters an actor's life as a child of the running attempt. `cancel_child` and `stop_next_child` in `node/descendants.rs` then end it like any unfinished descendant.
 
-**The fix.** An actor stops being its creator's child once anybody has found it by its name. It then ends only in the ways that the manual lists.
-Taking every actor from its creator was rejected: a cancelled task's own actors would run on, and keep their names from its next attempt. So an actor with no name, whose handle a running task has passed to others, still ends with that task's ancestors.
+**The fix.** An actor stops being its creator's child once the driver, or a task that descends from another of the driver's tasks, has found or called it. It then ends only in the ways that the manual lists.
+Taking every actor from its creator was rejected: a cancelled task's own actors would run on, and keep their names from its next attempt. A first fix counted any look-up by name, which caused [tally-3](tally-3-named-actor-of-a-lost-attempt.md).
 
 **The test.** See `test_a_shared_actor_outlives_the_task_that_created_it` and `test_a_shared_actor_outlives_a_node_that_has_neither_it_nor_its_creator` in `tests/ray_core/test_actors_among_tasks.py`.

@@ -1,4 +1,4 @@
-# ledger-4: A task's call waits for ever behind one of its worker's last task (open)
+# ledger-4: A task's call waits for ever behind one of its worker's last task
 
 A tester of the core found it. Its kind is "crash or hang" (model-labelled).
 
@@ -8,10 +8,7 @@ A tester of the core found it. Its kind is "crash or hang" (model-labelled).
 **The promise.** A program that would finish with unlimited workers finishes.
 
 **The cause.** `on_submitted` and `advance` in `owner/actors/calls.rs` keep one line for each process and actor, and send only its first call. So the order of calls binds separate tasks that happen to share a worker.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** `get` the argument before the call, or give the parent `max_calls=1`.
-
-**A proposed fix.** Keep a line for each attempt of a task. Or give no task to a worker while one of its calls waits for an argument.
+**The fix.** A line notes where each task's calls begin. A task's first unsent call may pass the waiting calls of earlier tasks. No program could rely on that order, since it does not choose which tasks share a worker.
 
 **The test.** See `test_a_call_does_not_wait_behind_one_of_its_workers_last_task` in `tests/ray_core/test_actors_among_tasks.py`.

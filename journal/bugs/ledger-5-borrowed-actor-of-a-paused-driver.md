@@ -1,4 +1,4 @@
-# ledger-5: A paused driver loses for good an actor that its task created (open)
+# ledger-5: A paused driver loses for good an actor that its task created
 
 A tester of the core found it. Its kind is "other promise" (model-labelled).
 
@@ -8,10 +8,7 @@ The actor does not restart, though it has `max_restarts=-1`. Calls raise `ActorD
 **The promise.** A driver that returns within an hour has what it had borrowed and what its workers own.
 
 **The cause.** `strike` in `owner/results/holders.rs` turns the driver's hold into a retention. `on_released` in `owner/actors/lives.rs` looks only at holds, and ends the life.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Create actors in the driver.
-
-**A proposed fix.** Let a life that a silent driver retains sleep, and start it again when it is held again.
+**The fix.** A life is not retired while its job is suspended. Once the driver is back, it has 10 s to hold the actor again. An actor of another job's still ends when its last holder is declared dead, since it must be gone within 30 s.
 
 **The test.** See `test_a_driver_that_returns_finds_its_actor_restarted` in `tests/ray_core/test_actors_among_tasks.py`.

@@ -1,4 +1,4 @@
-# ledger-9: A finished batch holds the handles inside its items (open)
+# ledger-9: A finished batch holds the handles inside its items
 
 A tester of the core found it. Its kind is "other promise" (model-labelled).
 
@@ -8,10 +8,7 @@ The inputs stay for as long as the batch does. Two actors were still running 33 
 **The promise.** Items are freed like any other results.
 
 **The cause.** `submit_map` in `python/tenure/_batches/mapping.py` gives the batch `_stored_items`, which are the `put` values of its items. Nothing clears that, and each holds the handles inside it.
-That comes from reading the code, and no patch has confirmed it.
 
-**A way round it.** Read the batch and drop it.
-
-**A proposed fix.** Do not keep a stored value for later calls if it has handles inside.
+**The fix.** A batch does not keep a stored value that has handles inside. The driver keeps it for a few seconds, so a loop of maps still stores it once.
 
 **The test.** See `test_finished_results_do_not_hold_the_handles_among_their_arguments` in `tests/ray_core/test_actors_among_tasks.py`.

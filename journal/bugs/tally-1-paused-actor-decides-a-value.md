@@ -1,4 +1,4 @@
-# tally-1: A pause of an actor's node still decides a task's value (open)
+# tally-1: A pause of an actor's node still decides a task's value
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled). The release has it too.
 
@@ -8,10 +8,8 @@ The task's value is -1 for 5, for good, though the actor comes back. The fix of 
 **The promise.** docs/guarantees.md: a task cannot turn an error that may yet pass into a value. docs/actors.md: it runs again "if one of its calls raises `ActorUnavailableError` because a node is silent, even if it catches that".
 
 **The cause.** `fail` in `owner/actors/calls.rs` clears `is_guess` once the host has had its verdict or the actor is restarting. `is_unanswered_call_of` in `types/failure.rs` also asks that the reader be the caller.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Treat the error as one that may pass whenever the actor may restart. When another task reads it, void the attempt that made the call.
-
-**A way round it.** Give the call `max_task_retries`, or make the fallback in the driver.
+**The fix.** A call's failure counts as a fault's if any node that hosted the actor was silent or dead, or if the wait for a restart ran out. No task, method or constructor can then turn it into a value, whoever made the call.
+The cost is that a task which is given such a failed handle, and catches its error, fails with that error after its own retries. A crash of the actor's process under a call with no retries is still final, as it is for a task.
 
 **The test.** See `test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value` in `tests/ray_core/test_fallbacks_around_calls.py`.

@@ -1,4 +1,4 @@
-# tally-2: An error that may pass becomes final by going through a method (open)
+# tally-2: An error that may pass becomes final by going through a method
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled). The release has it too.
 
@@ -8,10 +8,7 @@ The task's value is -1 for 5, for good. It is 5 if the task reads the handle its
 **The promise.** docs/guarantees.md: a task cannot turn an error that may yet pass into a value, and a pause "costs time, never a right answer".
 
 **The cause.** `IncomingCall::fail` in `crates/python/src/actors/serving.rs` reports a disturbed call as an ordinary exception. So `Read::answer` in `reads/mod.rs` signals no passing failure for the caller's attempt.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Have a disturbed call's outcome say so, and void the attempt that made the call, as for an unanswered call.
-
-**A way round it.** Give the call `max_task_retries`, or make the fallback in the driver.
+**The fix.** The worker marks the exception of a call that a fault has disturbed, and the failure carries that mark. Its readers are treated as for [tally-1](tally-1-paused-actor-decides-a-value.md).
 
 **The test.** See `test_a_pause_of_a_lender_does_not_decide_a_tasks_value` in `tests/ray_core/test_fallbacks_around_calls.py`.

@@ -1,4 +1,4 @@
-# tally-3: A second attempt meets the named actor of the first (open)
+# tally-3: A second attempt meets the named actor of the first
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -9,10 +9,7 @@ A few queued calls of half a second are enough: a sum came to 12 for 6. And if t
 **The promise.** docs/guarantees.md: a fault "costs time, never a right answer", and the unfinished descendants of an attempt that is given up are cancelled.
 
 **The cause.** Since the fix of ledger-2, the handler of `NameMessage::Check` in `node/names.rs` takes an actor from its creator whoever has looked it up, even that creator or its descendants.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Count an actor as shared only if the process that finds it is not the creating attempt or one of its descendants. Let a given-up attempt's calls not hold its own actor.
-
-**A way round it.** Pass the actor's handle to children, and not its name.
+**The fix.** Whoever finds or calls a task's actor tells its owner which of the driver's tasks it descends from. The actor leaves its creator only if that is not the creator's own. Tasks under one task of the driver's may run again together, so their actor ends with its creator's attempt, as in 0.2.0.
 
 **The test.** See `test_a_second_attempt_does_not_meet_the_named_actor_of_the_first` and `test_a_second_attempt_does_not_count_the_queued_calls_of_the_first` in `tests/ray_core/test_actors_that_are_left_behind.py`.

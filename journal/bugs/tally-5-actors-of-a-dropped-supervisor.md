@@ -1,4 +1,4 @@
-# tally-5: A dropped supervisor's actors keep their CPUs for ever (open)
+# tally-5: A dropped supervisor's actors keep their CPUs for ever
 
 A tester of the core found it. Its kind is "crash or hang" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -9,10 +9,7 @@ A dropped actor's endless generator with `backpressure` is left likewise. It the
 **The promise.** docs/actors.md: an actor "also dies with the process that created it".
 
 **The cause.** Since the fix of ledger-3, `kill` in `node/failures.rs` has the node inherit a retired actor's whole table, which includes the lives of the actors that it has created.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** End those lives when the table is inherited, and keep only its tasks and results.
-
-**A way round it.** End the supervisor with `tenure.kill`.
+**The fix.** The actors that a retiring actor has created end 6 s after its retirement begins, which is when its exit handlers must have ended. Its tasks and results still last.
 
 **The test.** See `test_a_dropped_supervisors_actors_leave_their_cpus_to_the_next` in `tests/ray_core/test_actors_that_are_left_behind.py`.

@@ -465,7 +465,9 @@ class MethodTemplate:
 
 @final
 class ActorServer:
-    def __new__(cls, client: Client, concurrency: int) -> ActorServer: ...
+    def __new__(
+        cls, client: Client, concurrency: int, shared_name: tuple[str, str] | None
+    ) -> ActorServer: ...
     def next(self) -> IncomingCall | int | None: ...
     @staticmethod
     def exit(client: Client) -> None: ...
@@ -478,6 +480,8 @@ class ActorServer:
 
 @final
 class IncomingCall:
+    @property
+    def is_disturbed(self) -> bool: ...
     @property
     def turn(self) -> int: ...
     @property

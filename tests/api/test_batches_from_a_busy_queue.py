@@ -5,8 +5,6 @@ import contextlib
 import tenure
 from tenure.util.queue import Empty, Queue
 
-OPEN_CASES = {"test_a_batch_from_a_queue_that_is_being_filled_is_never_empty": "desk-11?"}
-
 
 def fill(queue):
     for item in range(1000):

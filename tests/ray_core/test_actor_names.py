@@ -20,18 +20,32 @@ from tenure.exceptions import ActorError
 # 12. Two actors of one name answer, when the first one's job ends while its node is cut off.
 
 FIRST_JOB = """
-    import sys, tenure
+    import sys, time, tenure
     tenure.init(sys.argv[1])
     class Lock:
         def who(self):
             return "old"
     lock = tenure.remote(Lock).options(name="lock", namespace="shared", resources={"n0": 1}).remote()
     print(tenure.get(lock.who.remote()), flush=True)
-    sys.stdin.read()
+    answers = sys.stdin.read()
+    while answers:
+        asked_at = time.time()
+        who = tenure.get(lock.who.remote())
+        with open(answers, "a") as file:
+            print(who, asked_at, file=file)
+        time.sleep(0.05)
 """
 
 
-def pass_a_name_on(is_cut):
+NEW_JOB = """
+    import sys, tenure
+    tenure.init(sys.argv[1])
+    lock = tenure.remote(type("Lock", (), {})).options(name="lock", namespace="shared", resources={"n1": 1})
+    tenure.get(lock.remote().__ray_ready__.remote())
+"""
+
+
+def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False):
     answers = scratch() / "answers"
 
     def keep_asking():
@@ -52,20 +66,30 @@ def pass_a_name_on(is_cut):
             cluster.add_node(cpus=2, store_bytes=64 * MIB, host=host.address, prefix=host.prefix)
         cluster.connect()
         command = [sys.executable, "-c", textwrap.dedent(FIRST_JOB), cluster.address]
+        command[:0] = hosts[0].prefix if job_runs_on else []
         first = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         first.stdout.readline()
-        run(keep_asking, resources={"n0": 1})
+        if job_runs_on:
+            first.stdin.write(bytes(answers))
+            first.stdin.close()
+        else:
+            run(keep_asking, resources={"n0": 1})
         wait_until(answers.exists, 30, "the first answer")
         if is_cut:
             network.unplug(hosts[0])
-        first.communicate()
-        assert first.returncode == 0
+        if not job_runs_on:
+            first.communicate()
+            assert first.returncode == 0
         time.sleep(0.5)
         # The old actor's lease ends within the minute for which this may wait, so a refusal is wrong too.
-        new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
-        tenure.get(new.pid.remote(), timeout=90)
+        if claimant_is_new:
+            subprocess.run([sys.executable, "-c", textwrap.dedent(NEW_JOB), cluster.address], check=True)
+        else:
+            new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
+            tenure.get(new.pid.remote(), timeout=90)
         answered_at = time.time()
         time.sleep(2)
+        first.kill()
         late = [it for it in answers.read_text().splitlines() if float(it.split()[1]) > answered_at]
         assert not late, (
             f"The old actor answered {len(late)} calls that were made after the new one's answer."
@@ -75,6 +99,16 @@ def pass_a_name_on(is_cut):
 @pytest.mark.privileged
 def test_a_name_waits_for_the_old_actor_if_its_job_ends_during_a_cut(sandboxed):
     sandboxed(pass_a_name_on, True)
+
+
+@pytest.mark.privileged
+def test_so_it_does_for_a_driver_that_joins_after_that_end(sandboxed):
+    sandboxed(pass_a_name_on, True, False, True)
+
+
+@pytest.mark.privileged
+def test_a_job_that_runs_on_behind_a_cut_gets_no_answer_once_its_name_has_passed_on(sandboxed):
+    sandboxed(pass_a_name_on, True, True)
 
 
 @pytest.mark.privileged

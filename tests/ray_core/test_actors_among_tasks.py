@@ -58,6 +58,23 @@ def test_a_shared_actor_outlives_the_task_that_created_it(pair, trace, end):
     assert outcome(log.read.remote()) == ["the driver's entry"]
 
 
+@tenure.remote
+def lend_a_log(trace, board):
+    get(board.add.remote(start(Log)))
+    trace.stop_at("lent")
+
+
+def test_so_does_one_with_no_name_that_others_have_called(pair, trace):
+    task = lend_a_log.remote(trace, board := start(Log))
+    trace.wait_for("lent")
+    [log] = get(board.read.remote())
+    get(tenure.remote(lambda: get(log.add.remote("another task's entry"))).remote())
+    tenure.cancel(task)
+    eventually(lambda: tenure.available_resources()["CPU"] == 4, "the task to end")
+    comes_true(lambda: outcome(log.pid.remote()) == "ActorDiedError", 3)
+    assert outcome(log.read.remote()) == ["another task's entry"]
+
+
 @pytest.mark.parametrize("grandparent", ["has_returned", "is_running"])
 def test_a_shared_actor_outlives_a_node_that_has_neither_it_nor_its_creator(cluster, trace, grandparent):
     doomed, sound = cluster.start(2)
@@ -370,10 +387,3 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
     comes_true(lambda: trace.count("built") > 0, seconds)
     builder.process.send_signal(signal.SIGCONT)
     assert builder.succeed().splitlines()[-1] == "5"
-
-
-OPEN_CASES = {
-    "test_a_call_does_not_wait_behind_one_of_its_workers_last_task[same_worker]": "ledger-4",
-    "test_a_driver_that_returns_finds_its_actor_restarted[task]": "ledger-5",
-    "test_finished_results_do_not_hold_the_handles_among_their_arguments[map]": "ledger-9",
-}

@@ -144,10 +144,5 @@ def test_tasks_run_though_their_submitter_is_dropped_in_its_constructor(cluster,
 
 
 OPEN_CASES = {
-    "test_a_second_attempt_does_not_count_the_queued_calls_of_the_first[dies]": "tally-3?",
     "test_tasks_run_though_their_submitter_is_dropped_in_its_constructor[slow]": "tally-11",
-    "test_a_second_attempt_does_not_meet_the_named_actor_of_the_first[looping]": "tally-3",
-    "test_a_second_attempt_does_not_meet_the_named_actor_of_the_first[looping_get_if_exists]": "tally-3",
-    "test_a_dropped_supervisors_actors_leave_their_cpus_to_the_next[peers]": "tally-5",
-    "test_a_dropped_supervisors_actors_leave_their_cpus_to_the_next[looping]": "tally-5",
 }

@@ -234,9 +234,4 @@ def test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run
 OPEN_CASES = {
     "test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run[wait]": "tally-9",
     "test_a_reader_ends_once_the_lender_of_an_argument_is_back[call]": "tally-10",
-    "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[with_a_head]": "tally-1",
-    "test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value[no_head_and_a_child_reads]": "tally-1",
-    "test_a_pause_of_a_lender_does_not_decide_a_tasks_value[a_method]": "tally-2",
-    "test_an_actor_serves_on_with_no_head_after_a_caller_has_died[2]": "tally-6",
-    "test_an_async_actor_serves_on_while_one_call_waits_for_a_lender[wrapped]": "tally-7",
 }

@@ -145,7 +145,7 @@ def test_control_a_generator_method_is_closed_when_the_caller_crashes(local, gat
     end_a_reader(gate, "crash")
 
 
-def kill_a_readers_node(cluster, gate, has_head):
+def kill_a_readers_node(cluster, gate, has_head, head_returns=True):
     """With no head, a dead caller cannot be told from a paused one."""
 
     def read(feed):
@@ -160,7 +160,7 @@ def kill_a_readers_node(cluster, gate, has_head):
     if not has_head:
         cluster.head.kill()
     other.kill()
-    if not has_head:
+    if not has_head and head_returns:
         time.sleep(10)
         cluster.head.start()
     assert tenure.get(feed.read.remote(), timeout=45) == ["alive"]
@@ -168,6 +168,10 @@ def kill_a_readers_node(cluster, gate, has_head):
 
 def test_a_generator_method_is_closed_once_a_head_finds_its_caller_dead(cluster, gate):
     kill_a_readers_node(cluster, gate, has_head=False)
+
+
+def test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head(cluster, gate):
+    kill_a_readers_node(cluster, gate, has_head=False, head_returns=False)
 
 
 def test_control_a_generator_method_is_closed_when_its_callers_node_dies(cluster, gate):
@@ -205,3 +209,10 @@ def test_a_call_runs_once_the_paused_owner_of_its_argument_is_back(cluster, scri
 
 def test_control_a_task_runs_once_the_paused_owner_of_its_argument_is_back(cluster, script):
     pass_a_silent_drivers_handle(cluster, script, is_a_call=False)
+
+
+OPEN_CASES = {"test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head": "actors-13"}
+
+EXPECTED_ERRORS = {
+    "test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head": "is running or queued in its actor"
+}

@@ -92,10 +92,5 @@ def test_control_an_async_actor_that_awaits_no_handle_keeps_its_licence(tally):
 
 
 OPEN_CASES = {
-    "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "actors-10",
     "test_an_async_actor_keeps_its_licence_from_a_task_that_it_does_not_wait_for": "actors-10",
-}
-
-EXPECTED_ERRORS = {
-    "test_actors_keep_their_cpus_from_actors_that_do_not_fit": "is running or queued in its actor",
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, OwnerId, ResultId};
+use tenure_core::{Cause, Failure, ResultId};
 
 #[derive(Default)]
 pub struct Misses {
@@ -37,10 +37,8 @@ impl Misses {
     }
 
     /// An owner that has had its verdict may be a driver that returns. Only the node knows.
-    pub fn on_failed(&self, reader: OwnerId, asked: impl Iterator<Item = ResultId>, failure: &Arc<Failure>) {
-        if (failure.is_provisional
-            || failure.cause == Cause::OwnerLost
-            || failure.is_unanswered_call_of(reader))
+    pub fn on_failed(&self, asked: impl Iterator<Item = ResultId>, failure: &Arc<Failure>) {
+        if (failure.is_provisional || failure.cause == Cause::OwnerLost || failure.is_of_faulted_call())
             && let Some(task) = &mut *self.of_task.lock()
         {
             task.latest = Some(failure.clone());

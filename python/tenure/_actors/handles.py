@@ -59,7 +59,7 @@ class ActorMethod:
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """Makes a call, and returns at once with a handle for each of its results.
 
-        The calls that one process makes to one actor start in the order in which they were made.
+        The calls that one caller makes to one actor start in the order in which they were made.
         """
         method = self._method
         shape = (len(args), *kwargs) if kwargs else len(args)

@@ -26,7 +26,6 @@ from tenure._per_worker import cache
 from tenure._state import turns
 from tenure._state.surroundings import options
 from tenure._streams.methods import Wait, send_items, wait_here
-from tenure.exceptions import ObjectLostError
 
 _MOST_RETRIES_IN_PLACE = 100
 """An async actor's call that still fails is probably waiting for a later call."""
@@ -114,16 +113,16 @@ class Actor:
             if turn in self.cancelled:
                 call.abandon()
             elif not self._ending.locked():
-                if call.wants_retry(error) and await self._wait_to_retry(turn, error, wait)(call.await_retry):
+                if call.wants_retry(error) and await self._wait_to_retry(call, wait)(call.await_retry):
                     return True
                 call.fail(_without_own_frames(error))
         finally:
             use.end()
         return False
 
-    def _wait_to_retry(self, turn: int, error: BaseException, wait: Wait) -> Wait:
+    def _wait_to_retry(self, call: IncomingCall, wait: Wait) -> Wait:
         """A call keeps an event loop, and so its place, unless a later one has begun or it awaits a fault."""
-        if turn != self._latest or isinstance(error, ObjectLostError):
+        if call.turn != self._latest or call.is_disturbed:
             return wait
         self._retries_in_place += 1
         return wait_here if self._retries_in_place <= _MOST_RETRIES_IN_PLACE else wait
@@ -179,20 +178,20 @@ def _flush_output() -> None:
 
 def live(
     cls: Callable[..., object],
-    settings: tuple[bytes, str | None, int, bool],
+    settings: tuple[bytes, str | None, str | None, int, bool],
     /,
     *args: object,
     **kwargs: object,
 ) -> NoReturn:
     """An exception that leaves here is the constructor's."""
-    description, name, concurrency, is_async = settings
+    description, name, namespace, concurrency, is_async = settings
     cluster.running_actor = actor = Actor(description, name, concurrency)
 
     def build() -> ActorServer:
         checks.begin_building()
         actor.instance = cache.call(cls, args, kwargs)
         checks.begin_serving()
-        return ActorServer(actor.client, concurrency)
+        return ActorServer(actor.client, concurrency, (namespace, name) if namespace and name else None)
 
     with contextlib.suppress(ActorExit):
         if is_async:

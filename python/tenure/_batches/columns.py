@@ -179,6 +179,8 @@ class Packer:
     def __init__(self) -> None:
         self.stored: list[object] = []
         """While these live, other calls use the same stored values for equal items."""
+        self._with_handles: list[object] = []
+        """The same for values with handles inside. A batch does not keep these, or it would hold those."""
         self.inputs: set[object] = set()
         """The items that are handles, and the `id` of each batch."""
         self.definitions: dict[int, object] = {}
@@ -223,7 +225,8 @@ class Packer:
         client = session.client()
         key = client.session_key, _fingerprint(pickled)
         stored = _stored.get(key) or _stored.setdefault(key, _Stored(client.put(value)))
-        if not self.stored and not loaded.is_worker:
-            _latest.keep(self.stored)
-        self.stored.append(stored)
+        kept = self._with_handles if pickled[2] else self.stored
+        if not kept and not loaded.is_worker:
+            _latest.keep(kept)
+        kept.append(stored)
         return stored.handle

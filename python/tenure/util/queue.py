@@ -168,6 +168,8 @@ class _Items:
                     self._offers.popleft().cancel()
                 self._changed.notify_all()
                 return [self._items.popleft() for _ in range(count)]
+            if patience == 0:
+                return None
             if await self._until(lambda: len(self._items) >= count + len(self._offers), patience, ticket):
                 self._offers.append(asyncio.create_task(self._end_offer()))
             return [] if len(self._items) >= count else None

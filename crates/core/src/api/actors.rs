@@ -22,12 +22,15 @@ pub enum ActorRequest {
     /// The constructor has returned, and the worker takes calls from now on.
     Serve {
         concurrency: u32,
+        /// The actor's, if it is in a namespace that jobs share.
+        shared_name: Option<Box<ActorName>>,
     },
     /// Asks for leave to call this turn's method again. Answered as `WasRestarted` is.
     Retry(RequestId, u64),
     /// Asks whether an owner that has been declared lost may yet come back. Answered as `WasRestarted` is.
     MayReturn(RequestId, OwnerId),
     /// As [`Request::Done`](crate::Request::Done), for the call of this turn. It has returned, raised or had no room.
+    /// Its `retry` says that a fault may have caused the exception.
     Done(u64, Ending),
 }
 

@@ -4,8 +4,8 @@ use super::Node;
 use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorMessage, ActorRequest, CallEnd, Caller, Message, NameMessage, NodeId, Outcome,
-    OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Message, NameMessage, NodeId,
+    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -38,8 +38,8 @@ impl Node {
             ActorRequest::MayReturn(request, owner) => {
                 services.cx.reply(process, Reply::whether(request, may_return(owner, &services.cx)))
             }
-            ActorRequest::Serve { concurrency } => {
-                self.runner.on_serving(process, concurrency, &mut services.cx)
+            ActorRequest::Serve { concurrency, shared_name } => {
+                self.runner.on_serving(process, concurrency, shared_name.map(|it| *it), &mut services.cx)
             }
             ActorRequest::Retry(request, turn) => {
                 self.runner.ask_to_retry(process, request, turn, &mut services.cx)
@@ -58,7 +58,10 @@ impl Node {
                 }
             }
             ActorMessage::Retire(attempt) => {
-                self.runner.retire_actor(SlotId { submitter: from, attempt }, &mut services.cx)
+                let process = self.runner.retire_actor(SlotId { submitter: from, attempt }, &mut services.cx);
+                if let Some(owner) = process.and_then(|it| self.owners.of(it)) {
+                    owner.on_own_actor_retiring(services.cx.now);
+                }
             }
             ActorMessage::AskIfRestarted(asker, actor) => {
                 let was = self.owners.get(actor.owner).is_some_and(|it| it.was_actor_restarted(actor.seq));
@@ -72,6 +75,13 @@ impl Node {
             ActorMessage::Kill(actor, how) => {
                 if let Some(owner) = self.owners.get_mut(actor.owner) {
                     owner.kill_actor(actor.seq, how, services);
+                }
+            }
+            // Others may now put state in it, so it must not end with the attempt that created it. But if they would run again
+            // with that attempt, they must not find their own state there.
+            ActorMessage::UsedBy(actor, root) => {
+                if services.leases.ancestors_of(actor).names().first().map(|it| it.task) != root {
+                    services.leases.remove_child(actor);
                 }
             }
             ActorMessage::Find { actor, caller, ended } => {
@@ -103,6 +113,25 @@ impl Node {
             }
             ActorMessage::Name(message) => self.on_name_message(from, *message),
         }
+    }
+
+    /// Call it before the process's owner submits a call of this actor.
+    pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId) {
+        let attempt = self.runner.running_attempt(process).map(|(slot, _)| slot);
+        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt) {
+            self.report_use_of_actor(process, actor);
+        }
+    }
+
+    pub(super) fn report_use_of_actor(&mut self, process: ProcessId, actor: ActorId) {
+        if actor.owner.process == ProcessId::DRIVER {
+            return;
+        }
+        let cx = &mut self.services.cx;
+        let attempt =
+            self.runner.running_attempt(process).and_then(|(slot, _)| self.runner.as_parent(slot, cx));
+        let root = attempt.and_then(|it| Some(it.line.names().first()?.task));
+        cx.send(actor.owner.node, Message::Actor(ActorMessage::UsedBy(actor, root)));
     }
 
     /// One of the two nodes has died, so no call between them will be answered.

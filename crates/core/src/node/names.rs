@@ -6,7 +6,8 @@
 //! Invariant: **a name is granted only if no register has it, and no other claim of it is open.** Of two claims, the later finds
 //! the earlier, since the later of two drivers to join knows the other, and its poll makes it known in turn. A register keeps
 //! a name until the actor's process has exited or its lease has ended. A register ends with its job, so for a lease after that
-//! a claim asks every node whether it still runs a named actor of that job's.
+//! a claim asks every node whether it still runs a named actor of that job's. A node that cannot be asked has by then stopped giving
+//! calls to such actors, as `runner/actors/shared_name.rs` says.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::context::Context;
+use crate::membership::may_run_tasks;
 use crate::owner::Departure;
 use crate::timing::{DRIVER_GRACE_PERIOD, LEASE_WITH_SLACK, VERDICT_AFTER};
 use crate::{
@@ -33,7 +35,7 @@ pub(super) struct Names {
     checked: Option<ActorName>,
     /// A silent driver's register has gone with it, and its actors may have leases until then.
     unsettled_until: Time,
-    /// The jobs that have ended, each until its actors' last leases have.
+    /// The jobs that have ended or been declared dead, each until its actors' last leases have.
     ended: BTreeMap<JobId, Time>,
     /// A node that was declared dead for its silence cannot be asked, and may run actors until then.
     unreachable_until: Time,
@@ -77,9 +79,10 @@ impl Names {
         for entry in self.register.values_mut().filter(|it| it.holder.actor.owner.node == node) {
             entry.free_at.get_or_insert(now + LEASE_WITH_SLACK);
         }
-        if dead.verdict == Some(Verdict::Silent) {
+        if dead.verdict == Some(Verdict::Silent) && may_run_tasks(dead) {
             self.unreachable_until = now + LEASE_WITH_SLACK;
-        } else if dead.profile.as_ref().is_none_or(|it| it.has_driver) {
+        }
+        if dead.profile.as_ref().is_none_or(|it| it.has_driver) {
             self.ended.retain(|_, until| now < *until);
             self.ended.insert(JobId::of_driver(node), now + LEASE_WITH_SLACK);
         }
@@ -244,20 +247,25 @@ impl Node {
                 {
                     asker.on_actor_named(actor.seq);
                 }
-                cx.reply(worker.process, Reply::Actor(ActorReply::Holder(request, holder)));
+                if let NameHolder::Actor(NamedActor { actor, .. }) = holder {
+                    self.report_use_of_actor(worker.process, actor);
+                }
+                self.services.cx.reply(worker.process, Reply::Actor(ActorReply::Holder(request, holder)));
             }
             NameMessage::Poll { round, ended, .. } if self.runner.hosts_named_actor_of(&ended) => {
                 send(from, NameMessage::Polled { round, holder: NameHolder::Unsettled }, cx)
             }
             NameMessage::Poll { round, name, .. } => self.names.on_poll(from, round, &name, cx),
             NameMessage::Polled { round, holder } => self.names.on_polled(from, round, holder, cx),
+            NameMessage::Confirm { name, actor, life } => {
+                if self.names.register.get(&name).is_some_and(|it| it.holder.actor == actor) {
+                    send(from, NameMessage::Confirmed(life), cx);
+                }
+            }
+            NameMessage::Confirmed(life) => self.runner.on_name_confirmed(life, &mut self.services),
             NameMessage::Check { name, actor, poll } => {
                 let owner = self.owners.get(actor.owner);
                 let vitality = if owner.is_some_and(|it| it.is_actor_alive(actor.seq)) {
-                    // Others may now put state in it, so it must not end with the task that happened to create it.
-                    if poll.is_some() {
-                        self.services.leases.remove_child(actor);
-                    }
                     Vitality::Alive
                 } else if owner.is_some_and(|it| it.pending_template(actor.seq).is_some())
                     || self.services.placement.has_rivals(actor)

@@ -625,14 +625,14 @@ impl Read {
     }
 
     fn answer(self, id: ReadId, failure: Option<Arc<Failure>>, cx: &mut Context) -> Closing {
-        let (request, reader) = (id.request, OwnerId { node: cx.me.node, process: id.process });
+        let request = id.request;
         let reply = match (self.mode, failure) {
             (ReadMode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
             (ReadMode::Get, failure) => {
                 if let Some(failure) =
-                    failure.as_ref().filter(|it| may_pass(it, cx) || it.is_unanswered_call_of(reader))
+                    failure.as_ref().filter(|it| may_pass(it, cx) || it.is_of_faulted_call())
                 {
                     cx.signal(Signal::PassingFailure(
                         id,

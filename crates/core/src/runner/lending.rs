@@ -279,7 +279,8 @@ impl Runner {
             return true;
         }
         let long = long_hold(pool.in_use.cpu, pool.offer.cpu);
-        let recent = pool.held_by(|worker| now - worker.since.max(worker.resumed) < long);
+        // An actor does not give its CPU back by finishing, so nothing waits for one.
+        let recent = pool.held_by(|it| !it.is_actor && now - it.since.max(it.resumed) < long);
         recent.cpu + pool.claimed.cpu + cpu <= pool.offer.cpu
     }
 

@@ -21,6 +21,8 @@ pub struct Failure {
     pub is_provisional: bool,
     /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
     pub is_shelved: bool,
+    /// An actor's method has raised after a fault failed one of its reads, or kept it from its retry.
+    pub is_disturbed: bool,
     /// The task has raised for want of a value of this driver's, which has had its verdict and may return.
     pub absent_lender: Option<NodeId>,
     /// For the error's message. The task's owner adds it as the task fails for good.
@@ -79,7 +81,7 @@ pub enum Cause {
     /// The actor was silent or restarting for too long, or its process ended under the call. It may answer later calls.
     ActorUnavailable {
         may_have_run: bool,
-        /// The caller gave up on a node that was only silent, so the actor may be well.
+        /// The caller gave up on a silent node or a restart, so the actor may be well later.
         is_guess: bool,
     },
 }
@@ -281,9 +283,9 @@ impl Warning {
 }
 
 impl Failure {
-    /// Whether this caller has given up on an actor that may only be paused. Its task might then succeed if it ran again.
-    pub fn is_unanswered_call_of(&self, caller: OwnerId) -> bool {
-        matches!(self.cause, Cause::ActorUnavailable { is_guess: true, .. }) && self.result.owner == caller
+    /// Whether a call has failed for good for a fault that may pass. Whoever reads it might succeed if it ran again.
+    pub fn is_of_faulted_call(&self) -> bool {
+        self.is_disturbed || matches!(self.cause, Cause::ActorUnavailable { is_guess: true, .. })
     }
 
     /// A failure that the result's own node is the place of, and no task the cause.
@@ -295,6 +297,7 @@ impl Failure {
             cause,
             is_provisional: false,
             is_shelved: false,
+            is_disturbed: false,
             absent_lender: None,
             call: None,
         }

@@ -25,6 +25,8 @@ pub enum ActorMessage {
 
     // The owner and a caller
     Kill(ActorId, Killing),
+    /// A process has found or called the actor. It has the driver's task from which that process's own descends, if any.
+    UsedBy(ActorId, Option<TaskId>),
     /// Answered at once by `Found`. Unless that names a later epoch than `ended`, another follows when the status changes.
     Find {
         actor: ActorId,
@@ -110,6 +112,8 @@ pub struct MethodCall {
     pub may_have_handles: bool,
     /// The caller has had back all that the host has [handed back](CallEnd::HandedBack), and starts again from here.
     pub resumes: bool,
+    /// It may have run before.
+    pub is_repeat: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -125,6 +129,8 @@ pub enum CallEnd {
     /// It has not run, because an input of it or of an earlier call could not be fetched. To keep their order, the host hands
     /// back all of that caller's calls until one `resumes`.
     HandedBack,
+    /// It has not run again, since this process has had a later call of its caller's, which a second run might undo.
+    Overtaken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -176,6 +182,13 @@ pub enum NameMessage {
         round: u64,
         holder: NameHolder,
     },
+    /// From an actor's host to its driver: does it still have its name? Answered by `Confirmed`, but only if so.
+    Confirm {
+        name: ActorName,
+        actor: ActorId,
+        life: Life,
+    },
+    Confirmed(Life),
     /// From a register to an actor's owner, perhaps for the sake of this driver's poll. Answered by `Checked`.
     Check {
         name: ActorName,

@@ -192,7 +192,7 @@ pub fn on_got(
     let watch_actor = || py.import("tenure._actors.fallbacks")?.call_method0("watch_actor");
     let miss = match got {
         Got::Expired => return Ok(()),
-        Got::Failed(it) if it.is_unanswered_call_of(session.owner) => Some(miss(it, None)),
+        Got::Failed(it) if it.is_of_faulted_call() => Some(miss(it, None)),
         // A handle is found freed only if a death has uncovered it, for which a task's worker is killed.
         Got::Failed(it) if is_gap(it, handles) || may_pass(py, session, it)? => {
             Some(miss(it, Some(Arc::new(watch_actor()?.unbind()))))
@@ -265,7 +265,8 @@ impl Miss {
     /// Whether this is an unanswered call, and that is the output of a later one to the same actor.
     fn is_made_up_for_by(&self, output: ResultId, made: &VecDeque<(RangeInclusive<Seq>, ResultId)>) -> bool {
         let failed = self.failure.result.seq;
-        self.failure.is_unanswered_call_of(output.owner)
+        self.failure.is_of_faulted_call()
+            && self.failure.result.owner == output.owner
             && failed < output.seq
             && callee(made, failed).is_some_and(|it| callee(made, output.seq) == Some(it))
     }

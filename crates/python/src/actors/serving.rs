@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tenure_codec::Method;
 use tenure_core::timing::CALL_AWAITS_FAULT_FOR;
 use tenure_core::{
-    ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
+    ActorName, ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
 };
 
 use super::{answers, disturbances};
@@ -45,10 +45,15 @@ pub struct ActorServer {
 impl ActorServer {
     /// Tells the node that the actor takes calls from now on. It raises if the constructor may have kept a fallback.
     #[new]
-    fn new(py: Python<'_>, client: Py<Client>, concurrency: u32) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        client: Py<Client>,
+        concurrency: u32,
+        shared_name: Option<(String, String)>,
+    ) -> PyResult<Self> {
         let session = &client.get().session;
         if let Missed::ToTheEnd(failure) = session.misses.end_task()
-            && disturbances::may_pass(py, session, &failure)?
+            && (failure.is_of_faulted_call() || disturbances::may_pass(py, session, &failure)?)
         {
             return Err(errors::failed(py, &failure));
         }
@@ -57,7 +62,9 @@ impl ActorServer {
         let channel = &session.channel;
         channel.cork();
         answers::report_subprocesses(session);
-        channel.post(Request::Actor(ActorRequest::Serve { concurrency }));
+        let shared_name =
+            shared_name.map(|(space, name)| Box::new(ActorName { namespace: Some(space), name }));
+        channel.post(Request::Actor(ActorRequest::Serve { concurrency, shared_name }));
         Ok(Self {
             client,
             last_turn: 0,
@@ -154,6 +161,8 @@ pub struct IncomingCall {
     gives_up_at: Option<Instant>,
     unfinished: Option<worker::footprint::UnfinishedCall>,
     running: Option<RunningCall>,
+    /// It has waited in vain to be retried.
+    has_given_up: bool,
     has_ended: bool,
 }
 
@@ -223,6 +232,12 @@ impl IncomingCall {
         Ok(())
     }
 
+    /// Whether a fault has failed one of this try's reads.
+    #[getter]
+    fn is_disturbed(&self) -> bool {
+        disturbances::failure_of(self.turn).is_some()
+    }
+
     /// Whether a try that has ended with this error is one to repeat.
     fn wants_retry(&self, error: &Bound<'_, PyAny>) -> bool {
         let report = |it: &PyErr| it.clone_ref(error.py()).write_unraisable(error.py(), None);
@@ -235,6 +250,7 @@ impl IncomingCall {
     fn await_retry(&mut self, py: Python<'_>) -> PyResult<bool> {
         let session = &self.client.get().session;
         session.channel.check_open()?;
+        self.has_given_up = true;
         for miss in disturbances::end(self.turn) {
             let deadline = *self.gives_up_at.get_or_insert(Instant::now() + CALL_AWAITS_FAULT_FOR);
             if !miss.await_end(py, session, deadline)? {
@@ -242,7 +258,8 @@ impl IncomingCall {
             }
         }
         self.retries -= u32::from(self.retries < u32::MAX);
-        super::ask(py, session, |request| ActorRequest::Retry(request, self.turn))
+        self.has_given_up = !super::ask(py, session, |request| ActorRequest::Retry(request, self.turn))?;
+        Ok(!self.has_given_up)
     }
 
     fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
@@ -251,11 +268,8 @@ impl IncomingCall {
         let (py, session) = (error.py(), &self.client.get().session);
         session.channel.check_open()?;
         let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
-        let mut inner = SmallVec::new();
-        self.end(
-            py,
-            Ending::Raised { summary, exception: exception.map(|it| send(it, &mut inner)), retry: false },
-        );
+        let (mut inner, retry) = (SmallVec::new(), self.has_given_up || self.is_disturbed());
+        self.end(py, Ending::Raised { summary, exception: exception.map(|it| send(it, &mut inner)), retry });
         Ok(())
     }
 
@@ -286,6 +300,7 @@ impl IncomingCall {
             gives_up_at: None,
             unfinished: Some(worker::footprint::UnfinishedCall::begin()),
             running: Some(RunningCall::begin()),
+            has_given_up: false,
             has_ended: false,
         }
     }

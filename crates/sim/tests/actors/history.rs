@@ -28,9 +28,11 @@ pub struct History {
     /// The calls whose hosts have sent an answer with a handle inside, and the node of that handle's owner.
     lenders: BTreeMap<TaskId, NodeId>,
     /// The latest call of each caller that each process has started.
-    latest: BTreeMap<(OwnerId, OwnerId), TaskId>,
+    latest: BTreeMap<(OwnerId, OwnerId, u64), TaskId>,
     /// The same for each actor over all its restarts, among the calls that have no retries.
-    latest_ever: BTreeMap<(ActorId, OwnerId), TaskId>,
+    latest_ever: BTreeMap<(ActorId, OwnerId, u64), TaskId>,
+    /// For each actor, when a later one of its name first started a call.
+    replaced_at: BTreeMap<ActorId, Time>,
 }
 
 pub struct Actor {
@@ -47,6 +49,9 @@ pub struct Actor {
 pub struct Call {
     pub actor: ActorId,
     pub max_retries: Option<u32>,
+    pub made_at: Time,
+    /// It differs between the tasks of one worker, whose calls have no order among them.
+    pub callers_turn: u64,
     /// Where each run was, and what it returned.
     pub runs: Vec<(OwnerId, Option<Blob>)>,
 }
@@ -65,7 +70,7 @@ impl History {
         });
         let mut has_forerunner = false;
         for (other, it) in namesakes {
-            // A job that has been declared dead may run on behind a cut, where no other job can reach its actors.
+            // A job that has been declared dead may run on behind a cut, so `check_name` sees that its actor gets no call.
             let is_apart = it.job != actor.job
                 && [it.job, actor.job].iter().any(|job| self.condemned.contains(&job.driver()));
             assert!(it.process.is_none() || is_apart, "{id:?} and {other:?} both run as {:?}", actor.name);
@@ -85,20 +90,34 @@ impl History {
         }
     }
 
+    /// Once an actor has started a call, no call that is made later starts in an earlier actor of its shared name.
+    pub fn check_name(&mut self, call: TaskId, now: Time) {
+        let Call { actor, made_at, .. } = self.calls[&call];
+        let Actor { name, servers, .. } = &self.actors[&actor];
+        let replaced_at = self.replaced_at.get(&actor);
+        assert!(replaced_at.is_none_or(|&at| made_at < at), "{actor:?} runs {call:?}, and has lost {name:?}");
+        if servers.is_empty() && name.as_ref().is_some_and(|it| it.namespace.is_some()) {
+            for (&earlier, _) in
+                self.actors.iter().filter(|(_, it)| it.name == *name && !it.servers.is_empty())
+            {
+                self.replaced_at.entry(earlier).or_insert(now);
+            }
+        }
+    }
+
     pub fn on_started(&mut self, id: TaskId, actor: ActorId, process: OwnerId) {
         let call = self.calls.get_mut(&id).expect("it was made");
         assert_eq!(call.actor, actor, "{id:?} has reached another actor");
         let runs = call.runs.len() as u32;
         assert!(call.max_retries.is_none_or(|most| runs <= most), "{id:?} runs again after {:?}", call.runs);
-        let latest = self.latest.entry((process, id.owner)).or_insert(id);
+        let latest = self.latest.entry((process, id.owner, call.callers_turn)).or_insert(id);
         if call.runs.iter().any(|(at, _)| *at == process) {
             // Only a driver outlives the verdict that has dropped its answers.
             assert!(self.condemned.contains(&id.owner.node), "{id:?} runs twice in {process:?}");
-        } else {
-            assert!(std::mem::replace(latest, id) <= id, "{id:?} runs after a later call in {process:?}");
         }
+        assert!(std::mem::replace(latest, id) <= id, "{id:?} runs after a later call in {process:?}");
         if call.max_retries == Some(0) {
-            let latest = self.latest_ever.insert((actor, id.owner), id);
+            let latest = self.latest_ever.insert((actor, id.owner, call.callers_turn), id);
             assert!(latest < Some(id), "{id:?} runs after {latest:?}, across a restart");
         }
         call.runs.push((process, None));

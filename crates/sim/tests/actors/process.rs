@@ -171,9 +171,14 @@ impl Process {
         {
             self.claim(assignment, scene);
         }
-        if self.life.is_some() && !self.is_serving && scene.rng.bool() {
+        if let Some(life) = self.life
+            && !self.is_serving
+            && scene.rng.bool()
+        {
             self.is_serving = true;
-            self.requests.push(Request::Actor(ActorRequest::Serve { concurrency: 1 }));
+            let shared_name =
+                scene.history.actors[&life].name.clone().filter(|it| it.namespace.is_some()).map(Box::new);
+            self.requests.push(Request::Actor(ActorRequest::Serve { concurrency: 1, shared_name }));
         }
         while self.serve(scene) {}
         if self.steps_left > 0 && scene.is_working && may_step {
@@ -224,6 +229,7 @@ impl Process {
         let Some(Invocation { turn, task, inputs, .. }) = self.calls.front().cloned() else { return false };
         match self.call_ends {
             None => {
+                scene.history.check_name(task, scene.now);
                 scene.history.on_started(task, self.life.expect("only an actor gets calls"), self.id);
                 self.load_arguments(task, &inputs, scene);
                 // Some calls end their actor often enough to use up any limited retries.

@@ -66,7 +66,16 @@ impl Process {
         let (max_retries, carried) = (any_limit(scene), self.any_handle(12, scene));
         let template = self.template(Role::Method, max_retries);
         let call = self.submit(template, self.any_input(scene), carried, Some(actor), scene);
-        scene.history.calls.insert(call, Recorded { actor, max_retries, runs: Vec::new() });
+        scene.history.calls.insert(
+            call,
+            Recorded {
+                actor,
+                max_retries,
+                made_at: scene.now,
+                callers_turn: self.turnstile,
+                runs: Vec::new(),
+            },
+        );
         scene.history.unanswered.insert(call, scene.now);
         let result = call.first_output();
         self.ask(Question::Answer(call), |request| Request::Get { request, results: vec![result] }, scene);

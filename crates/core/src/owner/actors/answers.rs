@@ -3,6 +3,8 @@
 //! Its outputs could never be made again, so they are fetched to the caller's node before they are ready. **A call that may have
 //! run is sent again only if it has a retry left**, which [the rule](crate::owner::retries::rule) decides.
 
+use std::sync::Arc;
+
 use super::calls;
 use crate::owner::copies::securing;
 use crate::owner::results::exceptions;
@@ -82,7 +84,7 @@ fn on_finished(
     services: &mut Services,
 ) {
     let call = ended.task.seq;
-    calls::wake_line_of(state, call).conclude(call);
+    calls::wake_line_of(state, call);
     services.cx.note_task(ended.task, Happening::ended(host, outcome));
     state.tasks.run(call).phase = Phase::Securing { runner: host, attempt: ended.id, pending: 0 };
     let (cause, exception) = match outcome {
@@ -95,7 +97,8 @@ fn on_finished(
         Outcome::NoRoom(full) => (Cause::StoreFull(full.clone()), None),
         _ => unreachable!("{outcome:?} does not pass the check of limits"),
     };
-    let failure = failing::failure(state, call, host, cause);
+    let mut failure = failing::failure(state, call, host, cause);
+    Arc::make_mut(&mut failure).is_disturbed = matches!(outcome, Outcome::Raised { retry: true, .. });
     match exception {
         Some(exception) => exceptions::secure(state, host, ended, exception, failure, services),
         None => failing::fail(state, call, failure, services),
@@ -106,6 +109,9 @@ fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, ser
     let call = ended.task.seq;
     let line = calls::wake_line_of(state, call);
     line.remove_sent(ended.id);
+    if end == Some(CallEnd::Overtaken) {
+        return give_up(state, call);
+    }
     if end == Some(CallEnd::HandedBack) {
         line.handed_back.get_or_insert(ended.id);
     } else {
@@ -136,9 +142,7 @@ pub(super) fn on_interrupted(state: &mut OwnerState, call: TaskSeq) {
 
 fn give_up(state: &mut OwnerState, call: TaskSeq) {
     state.tasks.run(call).phase = Phase::AwaitingActor;
-    let line = calls::wake_line_of(state, call);
-    line.conclude(call);
-    line.failing.push(call);
+    calls::wake_line_of(state, call).failing.push(call);
 }
 
 /// An output could not be fetched from its runner. Returns whether it is a call's, and so will be tried again.

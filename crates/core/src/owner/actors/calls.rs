@@ -41,7 +41,7 @@ impl Actors {
 pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
     let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
     let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
-    line.unsent.push_back(call);
+    line.add(call, state.actors.submitting_attempt);
     line.last_used = cx.now;
 }
 
@@ -64,11 +64,10 @@ pub(super) fn on_run_ended(state: &mut OwnerState, call: TaskSeq, phase: Phase, 
     match (phase, line.sent_to) {
         (Phase::Securing { attempt, .. }, _) => _ = line.remove_sent(attempt),
         (Phase::Called(attempt), Some(ActorAddress { host, epoch, .. })) if line.remove_sent(attempt) => {
-            line.conclude(call);
             let life = Life { owner: line.actor.owner.node, epoch };
             cx.send(host, Message::Actor(ActorMessage::Cancel { life, caller, attempt }));
         }
-        _ => {}
+        _ => line.note_ready(call),
     }
 }
 
@@ -106,20 +105,18 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
         answers::on_interrupted(state, call);
         return true;
     }
-    let Some(&call) = line.unsent.front() else { return false };
-    let phase = state.tasks.phase(call);
-    if phase.is_none() || matches!(line.status, Some(ActorStatus::Dead(_))) {
-        line.unsent.pop_front();
+    let is_dead = matches!(line.status, Some(ActorStatus::Dead(_)));
+    let is_ready = |call| is_dead || matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
+    let Some(place) = line.next_ready(is_ready) else { return false };
+    let call = line.unsent[place];
+    if is_dead || state.tasks.phase(call).is_none() {
+        line.take_unsent(place);
         fail(state, actor, call, services);
         return true;
     }
-    let Some(address) = line.open_address(cx).filter(|_| phase == Some(Phase::AwaitingActor)) else {
-        return false;
-    };
-    if state.tasks.run(call).failures > 0 && line.is_overtaken(call, address.epoch) {
-        line.unsent.pop_front();
-        fail(state, actor, call, services);
-    } else if starting::has_inputs(state, call, services) {
+    let Some(address) = line.open_address(cx) else { return false };
+    if starting::has_inputs(state, call, services) {
+        state.actors.lines.get_mut(&actor).expect("it is due").take_unsent(place);
         send(state, actor, call, address, services);
     } else {
         starting::restart(state, call, Reason::Requeued);
@@ -136,7 +133,6 @@ fn send(
 ) {
     let (id, task) = (services.placement.new_attempt(), state.results.owner.task(call));
     let line = state.actors.lines.get_mut(&actor).expect("it is due");
-    line.unsent.pop_front();
     line.sent.push_back((id, call));
     line.sent_to = Some(address);
     let resumes = line.handed_back.take().is_some();
@@ -145,6 +141,7 @@ fn send(
     let run = state.tasks.run(call);
     assert!(std::mem::take(&mut run.has_leave), "call {call:?} may not run again");
     (run.phase, run.was_sent) = (Phase::Called(id), true);
+    let is_repeat = run.failures > 0;
     let inputs = starting::inputs_for(state, call, address.host, None, services);
     let recipe = state.tasks.get(call).expect("it has a run");
     starting::announce_names(state, recipe, address.host, services);
@@ -164,6 +161,7 @@ fn send(
         may_have_handles: recipe.has_handles_besides_actor(),
         inputs,
         resumes,
+        is_repeat,
     };
     services.cx.note_task(task, Happening::SentTo(address.host));
     services.placement.calls.add(address.host, id, task);
@@ -185,9 +183,9 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
         failure.clone()
     } else {
         let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
-        let is_guess = line.status != Some(ActorStatus::Restarting)
-            && is_silent(node, &services.cx)
-            && (!services.cx.roster.is_dead(node) || node == actor.owner.node);
+        let hosts = line.address().into_iter().chain(line.sent_to).map(|it| it.host);
+        let is_guess = line.unavailable_for >= UNAVAILABLE_AFTER
+            || hosts.chain([node]).any(|it| is_silent(it, &services.cx));
         let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
         failing::failure(state, call, node, cause)
     };

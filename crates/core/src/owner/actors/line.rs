@@ -2,12 +2,14 @@
 //!
 //! Invariant: **an epoch of an actor is sent a caller's calls in the order that they were made.** Only the first unsent call is
 //! ever sent. Calls that come back return to their places, and nothing is sent while an earlier one may still come back.
+//! That order does not bind separate tasks of one worker, since the earlier one's call may be waiting for the later one's result.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::placement::calls::position;
+use crate::signal::SlotId;
 use crate::{ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, Message, ProcessId, TaskSeq, Time};
 
 /// Beyond those that the actor runs at once, this many of one caller's calls may be at its host.
@@ -36,8 +38,11 @@ pub(super) struct Line {
     pub ended: AttemptId,
     /// The first attempt that the host has handed back since a call was last sent. All later ones are on their way back too.
     pub handed_back: Option<AttemptId>,
-    /// The latest call that may have run and will not be sent again, after the epoch that it went to.
-    concluded: Option<(AttemptId, TaskSeq)>,
+    /// The first call of each task that has followed another in the caller's worker, and the attempt that made the last call.
+    task_starts: BTreeSet<TaskSeq>,
+    pub last_attempt: Option<SlotId>,
+    /// The calls that may be able to pass those of earlier tasks.
+    ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
     /// For how long the actor has been silent or restarting.
     pub unavailable_for: Duration,
@@ -60,7 +65,9 @@ impl Line {
             has_started: false,
             ended,
             handed_back,
-            concluded: None,
+            task_starts: BTreeSet::new(),
+            last_attempt: None,
+            ready: BTreeSet::new(),
             ask_at,
             unavailable_for,
             last_used,
@@ -112,14 +119,48 @@ impl Line {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
-    /// This call was sent, and will not be sent again.
-    pub fn conclude(&mut self, call: TaskSeq) {
-        self.concluded = self.concluded.max(self.sent_to.map(|it| (it.epoch, call)));
+    /// `attempt` is the one that the caller's process was running, if any.
+    pub fn add(&mut self, call: TaskSeq, attempt: Option<SlotId>) {
+        if self.is_empty() {
+            self.task_starts.clear();
+        } else if attempt.is_some() && attempt != self.last_attempt {
+            let oldest = self.unsent.front().into_iter().chain(self.sent.iter().map(|(_, call)| call)).min();
+            self.task_starts = self.task_starts.split_off(oldest.unwrap_or(&call));
+            self.task_starts.insert(call);
+        }
+        self.last_attempt = attempt;
+        self.unsent.push_back(call);
     }
 
-    /// Whether a second run of the call in this epoch would come after a later call's last run, and so might undo it.
-    pub fn is_overtaken(&self, call: TaskSeq, epoch: AttemptId) -> bool {
-        self.concluded > Some((epoch, call))
+    /// The call has its inputs, or has ended.
+    pub fn note_ready(&mut self, call: TaskSeq) {
+        if !self.task_starts.is_empty() {
+            self.ready.insert(call);
+        }
+    }
+
+    /// The place of an unsent call that is no longer waiting for its inputs, and is the first of its task's.
+    pub fn next_ready(&mut self, is_ready: impl Fn(TaskSeq) -> bool) -> Option<usize> {
+        if self.unsent.front().is_some_and(|&call| is_ready(call)) {
+            return Some(0);
+        }
+        while let Some(&call) = self.ready.first() {
+            if let Ok(place @ 1..) = self.unsent.binary_search(&call)
+                && self.task_starts.range(..=call).next_back() > Some(&self.unsent[place - 1])
+                && is_ready(call)
+            {
+                return Some(place);
+            }
+            self.ready.remove(&call);
+        }
+        None
+    }
+
+    pub fn take_unsent(&mut self, place: usize) {
+        self.unsent.remove(place).inspect(|call| _ = self.ready.remove(call));
+        if let Some(&next) = self.unsent.get(place) {
+            self.note_ready(next);
+        }
     }
 
     pub fn put_back(&mut self, call: TaskSeq) {

@@ -19,6 +19,7 @@ use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
+use crate::timing::SLACK;
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, Cause, Exit, Failure, Killing,
     Message, NodeId, Outcome, OwnerId, Seq, Stop, TaskSeq, Template, Time,
@@ -26,7 +27,7 @@ use crate::{
 
 /// An actor with no handles has this long to finish its constructor and to clean up. With a dead holder's verdict and slack,
 /// that stays within 30 seconds.
-const RETIRE_WITHIN: Duration = Duration::from_secs(6);
+pub(super) const RETIRE_WITHIN: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
 pub(super) struct Life {
@@ -36,6 +37,8 @@ pub(super) struct Life {
     watchers: BTreeSet<OwnerId>,
     /// Set once no handle is left: when it is killed, unless it has exited.
     retire_by: Option<Time>,
+    /// Set if its last holder may have been its job's silent driver: by when that driver is to have it again, once it is back.
+    held_again_by: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +52,10 @@ enum Stage {
 
 pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, is_named: bool) {
     let stage = if is_named { Stage::Unnamed } else { Stage::Starting };
-    state.actors.lives.insert(seq, Life { stage, restarts: 0, watchers: BTreeSet::new(), retire_by: None });
+    state.actors.lives.insert(
+        seq,
+        Life { stage, restarts: 0, watchers: BTreeSet::new(), retire_by: None, held_again_by: None },
+    );
 }
 
 pub(super) fn awaits_name(state: &OwnerState, seq: TaskSeq) -> bool {
@@ -151,8 +157,12 @@ pub(super) fn kill(state: &mut OwnerState, seq: TaskSeq, how: Killing, services:
 
 /// Nothing holds this result any more. Calls hold their actor, so if it is one, it has none left to run.
 pub(in crate::owner) fn on_released(state: &mut OwnerState, result: Seq, services: &mut Services) {
-    let seq = TaskSeq::of_first_output(result);
+    let (seq, is_suspended) = (TaskSeq::of_first_output(result), state.is_suspended());
     let Some(life) = state.actors.lives.get_mut(&seq).filter(|it| it.retire_by.is_none()) else { return };
+    if is_suspended {
+        life.held_again_by = Some(services.cx.now + SLACK);
+        return;
+    }
     life.retire_by = Some(services.cx.now + RETIRE_WITHIN);
     match life.stage {
         Stage::Unnamed => end(state, seq, ActorEnd::Unreferenced, services),
@@ -186,7 +196,26 @@ pub(super) fn on_run_ended(state: &mut OwnerState, seq: TaskSeq, cx: &mut Contex
     }
 }
 
+/// A suspended job has no processes, so keeping its lives costs nothing.
+fn await_holders(state: &mut OwnerState, services: &mut Services) {
+    let (is_suspended, now, mut overdue) = (state.is_suspended(), services.cx.now, Vec::new());
+    for (seq, life) in &mut state.actors.lives {
+        if is_suspended {
+            life.held_again_by = life.held_again_by.map(|_| now + SLACK);
+        }
+        overdue.extend(life.held_again_by.take_if(|by| *by <= now).map(|_| seq.first_output()));
+    }
+    overdue.retain(|&result| !state.results.is_held(result));
+    overdue.into_iter().for_each(|result| on_released(state, result, services));
+}
+
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
+    await_holders(state, services);
+    if state.actors.lives_end_at.is_some_and(|due| due <= services.cx.now) {
+        while let Some(&seq) = state.actors.lives.keys().next() {
+            end(state, seq, ActorEnd::OwnerLost, services);
+        }
+    }
     let Services { cx, placement, .. } = &*services;
     let is_overdue = |life: &Life| life.retire_by.is_some_and(|due| due <= cx.now);
     let has_no_lease = |seq| {

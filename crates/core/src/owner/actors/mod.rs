@@ -21,6 +21,7 @@ use super::tasks::{Phase, ending};
 use super::{Owner, Owners};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
+use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Killing, NodeId, OwnerId, Role, TaskId,
     TaskSeq, Time,
@@ -35,6 +36,10 @@ pub(super) struct Actors {
     due: VecDeque<ActorId>,
     unfetched: Vec<answers::Unfetched>,
     ticked: Time,
+    /// A retired actor's tasks and results outlast it. Its own actors must not, since they may hold each other for ever.
+    lives_end_at: Option<Time>,
+    /// The one that the owner's process was running at its latest call.
+    submitting_attempt: Option<SlotId>,
 }
 
 impl Actors {
@@ -62,7 +67,7 @@ pub(super) fn take_over(state: &mut OwnerState, seq: TaskSeq) -> bool {
         Role::Task => false,
         Role::Actor { .. } => lives::awaits_name(state, seq),
         Role::Method => {
-            calls::wake_line_of(state, seq);
+            calls::wake_line_of(state, seq).note_ready(seq);
             true
         }
     };
@@ -95,6 +100,17 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
 }
 
 impl Owner {
+    /// Call it before submitting a call. Returns whether that may be this attempt's first of the actor.
+    pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>) -> bool {
+        self.state.actors.submitting_attempt = attempt;
+        self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
+    }
+
+    /// The owner's process is an actor with no handle left.
+    pub fn on_own_actor_retiring(&mut self, now: Time) {
+        self.state.actors.lives_end_at.get_or_insert(now + lives::RETIRE_WITHIN);
+    }
+
     pub fn on_actor_up(&mut self, actor: TaskSeq, address: ActorAddress, services: &mut Services) {
         lives::on_up(&mut self.state, actor, address, &mut services.cx);
     }

@@ -4,21 +4,26 @@
 //! but one that waits for an input holds up only its own caller.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::end;
+use super::shared_name::SharedName;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::runner::Producer;
 use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
-use crate::timing::DISK_REST;
+use crate::timing::{DISK_REST, DRIVER_GRACE_PERIOD};
 use crate::{
     ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, Time, View,
+    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time, View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
 const SENT_AHEAD: usize = 512;
+
+/// With a head, a silent caller has had its verdict by then. With none, it must not hold up the actor for ever.
+const LEAVE_AWAITED_FOR: Duration = DRIVER_GRACE_PERIOD;
 
 /// The inputs of calls that have yet to start are fetched early while they take less than one part in this many of the store.
 const STORE_PARTS: u64 = 16;
@@ -28,6 +33,9 @@ pub(super) struct Inbox {
     life: SlotId,
     pub process: ProcessId,
     concurrency: usize,
+    name: SharedName,
+    /// The latest call of each driver's that the worker has had. Only a driver outlives a verdict, and sends its calls again.
+    latest: BTreeMap<OwnerId, TaskSeq>,
     /// For each caller that has any, by their numbers of arrival.
     waiting: BTreeMap<OwnerId, VecDeque<(u64, Waiting)>>,
     /// The first of each caller's, unless it is known to be fetching.
@@ -39,8 +47,8 @@ pub(super) struct Inbox {
     assigned: VecDeque<(u64, Assigned)>,
     /// Those of the calls that are generators, waiting or assigned.
     pub producers: BTreeMap<SlotId, Producer>,
-    /// The assigned calls that wait for their callers' leave to run again.
-    retrying: BTreeMap<SlotId, RequestId>,
+    /// The assigned calls that wait for their callers' leave to run again, and until when.
+    retrying: BTreeMap<SlotId, (RequestId, Time)>,
     /// The inputs that have found no room: when to ask for each again, its call's number, and its index.
     crowded_out: VecDeque<(Time, u64, u32)>,
     /// The handles that the worker has taken up under its calls' cover, and for which this node may not be listed yet.
@@ -105,13 +113,15 @@ impl Waiting {
 }
 
 impl Inbox {
-    pub fn new(life: SlotId, process: ProcessId, concurrency: u32) -> Self {
+    pub fn new(life: SlotId, process: ProcessId, concurrency: u32, name: SharedName) -> Self {
         let (waiting, firsts, fetching, barred, assigned, producers, covered) = Default::default();
         let (concurrency, input_bytes, arrivals, turns) = (concurrency as usize, 0, 0, 0);
         Self {
             life,
             process,
             concurrency,
+            name,
+            latest: BTreeMap::new(),
             waiting,
             firsts,
             fetching,
@@ -146,7 +156,7 @@ impl Inbox {
         }
         if call.missing > 0 {
             self.fetching.insert(number, caller);
-        } else if call.has_asked() && self.waiting.is_empty() && !self.is_worker_full() {
+        } else if call.has_asked() && self.waiting.is_empty() && self.may_assign(&services.cx) {
             return self.assign(call, services);
         }
         let queue = self.waiting.entry(caller).or_default();
@@ -188,11 +198,32 @@ impl Inbox {
         }
     }
 
-    pub fn awaits_room(&self) -> bool {
-        !self.crowded_out.is_empty()
+    pub fn on_name_confirmed(&mut self, services: &mut Services) {
+        self.name = SharedName::Confirmed;
+        self.advance(services);
     }
 
-    pub fn ask_for_room_again(&mut self, services: &mut Services) {
+    pub fn needs_ticks(&self) -> bool {
+        !self.crowded_out.is_empty() || !self.retrying.is_empty() || self.may_await_name()
+    }
+
+    fn may_await_name(&self) -> bool {
+        !matches!(self.name, SharedName::None) && !self.waiting.is_empty()
+    }
+
+    pub fn tick(&mut self, services: &mut Services) {
+        self.ask_for_room_again(services);
+        let overdue = self.retrying.iter().filter(|(_, it)| it.1 <= services.cx.now).map(|(&call, _)| call);
+        for call in overdue.collect::<Vec<_>>() {
+            self.on_leave_to_retry(call, false, &mut services.cx);
+        }
+        if self.may_await_name() {
+            self.name.ask_if_due(self.life.into(), &mut services.cx);
+            self.advance(services);
+        }
+    }
+
+    fn ask_for_room_again(&mut self, services: &mut Services) {
         while let Some(&(_, number, index)) = self.crowded_out.front().filter(|it| it.0 <= services.cx.now) {
             self.crowded_out.pop_front();
             let Some(queue) = self.fetching.get(&number).map(|caller| &self.waiting[caller]) else {
@@ -212,13 +243,13 @@ impl Inbox {
         let Some(&Assigned { id, has_caller: true, .. }) = self.assigned(turn) else {
             return cx.reply(self.process, Reply::whether(request, false));
         };
-        self.retrying.insert(id, request);
+        self.retrying.insert(id, (request, cx.now + LEAVE_AWAITED_FOR));
         self.producers.get_mut(&id).into_iter().for_each(Producer::start_again);
         cx.send(id.submitter, Message::Actor(ActorMessage::AskToRetry(id.attempt)));
     }
 
     pub fn on_leave_to_retry(&mut self, call: SlotId, may: bool, cx: &mut Context) {
-        if let Some(request) = self.retrying.remove(&call) {
+        if let Some((request, _)) = self.retrying.remove(&call) {
             cx.reply(self.process, Reply::whether(request, may));
         }
     }
@@ -298,8 +329,8 @@ impl Inbox {
         }
     }
 
-    fn is_worker_full(&self) -> bool {
-        self.assigned.len() >= self.concurrency + SENT_AHEAD
+    fn may_assign(&self, cx: &Context) -> bool {
+        self.assigned.len() < self.concurrency + SENT_AHEAD && !self.name.is_in_doubt(cx)
     }
 
     fn has_room_for(&self, bytes: u64, services: &Services) -> bool {
@@ -308,7 +339,7 @@ impl Inbox {
 
     /// Gives the worker all the calls that it may have now.
     fn advance(&mut self, services: &mut Services) {
-        while !self.is_worker_full()
+        while self.may_assign(&services.cx)
             && let Some((&number, &caller)) = self.firsts.first_key_value()
         {
             let first = &self.waiting[&caller][0].1;
@@ -340,6 +371,15 @@ impl Inbox {
         if let Some(Unavailable::NoRoom(full)) = waiting.failure.take() {
             self.drop_inputs(waiting, services);
             return end(id, CallEnd::Finished(Outcome::NoRoom(full)), &mut services.cx);
+        }
+        let TaskId { owner: caller, seq } = waiting.call.task;
+        if caller.process == ProcessId::DRIVER {
+            let latest = self.latest.entry(caller).or_insert(seq);
+            *latest = seq.max(*latest);
+            if waiting.call.is_repeat && seq < *latest {
+                self.drop_inputs(waiting, services);
+                return end(id, CallEnd::Overtaken, &mut services.cx);
+            }
         }
         let MethodCall {
             task,

@@ -4,10 +4,12 @@
 //! so they pass the queue by: each waits only in its actor's [inbox].
 
 mod inbox;
+mod shared_name;
 
 use std::collections::BTreeMap;
 
 use self::inbox::Inbox;
+use self::shared_name::SharedName;
 use super::halting::Halt;
 use super::{Producer, Runner, outputs};
 use crate::context::Context;
@@ -15,9 +17,9 @@ use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::SUSPECT_AFTER;
 use crate::{
-    ActorId, ActorMessage, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map, Message,
-    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role, Sealed,
-    TaskId, Time,
+    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map,
+    Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role,
+    Sealed, TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -68,12 +70,12 @@ impl Hosted {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.withheld.is_empty() || self.inboxes.values().any(Inbox::awaits_room)
+        !self.withheld.is_empty() || self.inboxes.values().any(Inbox::needs_ticks)
     }
 
     /// A dead actor's calls must end, since their callers hold back later ones until they have.
     pub fn tick(&mut self, services: &mut Services) {
-        self.inboxes.values_mut().for_each(|inbox| inbox.ask_for_room_again(services));
+        self.inboxes.values_mut().for_each(|inbox| inbox.tick(services));
         let cx = &mut services.cx;
         for (&id, withheld) in &mut self.withheld {
             if let Some(it) = withheld.as_mut().filter(|it| self.inboxes.contains_key(&it.life)) {
@@ -101,6 +103,12 @@ impl Hosted {
 impl From<Life> for SlotId {
     fn from(Life { owner, epoch }: Life) -> Self {
         Self { submitter: owner, attempt: epoch }
+    }
+}
+
+impl From<SlotId> for Life {
+    fn from(SlotId { submitter, attempt }: SlotId) -> Self {
+        Self { owner: submitter, epoch: attempt }
     }
 }
 
@@ -132,25 +140,45 @@ impl Runner {
         self.running_attempt(process).filter(|_| self.is_actor(process))
     }
 
-    pub fn on_serving(&mut self, process: ProcessId, concurrency: u32, cx: &mut Context) {
+    pub fn on_serving(
+        &mut self,
+        process: ProcessId,
+        concurrency: u32,
+        name: Option<ActorName>,
+        cx: &mut Context,
+    ) {
         let Some((life, actor)) = self.actor_of(process) else { return };
         if self.pool.worker(process).has_met_shutdown {
             return;
         }
+        let driver = self.pool.worker(process).job.id.driver();
         self.actors.inboxes.entry(life).or_insert_with(|| {
             cx.send(
                 life.submitter,
                 Message::Actor(ActorMessage::Up { actor, epoch: life.attempt, concurrency }),
             );
-            Inbox::new(life, process, concurrency)
+            let mut name = name.map_or(SharedName::None, |name| SharedName::Unconfirmed {
+                name,
+                actor,
+                driver,
+                ask_at: cx.now,
+            });
+            name.ask_if_due(life.into(), cx);
+            Inbox::new(life, process, concurrency, name)
         });
     }
 
-    pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) {
-        if let Some(inbox) = self.actors.inboxes.get(&life) {
-            self.slots.slot(life).is_retiring = true;
-            cx.reply(inbox.process, Reply::Finish);
+    pub fn on_name_confirmed(&mut self, life: Life, services: &mut Services) {
+        if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
+            inbox.on_name_confirmed(services);
         }
+    }
+
+    pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) -> Option<ProcessId> {
+        let process = self.actors.inboxes.get(&life)?.process;
+        self.slots.slot(life).is_retiring = true;
+        cx.reply(process, Reply::Finish);
+        Some(process)
     }
 
     /// Whether a process may create, call or kill an actor. That changes the world outside its task, so a confined attempt is
