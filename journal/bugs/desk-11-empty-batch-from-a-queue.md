@@ -8,8 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `_Items.take` in `util/queue.py` yields once even with no patience, and answers `[]` if the items have come meanwhile, which means "ask again". `get_nowait_batch` returns that answer.
 
-**Proposed fix.** Ask again, as `get` does.
-
 **Test.** `test_a_batch_from_a_queue_that_is_being_filled_is_never_empty`.
 
 **The fix.** A read with no patience answers at once, without yielding.

@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `other_threads` in `_state/turns.py` counts a thread that only waits for work, so variables are not set back. `Turn.wait` also holds up the thread that the import is waiting for.
 
-**Proposed fix.** Let a thread that waits for a pool's work rest, as an actor's idle threads do, and have it join the turn if the import gives it work.
+**Fix.** If every other thread is in a pool and no work item exists, only the import can wake one. Variables are then set back as in the release. Any other thread could see that, so the refusal stays for those, as [actors-3](actors-3-variables-beside-an-import.md) explains.
 
 **Test.** `test_a_task_with_an_idle_pool_may_import_a_module_that_read_an_earlier_setting`.

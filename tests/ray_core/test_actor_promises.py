@@ -305,3 +305,20 @@ def test_an_actors_threads_have_its_creators_options():
         actor = start(Log, max_concurrency=2)
     look = actor.call.remote(lambda: (decimal.getcontext().prec, np.geterr()["divide"]))
     assert get(look) == (3, "raise")
+
+
+def test_a_method_that_was_called_does_not_keep_its_ended_session(script):
+    program = """
+        import gc, psutil, tenure
+
+        def use_an_actor(name):
+            tenure.init(num_cpus=1)
+            tenure.get(tenure.remote(type(name, (), {})).remote().__ray_ready__.remote())
+            tenure.shutdown()
+            gc.collect()
+            return psutil.Process().memory_info().vms >> 40
+
+        terabytes = [use_an_actor(name) for name in "ABC"]
+        assert terabytes[0] == terabytes[-1], terabytes
+    """
+    script(program).succeed()

@@ -64,8 +64,11 @@ class Listener:
     async def listen(self, other):
         await other.wait.remote()
 
-    async def work(self):
-        await asyncio.sleep(5)
+    async def work(self, tally, within_s):
+        """It works until the licensed task has run, if that is to happen."""
+        deadline = time.monotonic() + within_s
+        while not tally.notes() and time.monotonic() < deadline:
+            await asyncio.sleep(0.05)
 
 
 def use_a_licence_beside_an_actor(tally, is_listening):
@@ -77,7 +80,7 @@ def use_a_licence_beside_an_actor(tally, is_listening):
     get(actor.__ray_ready__.remote())
     if is_listening:
         actor.listen.remote(start(Stoppable))
-    working = actor.work.remote()
+    working = actor.work.remote(tally, 50 if is_listening else 5)
     run(parent, resources={"database": 1})
     get(working)
     assert tally.notes() == []

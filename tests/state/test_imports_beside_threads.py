@@ -185,8 +185,12 @@ WAITS_FOR_A_THREAD = """
 
 @pytest.mark.parametrize(
     ("pool", "assignment"),
-    [("ThreadPoolExecutor(1)", "config.RATE = 0.05"), ("sys.pool", "pass")],
-    ids=["its_own", "an_older_one"],
+    [
+        ("ThreadPoolExecutor(1)", "config.RATE = 0.05"),
+        ("sys.pool", "pass"),
+        ("sys.pool", "config.RATE = 0.05"),
+    ],
+    ids=["its_own", "an_older_one", "an_idle_one"],
 )
 def test_an_import_may_wait_for_a_thread_that_uses_its_modules(script, tmp_path, pool, assignment):
     (tmp_path / "config.py").write_text("RATE = 0.01\n")

@@ -6,7 +6,6 @@ OPEN_CASES = {
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[arrow]": "desk-12",
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[command]": "desk-12",
     "test_a_driver_may_use_a_model_with_a_mutable_column[mutable]": "desk-15",
-    "test_a_task_with_an_idle_pool_may_import_a_module_that_read_an_earlier_setting[1]": "desk-22",
 }
 
 WRITERS = {

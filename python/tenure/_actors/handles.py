@@ -1,5 +1,6 @@
 """An actor's handle, and the calls that are made through it."""
 
+from collections import deque
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from tenure import _native
@@ -13,6 +14,9 @@ from tenure._native import MethodTemplate, ObjectRef
 from tenure._state import caller
 
 T = TypeVar("T")
+
+_defined = deque[Method](maxlen=4096)
+"""Those that have templates. They outlast their session, and each would keep its store mapped."""
 
 
 class ActorHandle(Generic[T]):
@@ -80,6 +84,9 @@ class ActorMethod:
         method, options = self._method, self._method.options
         if options.backpressure is not None and options.num_returns != STREAMING:
             raise ValueError(f"backpressure is for generators, and {method.label} is not streamed.")
+        if _defined and (last := _defined[-1].template) is not None and last.client is not session.client():
+            while _defined:
+                _defined.pop().template = None
         method.template = template = MethodTemplate(
             session.client(),
             options.name or method.label,
@@ -89,6 +96,7 @@ class ActorMethod:
             options.max_task_retries,
             bytes.fromhex(options.retry_exceptions),
         )
+        _defined.append(method)
         return template
 
     def options(self, **options: object) -> "ActorMethod":

@@ -63,7 +63,8 @@ def _begin(turn: turns.Turn) -> None:
         tops = sys._current_frames()
         others = {it for it in others if it in tops and _runs_job_code(tops[it])}
     turn.is_alone = not others and (turn.holds_calls or threading.active_count() == 1)
-    turn.holds_calls = turn.is_alone
+    turn.is_quiet = turn.is_alone or (turn.holds_calls and turns.are_idle_in_pools(others))
+    turn.holds_calls = turn.is_quiet
 
 
 def _runs_job_code(top: FrameType) -> bool:

@@ -6,10 +6,12 @@ turn has ended.** A thread that the import starts takes part in the turn, as the
 """
 
 import contextlib
+import gc
 import os
 import sys
 import threading
 import time
+import traceback
 from types import ModuleType
 from typing import Any
 
@@ -33,6 +35,8 @@ class Turn:
         """Those that have joined it for one import, since it stood still."""
         self.is_alone = False
         """Whether no other thread can run the job's code until it ends."""
+        self.is_quiet = False
+        """Whether none can unless the import wakes it."""
         self.holds_calls = False
         """Whether it is changing modules that other threads have. No call of an actor starts or answers."""
         self.is_incomplete = False
@@ -78,7 +82,7 @@ class Turn:
         kind.__getattribute__ = look_up_in_turn
 
     def wait(self, needed: str) -> None:
-        """Returns early only if the turn stands still, and none of its modules lacks anything."""
+        """Returns early only if the turn stands still, and the thread works for it or can miss nothing."""
         while needed == self.wanted and not self._ended.wait(_POLL_S) and not self._awaits_an_import():
             pass  # Python itself would wait for that module, however long it took.
         while not self._ended.is_set() and not self._may_pass():
@@ -102,7 +106,8 @@ class Turn:
         self._ended.set()
 
     def _may_pass(self) -> bool:
-        return not self.is_incomplete and not self.holds_calls and self._still_for_s() > _PASS_AFTER_S
+        is_harmless = self.is_quiet or not (self.is_incomplete or self.holds_calls)
+        return is_harmless and self._still_for_s() > _PASS_AFTER_S
 
     def _awaits_an_import(self) -> bool:
         top = sys._current_frames().get(self._ident)
@@ -166,7 +171,7 @@ def own() -> Turn | None:
 def may_set_back(module: str | None = None) -> bool:
     """Whether only this thread's import would see that module's variables change, or else any module's."""
     turn = own()
-    return turn is None or turn.is_alone or id(sys.modules.get(module or "")) in modules.held
+    return turn is None or turn.is_quiet or id(sys.modules.get(module or "")) in modules.held
 
 
 def other_threads() -> set[int | None]:
@@ -175,6 +180,20 @@ def other_threads() -> set[int | None]:
     harmless = [it for it in threads if it in _resting or it.name.startswith(_OWN_THREADS)]
     found = {*sys._current_frames(), *(it.ident for it in threads if it not in harmless)}
     return found - {threading.get_ident(), *(it.ident or 0 for it in (*harmless, *_resting))}
+
+
+def are_idle_in_pools(threads: set[int | None]) -> bool:
+    """If so, only the import can give them work. A thread that has work, or is about to, has a work item."""
+    if (pools := sys.modules.get("concurrent.futures.thread")) is None or not hasattr(pools, "_worker"):
+        return False
+    tops = sys._current_frames()
+    of_pools = {it.ident for it in threading.enumerate() if vars(it).get("_target") is pools._worker}
+    frames = (each for it in tops.keys() & threads for each, _ in traceback.walk_stack(tops[it]))
+    packages = {str(it.f_globals.get("__name__")).partition(".")[0] for it in frames}
+    if not threads <= of_pools or not packages <= {"concurrent", "tenure", "threading"}:
+        return False
+    futures = (getattr(it, "future", None) for it in gc.get_objects() if type(it) is pools._WorkItem)
+    return all(it and it.done() and not it._done_callbacks for it in futures)
 
 
 def rest(thread: threading.Thread) -> None:
