@@ -1,4 +1,4 @@
-# arrival-10: A `put` value's method misses what a pool's initializer has set (open)
+# arrival-10: A `put` value's method misses what a pool's initializer has set
 
 Found by a tester of the fixes to callers' values. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -6,6 +6,6 @@ Found by a tester of the fixes to callers' values. Its kind is wrong answer (mod
 
 **Cause.** From a reading of the code, `Pool._pickle_with_variables` shares only the variables that the driver has changed since the `put`. The method keeps its own copy of the rest.
 
-**Proposed fix.** In `arguments._make_function`, give such a method the worker's copy of the script's globals.
+**Fix.** A pool's call is also given each global of the value's code that the pool has sent before. That code then reads the worker's copy.
 
 **Test.** `test_a_method_has_the_global_that_the_initializer_has_set`.

@@ -1,4 +1,4 @@
-# arrival-4: Draws repeat after a task has taken its seed back (open)
+# arrival-4: Draws repeat after a task has taken its seed back
 
 Found by a tester of the fixes to callers' values. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -6,6 +6,6 @@ Found by a tester of the fixes to callers' values. Its kind is wrong answer (mod
 
 **Cause.** `seeds._note_draws` stops watching a generator for good at any call of `seed` or `setstate`, even if it is back on the import's stream.
 
-**Proposed fix.** Do not count a seed that a `setstate` to the earlier stream has undone.
+**Fix.** A seed no longer counts once the state before it has been restored. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_two_workers_do_not_repeat_a_draw_wherever_the_generator_is`.

@@ -1,4 +1,4 @@
-# callers-14: a script's class that interns its instances cannot be loaded (open)
+# callers-14: a script's class that interns its instances cannot be loaded
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "other promise".
 
@@ -12,11 +12,9 @@ A value arrives with at least what `pickle` preserves (P15).
 
 The table is loaded as a part of the class's body, before the class has its `__new__`. `_first_methods` in `_values/classes.py` sets that method early only for named tuples. This comes from reading the code.
 
-## Proposed fix
+## Fix
 
-Make an instance with `object.__new__` while its class is still empty, as `_singleton` does.
-
-Until then, define the class in a module.
+While its class is still being loaded, an instance is made with `object.__new__`.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# desk-10: Two slices of one column bring their whole matrix (open)
+# desk-10: Two slices of one column bring their whole matrix
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** Since the fix of values-12, `_span_of` in `_values/slices.py` sends every byte from the views' first to their last. For a column that is the whole matrix.
 
-**Proposed fix.** If the views have the same strides, copy only the cells that they cover, and make the views over that copy.
+**Fix.** Views whose axes run along their array's are made over a copy of only the rows and columns that they have.
 
 **Test.** `test_two_slices_of_a_column_travel_without_their_matrix`.

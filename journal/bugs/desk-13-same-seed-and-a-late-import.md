@@ -1,4 +1,4 @@
-# desk-13: A task that seeds, imports and draws is refused (open)
+# desk-13: A task that seeds, imports and draws is refused
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** At the import, `_note_draws` in `_state/surroundings/seeds.py` finds the generator seeded again but unmoved. It takes that for a task which has set it back, and watches it anew.
 
-**Proposed fix.** Watch it anew only at the end of the task.
+**Fix.** A seed before an import in the middle of a task counts as that task's own. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_a_task_that_gives_the_imports_seed_may_then_import`.

@@ -1,4 +1,4 @@
-# desk-14: A finished task runs twice if each process has its own seed (open)
+# desk-14: A finished task runs twice if each process has its own seed
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `FirstDraws.answer` in `_state/surroundings/seeds.py` learns that workers differ only once a second worker has drawn. Until then it refuses the first worker's second task at its end, and a fresh worker runs that again.
 
-**Proposed fix.** Do not watch a generator that was seeded from the system. Compare the worker's first state with the one that the driver had after the same import or set-up.
+**Fix.** A worker's later tasks may go on drawing, unless the driver has seeded its generator since. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_a_task_runs_once_if_each_process_has_its_own_seed`.

@@ -1,4 +1,4 @@
-# desk-15: A driver's use of a model with a mutable column refuses its tasks (open)
+# desk-15: A driver's use of a model with a mutable column refuses its tasks
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** From reading, SQLAlchemy notes `_ext_mutable_listener_applied` in the column's `info` when it configures the mapper, and `compared` in `_inspection/digests/sql.py` compares all of `info`.
 
-**Proposed fix.** Leave SQLAlchemy's own keys out of `info`.
+**Fix.** That key is left out of `info`.
 
 **Test.** `test_a_driver_may_use_a_model_with_a_mutable_column`.

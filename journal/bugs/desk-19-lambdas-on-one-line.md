@@ -1,4 +1,4 @@
-# desk-19: A lambda prices at the date that another from its line has left (open)
+# desk-19: A lambda prices at the date that another from its line has left
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** Since the fix of user-2, `_number_of` in `_inspection/callees.py` knows a function by its module, name and first line, and no longer by its code. `_parts_of` leaves out defaults.
 
-**Proposed fix.** Add the code's bytes, names and constants to the number, and follow callable defaults.
+**Fix.** A worker whose task has left the date changed takes no other task, of any function. See [what a task leaves](../what-a-task-leaves.md), which has the cost.
 
 **Test.** `test_a_function_from_the_same_line_has_its_callers_date`.

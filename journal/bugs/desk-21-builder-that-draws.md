@@ -1,4 +1,4 @@
-# desk-21: A builder that draws its scenarios is refused in the second worker (open)
+# desk-21: A builder that draws its scenarios is refused in the second worker
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `confirm` in `_state/surroundings/seeds.py` counts a builder's draws as those of the task that happened to build the object.
 
-**Proposed fix.** Ask for a builder's draws in the name of its recipe, so that each build counts as a repeat of one task.
+**Fix.** A builder draws in the name of its recipe. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_each_worker_may_build_the_same_scenarios`.

@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_of` and `_is_plain` in `_values/slices.py` join only writable views of numbers whose base is a plain array. Any other is silently copied apart.
 
-**Proposed fix.** Join the views of every type that has no objects, read-only ones too. For the rest, raise if a task writes to the array.
+**Fix.** Views of any type without objects are joined, also if they are read-only or come from `as_strided`. Masked arrays and arrays of objects are pickled in other ways, and are still parted.
 
 **Test.** `test_a_global_view_of_any_kind_shows_a_write_to_its_array`.

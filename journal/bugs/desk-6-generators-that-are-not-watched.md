@@ -1,4 +1,4 @@
-# desk-6: Tasks repeat the draws of a module's generator that is not watched (open)
+# desk-6: Tasks repeat the draws of a module's generator that is not watched
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `Stream._read` in `_state/surroundings/streams.py` leaves out the count of spawned children. `_in_modules` in `seeds.py` lacks `BitGenerator` among its kinds, and does not look into those holders.
 
-**Proposed fix.** Read `seed_seq.n_children_spawned` too, watch bit generators and SciPy's engines, and search those holders.
+**Fix.** The count of spawned children is part of a generator's state. Bit generators, deques and caches are searched, and so is what a task has made on first use. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_tasks_repeat_no_draws_however_a_module_keeps_its_generator`.

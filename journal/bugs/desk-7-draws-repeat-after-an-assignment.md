@@ -1,4 +1,4 @@
-# desk-7: Tasks repeat their draws after the driver assigns a setting (open)
+# desk-7: Tasks repeat their draws after the driver assigns a setting
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `FirstDraws.answer` in `_state/surroundings/seeds.py` keeps its record for each group of set-ups and sent values, so each assignment allows another first draw.
 
-**Proposed fix.** Key the record by the generator's first state, and not by the group.
+**Fix.** The record is kept by the generator's state and the last set-up that seeded it. See [repeated draws](../repeated-draws.md).
 
 **Test.** `test_tasks_repeat_no_draws_after_the_driver_assigns_a_setting`.

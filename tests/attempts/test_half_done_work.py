@@ -85,6 +85,4 @@ def test_half_an_output_does_not_count_if_a_shell_hides_the_signal(cluster, trac
 
 OPEN_CASES = {
     "test_half_an_output_does_not_count_if_a_shell_hides_the_signal": "known-36",
-    "test_a_final_error_leaves_no_half_filled_table_in_a_pool[crash]": "known-35",
-    "test_a_caught_timeout_leaves_no_half_filled_table[timeout]": "known-35",
 }

@@ -25,6 +25,3 @@ def test_a_method_has_the_global_that_the_initializer_has_set(script, model):
             print(*pool.submit(use, [tenure.put(Model())]).result())
         """).succeed()
     assert output.strip() == "5 5"
-
-
-OPEN_CASES = {"test_a_method_has_the_global_that_the_initializer_has_set[put]": "arrival-10"}

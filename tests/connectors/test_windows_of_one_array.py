@@ -1,12 +1,15 @@
 """Overlapping slices of one array stay apart between calls, and cost no more than their own cells."""
 
+import itertools
+
+import numpy
 import pytest
+
+import tenure
 
 OPEN_CASES = {
     "test_a_call_does_not_write_to_the_window_in_anothers_closure[joblib-10]": "desk-1",
     "test_a_call_does_not_write_to_the_window_in_anothers_closure[executor-10]": "desk-1",
-    "test_two_slices_of_a_column_travel_without_their_matrix[view-argument]": "desk-10",
-    "test_two_slices_of_a_column_travel_without_their_matrix[view-result]": "desk-10",
 }
 
 POOLS = {
@@ -30,6 +33,21 @@ def test_a_call_does_not_write_to_the_window_in_anothers_closure(script, pool, s
         print({POOLS[pool]})
     """
     assert script(source).succeed().strip() == str([-2.0] * 40)
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_copies_of_slices_have_their_values_and_share_what_those_share(local, order):
+    def bump(first, second):
+        first += 10_000
+        return first.tolist(), second.tolist()
+
+    at = numpy.s_
+    for cuts in itertools.product(
+        [at[1:, 2, 1], at[::-1, 2], at[2::2, 1:3, ::-2], at[:, 2:3, 1, None]], repeat=2
+    ):
+        cube = numpy.arange(480.0).reshape(6, 20, 4).copy(order)
+        views = cube[cuts[0]], cube[cuts[1]].T
+        assert tenure.get(tenure.remote(bump).remote(*views)) == bump(*views), cuts
 
 
 CALLS = {

@@ -2,11 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_function_from_the_same_line_has_its_callers_date[lambdas]": "desk-19",
-    "test_a_function_from_the_same_line_has_its_callers_date[defaults]": "desk-19",
-}
-
 PAIRS = {
     "named": "roll, today",
     "lambdas": "lambda: roll(), lambda: today()",

@@ -503,20 +503,20 @@ def test_an_importer_does_not_keep_a_sent_generator_that_a_task_has_advanced(scr
     )
 
 
-def test_each_task_has_a_sent_value_as_it_is_at_the_call_and_needs_no_new_worker(project, one_worker):
+def test_each_task_has_a_sent_value_as_it_is_at_the_call(project, one_worker):
     source = """
-        import os, random
+        import random
         RNG, COUNT = random.Random(), 0
         def draw():
             global COUNT
             COUNT += 1
-            return RNG.random(), COUNT, os.getpid()
+            return RNG.random(), COUNT
         """
     dice = project.load("dice", {"dice.py": source})
     tenure.send("dice.RNG", "dice.COUNT")
     task = tenure.remote(dice.draw)
     [drawn] = {tenure.get(task.remote(), timeout=60) for _ in range(3)}
-    assert drawn[:2] == dice.draw()[:2]
+    assert drawn == dice.draw()
 
 
 def test_a_modules_class_has_the_scripts_subclasses_as_they_are_at_the_call(script, tmp_path):
@@ -578,11 +578,11 @@ def test_a_constant_is_compared_once(config):
     assert refused(config.paths).variables == ["config.SETTINGS"]
 
 
-def test_a_change_to_a_constant_is_not_noticed(config):
+def test_a_change_to_a_constant_is_noticed(config):
     tenure.constant("config.SETTINGS")
     assert call(config.paths) == 100
     config.load(500)
-    assert call(config.paths) == 100
+    assert refused(config.paths).variables == ["config.SETTINGS"]
 
 
 @pytest.mark.parametrize(

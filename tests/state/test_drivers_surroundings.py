@@ -167,7 +167,7 @@ PROGRAMS = {
         os.environ["SCENARIO"] = "up"
         seen.append(call(read))
         """,
-        [["own", "own"], ["own", "base"], "up"],
+        [["own", "own"], ["base", "base"], "up"],
     ),
     "so does a node's": (
         """

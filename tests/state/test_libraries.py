@@ -112,6 +112,7 @@ def test_functions_that_share_a_set_up_which_sets_the_date_once_all_have_it(seen
 
 def test_a_function_that_sets_the_date_in_each_task_keeps_its_worker(seen):
     assert seen("""
+        tenure.local("QuantLib.Settings")
         task = tenure.remote(lambda day: set_date(day) or os.getpid())
         len({tenure.get(task.remote(day)) for day in range(1, 9)})
         """) == 1  # fmt: skip

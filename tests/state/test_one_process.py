@@ -1745,16 +1745,6 @@ def test_a_task_that_fetches_a_newer_instance_sees_its_class_attributes(site):
 
 # Ray and loky give these same answers, which are not those of one process.
 LIMITS = {
-    "a task leaves a setting in its worker": (
-        """
-        import decimal
-        child = remote(lambda: decimal.getcontext().prec)
-        call(lambda: setattr(decimal.getcontext(), "prec", 4))
-        decimal.getcontext().prec = 28
-        see(get(child.remote()))
-    """,
-        [4],
-    ),
     "a parent sets up a library": (
         """
         import calendar

@@ -5,7 +5,6 @@ import pytest
 OPEN_CASES = {
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[arrow]": "desk-12",
     "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[command]": "desk-12",
-    "test_a_driver_may_use_a_model_with_a_mutable_column[mutable]": "desk-15",
 }
 
 WRITERS = {

@@ -71,9 +71,6 @@ def test_a_module_that_reads_a_result_as_it_is_imported_ends(script, tmp_path):
 
 
 OPEN_CASES = {
-    "test_the_driver_can_take_back_a_tasks_change_to_a_module[config.RATE = 2]": "known-25",
-    "test_a_change_to_a_constant_is_seen_or_refused[constant]": "known-37",
-    "test_a_modules_assertions_are_off_in_tasks_if_they_are_in_the_driver[-O]": "known-38",
     "test_a_module_that_reads_a_result_as_it_is_imported_ends": "known-54",
 }
 

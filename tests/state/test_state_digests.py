@@ -382,25 +382,27 @@ def test_local_takes_a_class_and_a_module():
     assert compare(MEMO, change=change, local={"first"}, sent={"first.USD"}).keys() == {"first.USD"}
 
 
-def test_a_constant_is_compared_but_not_read_at_each_call():
-    caller = Process(["X = [[1]]; ALIAS = X; Y = [1]"], "/home/job", constant={"first.X"})
-    caller.run("first.X[0][0] = 2")
+FROZEN = "import numpy; X = [numpy.array([{}])]; X[0].flags.writeable = False; ALIAS = X"
+
+
+def test_a_constants_read_only_array_is_compared_but_not_read_at_each_call():
+    caller = Process([FROZEN.format(2)], "/home/job", constant={"first.X"})
     sent = caller.read()
-    caller.run("first.X[0][0] = 3")
+    caller.run("first.X[0].flags.writeable = True; first.X[0][0] = 3")
     assert not caller.reader.has_changed()
-    caller.run("first.Y[0] = 2")
+    caller.run("first.X.append(2)")
     assert caller.reader.has_changed()
-    worker = Process(["X = [[1]]; ALIAS = X; Y = [1]"], "/cache", constant={"first.X"})
+    worker = Process([FROZEN.format(1)], "/cache", constant={"first.X"})
     assert {it.name for it in digests.differences(sent, worker.read())} == {"first.X", "first.ALIAS"}
 
 
 def test_a_part_that_has_left_a_constant_is_watched_again():
-    caller = Process(["X = [[1]]"], "/home/job", constant={"first.X"})
+    caller = Process([FROZEN.format(1)], "/home/job", constant={"first.X"})
     caller.read()
     caller.run("first.Y, first.X = first.X[0], None")
     caller.read()
     assert not caller.reader.has_changed()
-    caller.run("first.Y[0] = 2")
+    caller.run("first.Y.flags.writeable = True; first.Y[0] = 2")
     assert caller.reader.has_changed()
 
 
@@ -458,7 +460,7 @@ def test_a_busy_machine_causes_no_warning_of_a_small_variable(monkeypatch):
 def test_a_slow_check_warns_once_and_names_the_variable(monkeypatch):
     monkeypatch.setenv("TENURE_WATCH_PAGES", "0")
     monkeypatch.setattr(slow_checks, "_has_warned", False)
-    source = "import numpy; SMALL = [1]; HISTORY = numpy.zeros(1 << 20)"
+    source = "import numpy; SMALL = [1]; HISTORY = numpy.zeros(1 << 20); HISTORY.flags.writeable = False"
     with warnings.catch_warnings(record=True, action="always") as caught:
         for declared in {"constant": {"first.HISTORY"}}, {"sent": {"first.HISTORY"}}, {}, {}:
             caller = Process([source], "/home/job", **declared)

@@ -57,12 +57,22 @@ def test_tasks_may_fit_a_model_that_draws_a_seed_and_never_uses_it(script, tmp_p
     program = script("""
         import tenure, model
         tenure.init(num_cpus=1)
-        print([tenure.get(tenure.remote(model.fit).remote(x)) for x in range(2)])
+        print([tenure.get(tenure.remote(max_calls=1)(model.fit).remote(x)) for x in range(2)])
         """)
     assert answer(program, "StateError") == "[0, 1]"
 
 
+def test_the_calls_of_joblib_do_not_repeat_the_draws_of_the_scripts_generator(script):
+    program = script("""
+        import joblib, numpy as np, tenure
+        tenure.init(num_cpus=2)
+        rng = np.random.default_rng(42)
+        draw = joblib.delayed(lambda: rng.random())
+        print(len(set(joblib.Parallel(2, "tenure", batch_size=1)(draw() for _ in range(4)))))
+        """)
+    assert answer(program, "StateError") in ("4", REFUSED)
+
+
 OPEN_CASES = {
-    "test_two_workers_do_not_repeat_a_draw_wherever_the_generator_is[seed taken back]": "arrival-4",
     "test_tasks_may_fit_a_model_that_draws_a_seed_and_never_uses_it[seeded]": "arrival-8",
 }

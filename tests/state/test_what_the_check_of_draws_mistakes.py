@@ -2,17 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_tasks_repeat_no_draws_however_a_module_keeps_its_generator[spawn]": "desk-6",
-    "test_tasks_repeat_no_draws_however_a_module_keeps_its_generator[bits]": "desk-6",
-    "test_tasks_repeat_no_draws_however_a_module_keeps_its_generator[cache]": "desk-6",
-    "test_tasks_repeat_no_draws_however_a_module_keeps_its_generator[deque]": "desk-6",
-    "test_tasks_repeat_no_draws_after_the_driver_assigns_a_setting[rate]": "desk-7",
-    "test_a_task_that_gives_the_imports_seed_may_then_import[42]": "desk-13",
-    "test_a_task_runs_once_if_each_process_has_its_own_seed[random.seed()]": "desk-14",
-    "test_each_worker_may_build_the_same_scenarios[ROOT]": "desk-21",
-}
-
 DISTINCT_DRAWS = """
     import tenure, model
 
@@ -32,6 +21,8 @@ MODELS = {
     "spawn": ("ROOT = default_rng(1)", "ROOT.spawn(1)[0]"),
     "bits": ("BITS = PCG64(1)", "default_rng(BITS)"),
     "cache": ("root = functools.cache(lambda: default_rng(1))\nroot()", "root()"),
+    "cache that tasks fill": ("root = functools.cache(lambda: default_rng(1))", "root()"),
+    "first use": ("R = None\ndef root(): global R; return (R := R or default_rng(1))", "root()"),
     "deque": ("STREAMS = collections.deque([default_rng(1)])", "STREAMS[0]"),
 }
 
@@ -54,6 +45,14 @@ def test_tasks_repeat_no_draws_however_a_module_keeps_its_generator(script, tmp_
 def test_tasks_repeat_no_draws_after_the_driver_assigns_a_setting(script, tmp_path, value):
     write_model(tmp_path, "plain")
     assert script(DISTINCT_DRAWS.format(before=f"model.RATE = {value}")).succeed().strip() in ("3", "refused")
+
+
+@pytest.mark.parametrize(("line", "seen"), [("RATE = 1", "refused"), ("ROOT = default_rng(1)", "1")])
+def test_only_a_set_up_that_seeds_the_generator_lets_tasks_repeat_its_draws(script, tmp_path, line, seen):
+    write_model(tmp_path, "plain")
+    with (tmp_path / "model.py").open("a") as file:
+        file.write(f"def load(): global RATE, ROOT; {line}")
+    assert script(DISTINCT_DRAWS.format(before="tenure.setup(model.load)")).succeed().strip() == seen
 
 
 @pytest.mark.parametrize("seed", [42, 43])

@@ -27,11 +27,6 @@ LIMITS = {
     "a task's change does not come back": Limit(
         "ROWS = []\ndef add(): ROWS.append(1)", "call(model.add); seen = model.ROWS", []
     ),
-    "the driver resets what a module's function has changed in a worker": Limit(
-        "RATES = [1]\ndef bump(): RATES[0] += 1\ndef read(): return RATES[0]",
-        "call(model.bump); model.RATES[0] = 1; seen = call(model.read)",
-        2,
-    ),
     "a library keeps a setting inside itself": Limit(
         "", "import calendar; calendar.setfirstweekday(6); seen = call(lambda: calendar.firstweekday())", 0
     ),

@@ -269,7 +269,6 @@ def test_a_table_finds_a_key_that_comes_back_in_a_result(script):
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
-@pytest.mark.xfail(reason="R41", strict=True)
 def test_a_function_that_a_module_holds_is_the_tasks_own(script, tmp_path):
     (tmp_path / "hooks.py").write_text("PRICE = None")
     program = """
@@ -277,6 +276,13 @@ def test_a_function_that_a_module_holds_is_the_tasks_own(script, tmp_path):
         def price(): pass
         hooks.PRICE = price
         assert call(lambda: hooks.PRICE is price)
+        assert call(lambda: hooks.PRICE is price and call(lambda: hooks.PRICE is price))
+
+        import functools
+        @functools.cache
+        def curve(): return []
+        hooks.PRICE = {"usd": curve}
+        assert call(lambda: hooks.PRICE["usd"]() is curve())
         """
     script(PRELUDE + textwrap.dedent(program)).succeed()
 

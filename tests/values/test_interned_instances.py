@@ -30,9 +30,3 @@ def test_an_instance_that_its_new_finds_by_name_can_be_an_argument(script, table
             print(error)
     """
     assert script(source).succeed().strip() == "EUR"
-
-
-OPEN_CASES = {
-    "test_an_instance_that_its_new_finds_by_name_can_be_an_argument[class_attribute]": "callers-14",
-    "test_an_instance_that_its_new_finds_by_name_can_be_an_argument[global]": "callers-14",
-}

@@ -210,12 +210,3 @@ def test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view(ch
 
 def test_control_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_copy(check):
     check(LIMITED.format(copy=".copy()"), may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view": "values-22",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_process_with_a_limit_on_its_data_survives_a_native_write_to_a_view": "memory allocation of",
-}

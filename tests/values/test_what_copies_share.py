@@ -47,6 +47,20 @@ def test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call(script, r
     assert printed(script, source) in ("200", "refused")
 
 
+def test_a_fetched_value_that_is_in_a_changed_global_has_that_change(script):
+    source = """
+        class Desk:
+            def count(self):
+                return len(DESKS)
+
+        DESKS = [Desk()]
+        name = pickle.dumps(desk := tenure.put(DESKS[0]))
+        DESKS.append(Desk())
+        print(tenure.get(tenure.remote(lambda: tenure.get(pickle.loads(name)).count()).remote()))
+        """
+    assert printed(script, source) in ("2", "refused")
+
+
 CALLS = {
     "executor": "tenure.Executor(2).submit(use, pair).result()",
     "control": "use(pair)",
@@ -111,10 +125,7 @@ def test_a_task_has_the_setting_that_a_library_keeps_inside_itself(script):
 
 
 OPEN_CASES = {
+    "test_a_fetched_value_that_is_in_a_changed_global_has_that_change": "values-24",
     "test_a_task_has_the_setting_that_a_library_keeps_inside_itself": "known-26",
-    "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[name]": "values-24",
-    "test_a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call[actor]": "values-24",
     "test_an_array_and_its_slice_stay_together_in_an_argument[executor]": "values-25",
-    "test_tasks_do_not_repeat_the_draws_of_the_scripts_seeded_generator": "values-26",
-    "test_a_task_with_no_per_worker_object_sees_no_fixings_of_a_builder": "values-27",
 }

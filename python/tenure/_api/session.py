@@ -19,6 +19,7 @@ from tenure._inspection import declarations
 from tenure._interpreter import main_module, unsupported
 from tenure._native import Client
 from tenure._state import surroundings
+from tenure._state.surroundings.leftovers import Replacements
 from tenure._state.surroundings.preloading import variables_at_imports
 from tenure._state.surroundings.seeds import FirstDraws
 
@@ -155,7 +156,13 @@ def init(
             setup=setup.encode(),
             environment=lock,
         )
-        subjects: Subjects = {"import_variables": variables_at_imports, "first_draw": FirstDraws().answer}
+        draws = FirstDraws()
+        subjects: Subjects = {
+            "import_variables": variables_at_imports,
+            "first_draw": draws.answer,
+            "copied_draw": draws.answer_for_copy,
+            "left_changed": Replacements().note,
+        }
         sender.current = sender.Sender(driver, env, installed, subjects)
         current, _notices = driver, task_output.Notices(driver)
         try:

@@ -48,6 +48,8 @@ class Setup(NamedTuple):
     driver_has_log_handler: bool = False
     keep: bool | None = None
     namespace: str | None = None
+    optimize: int = sys.flags.optimize
+    """How often the driver was given `-O`, which turns assertions off."""
 
     @classmethod
     def of_this_process(cls, env: RuntimeEnv, installed: packages.Inventory, log_to_driver: bool) -> "Setup":
@@ -82,6 +84,8 @@ class Setup(NamedTuple):
             return re.sub(r"\$\{(\w+)\}", lambda match: os.environ.get(match[1], ""), value)
 
         added = worker_environment.settable(self.env_vars | tasks_own, gpus)
+        if self.optimize != sys.flags.optimize:
+            added.setdefault("PYTHONOPTIMIZE", str(self.optimize or ""))
         return {**os.environ, **{name: expand(value) for name, value in added.items()}}
 
     def apply(

@@ -56,7 +56,7 @@ class PackageData:
         self._due = 0.0
         self._watcher: rewrites.Watcher | None = None
         self._must_poll = False
-        """Whether the kernel has refused to watch a folder. Every call then looks at the files."""
+        """Whether the kernel has refused a watch or dropped events. Every call then looks at the files."""
 
     def stop(self) -> None:
         if self._watcher is not None:
@@ -81,9 +81,11 @@ class PackageData:
     def is_any_written(self) -> bool:
         """Every submission asks. If so, the next `warnings` brings `changed` up to date."""
         count = len(self.changed)
+        events = self._watcher.events() if self._watcher else ()
+        self._must_poll |= self._watcher is not None and self._watcher.has_lost_events
         if self._must_poll and self._files:
             self._due = -1.0
-        for path, is_renamed in self._watcher.events() if self._watcher else ():
+        for path, is_renamed in events:
             path = self._targets.get(path, path)
             if path in self._files:
                 self._files[path], self._due = (*self._files[path][:2], None), -1.0

@@ -21,7 +21,15 @@ Subjects = dict[str, Callable[..., object]]
 
 _MOST_NAMES = 1000
 
-_SAFE_SUBJECTS = {"first_draw", "has_data", "has_imported", "import_variables", "is_on_path"}
+_SAFE_SUBJECTS = {
+    "copied_draw",
+    "first_draw",
+    "has_data",
+    "has_imported",
+    "import_variables",
+    "is_on_path",
+    "left_changed",
+}
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 
 

@@ -10,6 +10,7 @@ from tenure._native import Signs
 IN_OPEN = 0x20
 _IN_MODIFY = 0x2
 _IN_MOVED_CREATE_DELETE = 0x3C0
+_IN_Q_OVERFLOW = 0x4000
 _EVENT = struct.Struct("iI4xI")
 """Its watch, its kind, and the length of the name that follows."""
 
@@ -21,6 +22,7 @@ class Watcher:
         self._folders: dict[int, set[str]] = {}
         self._process, self._lock = os.getpid(), threading.RLock()
         self._descriptor, self._read_count = -1, 0
+        self.has_lost_events = False
         with contextlib.suppress(ImportError, AttributeError, OSError):
             import ctypes
 
@@ -62,6 +64,7 @@ class Watcher:
                         watch, kind, length = _EVENT.unpack_from(events, at)
                         at += _EVENT.size + length
                         name = os.fsdecode(events[at - length : at].rstrip(b"\0"))
+                        self.has_lost_events |= bool(kind & _IN_Q_OVERFLOW)
                         for folder in self._folders.get(watch, ()) if name else ():
                             found.add((os.path.join(folder, name), kind != _IN_MODIFY))
             except OSError:  # There are no more.

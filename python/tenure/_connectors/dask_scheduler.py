@@ -85,7 +85,6 @@ def _run(
     start: pool_worker.Start | bytes,
     state: State | bytes | None,
     load: Callable[[], Any] | bytes,
-    function: int,
     seed: bytes | None,
     folders: dict[str, str | None],
     keys: list[Hashable],
@@ -102,7 +101,7 @@ def _run(
 
     try:
         with (
-            pool_worker.running(start, state, load_all, function) as (node, values),
+            pool_worker.running(start, state, load_all) as (node, values),
             dask_operations.seeded(seed),
         ):
             for folder, identity in folders.items():
@@ -141,7 +140,7 @@ def _submit(
             handles[key] = results.put(guarded(node.value))
         else:
             reducer = dask_operations.Reducer()
-            handles[key], receipt = pool.pack(node, node, reducer, [handles[it] for it in inputs]).submit(
+            handles[key], receipt = pool.pack(node, reducer, [handles[it] for it in inputs]).submit(
                 tasks,
                 key_split(key),
                 reducer.seed,

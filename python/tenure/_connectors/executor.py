@@ -163,7 +163,7 @@ class Executor(concurrent.futures.Executor):
             raise BrokenProcessPool("The session that this executor belongs to has ended.")
 
     def _pack(self, call: functools.partial[Any], function: object) -> Call:
-        return self._pool.pack_with_present_state(call, function, self._is_in_callback())
+        return self._pool.pack_with_present_state(call, self._is_in_callback())
 
     def _name_of(self, function: object) -> str:
         return self._name or str(getattr(function, "__name__", type(function).__name__))
@@ -339,13 +339,12 @@ def _run(
     start: pool_worker.Start | bytes,
     state: State | bytes | None,
     load: Callable[[], Callable[[], object]] | bytes,
-    function: int,
     turn: only_worker.Turn | None,
     *args: object,
 ) -> tuple[object, _Report]:
     with only_worker.taking(turn) as worker:
         try:
-            with pool_worker.running(start, state, load, function) as call:
+            with pool_worker.running(start, state, load) as call:
                 if pickle_built_in(value := call(*args)) is None:
                     value = pool_worker.pack_result(value)
                 return value, (worker, _own_node())

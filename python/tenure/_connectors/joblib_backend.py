@@ -84,15 +84,12 @@ class _Batches(Executor):
 
     def _pack(self, call: functools.partial[Any], function: object) -> Call:
         batch: Any = function
-        function = batch.items[0][0]
         try:
-            return self._pool.pack(
-                call, function, functools.partial(_reduce_large_array, self.shared, len(batch) == 1)
-            )
+            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
         except _SharedInBatchError:
             batch = copy.copy(batch)
             batch.items = [(_load_and_call, (Apart([item]),), {}) for item in batch.items]
-        return self._pool.pack(batch, function, functools.partial(_reduce_large_array, self.shared, True))
+        return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
 
     def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
         super()._start(future, call, name)
@@ -124,7 +121,7 @@ class _Batches(Executor):
 
 
 def _by_function(batch: Any) -> list[Any]:
-    """A worker can refuse another function than its last only between tasks (`quantlib.Worker`)."""
+    """The calls of one task see what each other leave, so those are all of one function."""
     functions = {id(it): it for it, _, _ in batch.items}
     keys = {number: callees.key_of(it) for number, it in functions.items()}
     if len(set(keys.values())) == 1:

@@ -34,12 +34,11 @@ from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._decorator import RemoteFunction
-from tenure._inspection import callees
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
 from tenure._script_globals import anchors, namespaces, puts
 from tenure._state import surroundings
-from tenure._values import pickling, script_reducers, slices, task_errors
+from tenure._values import copied_generators, pickling, script_reducers, slices, task_errors
 from tenure._values.stand_ins import Loads
 from tenure._values.writable import CallPickler, Deferred, Reducer
 from tenure.exceptions import ClusterConnectionError, ObjectStoreFullError, StateError
@@ -64,8 +63,9 @@ class _PicklerWithGlobals(CallPickler):
     """For a call that brings its own globals. As with a task, the code in its inputs shares those."""
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
-        *reduced, set_state = super()._dynamic_function_reduce(function)
-        return *reduced, namespaces.set_state_of_copy if namespaces.is_of_the_script(function) else set_state
+        make, arguments, state, *_, set_state = super()._dynamic_function_reduce(function)
+        set_state = namespaces.set_state_of_copy if namespaces.is_of_the_script(function) else set_state
+        return copied_generators.with_origins_of_globals(state[1], make, arguments, state, set_state)
 
 
 class Workers:
@@ -134,10 +134,8 @@ class Pool:
         self._own_groups: dict[int, Callable[[], object]] = {}
         """All that it has had, each with what ends it."""
 
-    def pack(
-        self, call: object, function: object, reducer: Reducer | None = None, inputs: Sequence[object] = ()
-    ) -> "Call":
-        """`function` is the program's, which the call may wrap. It is also given the values of `inputs`."""
+    def pack(self, call: object, reducer: Reducer | None = None, inputs: Sequence[object] = ()) -> "Call":
+        """The call is also given the values of `inputs`."""
         if self._script is None and (self._started or _state.current()) and _state.caller.reader.keys:
             _state.caller.check_keys({}, [call, *inputs])
         pickle_call = functools.partial(self._pickle_with_variables, call, reducer, [*map(hash, inputs)])
@@ -146,13 +144,13 @@ class Pool:
                 started, state, packed = self._pack_first(pickle_call)
             else:
                 state, packed = pickle_call()
-            return Call(started, self._plainest(state), packed, callees.key_of(function))
+            return Call(started, self._plainest(state), packed)
 
-    def pack_with_present_state(self, call: object, function: object, is_callback: bool) -> "Call":
+    def pack_with_present_state(self, call: object, is_callback: bool) -> "Call":
         """Each thread has its own decimal context and the like, so no other may come in between."""
         with self._lock:
             self.follow_caller(is_callback)
-            return self.pack(call, function)
+            return self.pack(call)
 
     def follow_caller(self, is_callback: bool = False) -> None:
         """The calls that are packed from now on have the state that the caller has now."""
@@ -224,7 +222,9 @@ class Pool:
         own, nothing = puts.Brought(classes=kept), anchors.Globals(set())
         if given := needs.to_give(puts.Given(), own, own, nothing):
             needs.to_give(given, own, puts.brought_by(given), nothing)
-        elif not kept:
+        if self._script is not None:  # The initializer or a call may have changed those that a worker has.
+            given |= set(filter(self._script.has_sent, puts.globals_behind(inputs + carried)))
+        if not given and not kept:
             return state, packed
         steps = kept, Loads(enter_given, puts.function_that_mentions(given)), call
         return self._pickle(Loads(operator.getitem, steps, 2), reducer)
@@ -318,7 +318,7 @@ def _end_group(group: int) -> None:
 class _GroupedOptions(Options):
     group: tuple[int, bool] | None = None
     home: int | None = None
-    deferred_from = 4
+    deferred_from = 3
     """All but the arguments of `running`, none of which imports anything as it arrives."""
 
     @property
@@ -354,10 +354,7 @@ def variants_of(task: RemoteFunction[Any]) -> Variants:
 class Call:
     """A packed call, with the script's state as it was then."""
 
-    def __init__(
-        self, started: _Started, state: State | bytes | None, packed: Deferred, function: int
-    ) -> None:
-        self._function = function
+    def __init__(self, started: _Started, state: State | bytes | None, packed: Deferred) -> None:
         self._start, self.workers, self._state = started.start, started.workers, state
         self._packed: Deferred | ObjectRef[Deferred] | backlog.Queued = packed
 
@@ -385,9 +382,7 @@ class Call:
         if isinstance(self._packed, backlog.Queued):
             self._packed = self._packed.load()  # That frees its chunks.
         packed = self._packed.plainest() if isinstance(self._packed, Deferred) else self._packed
-        return tasks(name, self.workers.group, home).remote(
-            self._start, self._state, packed, self._function, *args
-        )
+        return tasks(name, self.workers.group, home).remote(self._start, self._state, packed, *args)
 
 
 _cpus: dict[str, int] = {}

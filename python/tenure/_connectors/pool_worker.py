@@ -22,7 +22,7 @@ from tenure._connectors.script.parcels import State
 from tenure._functions.loaded import at_end
 from tenure._inspection import modules, reach, refusal
 from tenure._script_globals import arguments, namespaces, puts
-from tenure._state.surroundings import Kind, Surroundings, generators, imports, quantlib, seeds
+from tenure._state.surroundings import Kind, Surroundings, generators, imports, leftovers, seeds
 from tenure._values import classes
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
@@ -77,12 +77,9 @@ _unpickled = functools.lru_cache(maxsize=4)(pickle.loads)
 
 @contextlib.contextmanager
 def running(
-    sent_start: Start | bytes, sent: State | bytes | None, load: Callable[[], _T] | bytes, function: int
+    sent_start: Start | bytes, sent: State | bytes | None, load: Callable[[], _T] | bytes
 ) -> Iterator[_T]:
-    """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs.
-
-    `function` stands for the program's function, as `callees.key_of` gives it.
-    """
+    """Yields what `load` returns, for the block to call. It raises `StateError` if a module differs."""
     start: Start = _unpickled(sent_start) if isinstance(sent_start, bytes) else sent_start
     state: State | None = _unpickled(sent) if isinstance(sent, bytes) else sent
     with carrying_exit():
@@ -93,8 +90,6 @@ def running(
             namespaces.of_the_running_task = worker.current.main_globals
         loaded = [load_call(load)]
         _state.check()
-        if not is_only_worker():
-            quantlib.worker.check_function(function)
         yield loaded.pop()  # A traceback may keep this frame, which must not keep the call's inputs.
         _state.confirm()
         if arguments.current is not None:
@@ -151,6 +146,7 @@ def _prepare(start: Start, modules: Iterable[str]) -> None:
         pins.follow_driver(session.client())
         if is_only_worker():
             refusal.report_here()
+            leftovers.stop()
             worker.current.is_only_worker = seeds.is_only_worker = True
         # loky runs the initializer before it imports anything. Dask first runs the top of the script.
         _begin(inheritance, () if start.kind == "spawn" else modules, start.is_fork)
@@ -201,12 +197,13 @@ def _begin(inheritance: Inheritance, modules: Iterable[str], is_fork: bool) -> N
     inheritance.surroundings.after_imports()
     _state.check()
     if not is_fork:
-        imports.show_later_changes()
+        with leftovers.accepting():
+            imports.show_later_changes()
     if initializer is not None:
+        seeds.has_initializer = True
         namespaces.of_the_running_task = worker.current.main_globals
-        with _as_initializer():
+        with _as_initializer(), leftovers.accepting(as_own=True):
             initializer.value()
-        quantlib.worker.accept_settings()
 
 
 def _enter(snapshot: _state.Snapshot, modules: Iterable[str]) -> None:

@@ -17,14 +17,17 @@ from tenure import _state
 from tenure._code import unsent
 from tenure._code.unsent import missing, placeholders
 from tenure._code.unsent.places import UnsentDataError
-from tenure._inspection import callees, refusal
+from tenure._inspection import refusal
 from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
-from tenure._state import copied_parts, leftovers, surroundings
-from tenure._state.surroundings import Surroundings
+from tenure._state import copied_parts, held_functions, parts, surroundings
+from tenure._state.surroundings import Surroundings, leftovers
 from tenure._values import classes, torch_generator
 from tenure.exceptions import RuntimeEnvSetupError
+
+HeldFunctions = list[tuple[held_functions.Held, object]]
+"""Those of a task's functions that a module holds too."""
 
 
 class Loaded:
@@ -36,8 +39,6 @@ class Loaded:
         self._classes: dict[type, classes.Saved] = {}
         self._as_sent: dict[type, str] = {}
         self._time = 0
-        self._token = object()
-        """Stands for it without keeping its globals alive."""
         self._in_use: list[type] = []
         """The classes that have this function's attributes, and not those of an argument."""
         self._script: arguments.Script | None = None
@@ -54,7 +55,7 @@ class Loaded:
         """While these hold, the worker's modules are as this function's last task found and left them."""
         self._check_count = 0
         self._copied_parts = copied_parts.loading = []
-        _namespaces.loading, torch_generator.loading, _loading[:] = [], [], []
+        _namespaces.loading, torch_generator.loading, _loading[:], _loading_held[:] = [], [], [], []
 
     def finish_loading(self, function: Callable[..., object]) -> None:
         assert classes.running is not None and _namespaces.loading is not None
@@ -67,8 +68,8 @@ class Loaded:
         functions, _namespaces.loading = _namespaces.loading, None
         self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
         self._functions, copied_parts.loading = functions, []
-        self._key = callees.key_of(function)
-        """The same for every pickle of one function."""
+        self._held, _loading_held[:] = _loading_held.copy(), []
+        parts.finish_loading()
 
     def is_stale(self) -> bool:
         return any(map(classes.is_replaced, self._classes)) if self._classes else False
@@ -77,13 +78,10 @@ class Loaded:
         """`time` is that of the function's pickle."""
         global _entered
         assert classes.running is not None
-        if self._at_rest and self._at_rest.hold():
-            leftovers.last_function = self._token
-        elif self._received is not None:
+        if self._received is not None and not (self._at_rest and self._at_rest.hold()):
             self._at_rest = None
             _state.enter(self._received[1])
             _state.finish_loading_function()
-            leftovers.clear_for(self._token, self._received[1])
         classes.running.settled.clear()
         classes.running.bodies.clear()
         classes.running.origins.clear()
@@ -113,7 +111,10 @@ class Loaded:
         if self._received is not None:
             if not (self._at_rest and self._at_rest.hold()):
                 _state.check()
-            surroundings.start_task(self._received[0], self._key, self._names_of_functions)
+            surroundings.start_task(self._received[0], self._names_of_functions)
+        for place, held in self._held:
+            if (modules_own := _replace(place, held)) is not None:
+                _replaced.append((place, modules_own))
         bodies, task.bodies = task.bodies, []
         if self._script is not None and task.settled:
             self._script.prefer_own_methods(bodies)
@@ -121,7 +122,8 @@ class Loaded:
             self._in_use = [cls for cls in self._classes if task.settled[cls] == self._time]
         for generator in self._generators:
             generator.note_start()
-        return unsent.with_paths_checked(self._function)
+        function = unsent.with_paths_checked(self._function)
+        return function if around_calls is None else functools.partial(around_calls, function)
 
     def _names_of_functions(self) -> set[str]:
         return {it.__code__.co_qualname for it in self._functions}
@@ -131,6 +133,8 @@ class Loaded:
         self.confirm_so_far()
         if self._script is not None:
             self._script.for_results.leave()
+        _give_back_held()
+        leftovers.confirm()
 
     def confirm_so_far(self) -> None:
         """The same for a generator's item, after which its task goes on."""
@@ -176,6 +180,9 @@ is_worker = False
 environment_failure: str | None = None
 """Why this worker lacks the packages that its job asked for. It must then run none of the job's code."""
 
+around_calls: Callable[..., object] | None = None
+"""If it is set, it is given each task's function and arguments, and makes the call."""
+
 at_end: list[Callable[[], object]] = []
 """What to call when the running task ends."""
 
@@ -190,6 +197,25 @@ def receive(around: Surroundings, snapshot: _state.Snapshot) -> None:
         around.before_imports()
     _state.enter(snapshot)
     around.before_imports()
+
+
+_loading_held: HeldFunctions = []
+_replaced: HeldFunctions = []
+"""The modules' own copies, whose places the running task's have taken."""
+
+
+def receive_held(held: HeldFunctions) -> None:
+    _loading_held[:] = held
+
+
+def _replace(place: held_functions.Held, function: object) -> object:
+    with _state.proof.worker.receiver.replacing(place[:2]):
+        return held_functions.replace(place, function)
+
+
+def _give_back_held() -> None:
+    while _replaced:
+        _replace(*_replaced.pop())
 
 
 def receive_pickled(pickled: bytes) -> None:
@@ -243,6 +269,7 @@ def end() -> None:
     _namespaces.of_the_running_task, anchors.of_the_running_task = {}, {}
     if loaded is not None:
         loaded.leave()
+    _give_back_held()
     surroundings.end_task()
     _state.end_task()
     if placeholders.names:

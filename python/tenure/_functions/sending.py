@@ -5,6 +5,7 @@ import io
 import operator
 import os
 import pickle
+import random
 import weakref
 from collections.abc import Iterable
 from types import CodeType, FunctionType, ModuleType
@@ -21,9 +22,9 @@ from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_i
 from tenure._native import ObjectRef, Parts, Signs
 from tenure._script_globals import anchors, keys, namespaces, puts
 from tenure._script_globals.arguments import callers_namespace
-from tenure._state import caller, copied_parts, parts, subclasses, surroundings
+from tenure._state import caller, copied_parts, held_functions, parts, subclasses, surroundings
 from tenure._values import classes as _classes
-from tenure._values import references, script_reducers, slices, stand_ins, wrappers
+from tenure._values import copied_generators, references, script_reducers, slices, stand_ins, wrappers
 from tenure._values.pickling import FunctionPickler, Pickled, despite_threads, dump
 from tenure._values.stand_ins import Loads
 from tenure._values.watch import Watch
@@ -36,7 +37,7 @@ _LARGE_BYTES = 32 << 10
 class _TaskPickler(FunctionPickler):
     """For the function of a task. It notes which of the script's code and values it has met."""
 
-    skips_new = watches_torch = is_for_variables = parts_frames = True
+    skips_new = watches_torch = follows_generators = is_for_variables = parts_frames = True
     guarded_arrays = "memmap", "ndarray"
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
@@ -255,6 +256,9 @@ def _note_contents(sending: Sending, pickler: _TaskPickler) -> None:
     variables = {name: it for _, sent in pickler.globals_sent for name, it in sent.items()}
     if any(map(keys.is_found_only_by_identity, pickler.reducers)):
         sending.keys = keys.among(variables)
+    if any(issubclass(it, random.Random) for it in pickler.reducers):
+        for probe in copied_generators.probes_for_seeds(pickler.memo.copy()):
+            sending.watch.add_probe(probe)
     namespace, functions = callers_namespace(), pickler.script_functions
     if all(it.__globals__ is namespace for it in functions):  # Otherwise arguments may join another.
         data = (it for it in sending.names & namespace.keys() if not namespaces.is_code(namespace[it]))
@@ -313,6 +317,16 @@ def _objects_of_modules(
     return shared, parts.left_as_copies(met, snapshot, {id(it) for it, _ in shared})
 
 
+def _held_among(functions: list[FunctionType], snapshot: _state.Snapshot | None) -> loaded.HeldFunctions:
+    copies = (each[-1].copy for each in snapshot.values.values()) if snapshot else ()
+    if snapshot is None or not any(it and it.has_script_code for it in copies):
+        return []
+    places = held_functions.places(snapshot)
+    named = (it.__globals__.get(it.__name__) for it in functions)
+    cached = [it for it in named if type(it) is reach.Cached and it.__wrapped__ in functions]
+    return [(place, it) for it in (*functions, *cached) for place in places.get(id(it), ())]
+
+
 _last_step: tuple[object, object, bytes | None] = None, None, None
 
 
@@ -349,7 +363,12 @@ def _dump_with_state(
     shared, copies = _objects_of_modules(first, sending.snapshot) if sending.snapshot else ([], {})
     if copies:
         function = Loads(operator.getitem, (function, Loads(copied_parts.receive, copies)), 0)
-    if not (found or views or shared or copies or has_nan) and (step := _first_step(sending)) is not None:
+    if held := _held_among(first.script_functions, sending.snapshot):
+        function = Loads(operator.getitem, (function, Loads(loaded.receive_held, held)), 0)
+    if (
+        not (found or held or views or shared or copies or has_nan)
+        and (step := _first_step(sending)) is not None
+    ):
         return step + plain, list(first.handles)
     pickler = (_NanKeepingPickler if has_nan else _TaskPickler)(file := io.BytesIO(), protocol=5)
     pickler.handles, pickler.slices = {}, views

@@ -66,9 +66,9 @@ def local(*names: str | type) -> None:
 
 
 def constant(*names: str) -> None:
-    """Promises that these variables never change, so that they are read once and not at each call.
+    """Has the read-only NumPy arrays in these variables read once, and not at each call.
 
-    Workers still compare them. A later change in place is not noticed.
+    Workers still compare them, and any other part of such a variable is checked as usual.
 
     Args:
         names: Dotted names, each of a module, a variable, or an attribute of a class or an object.
@@ -102,10 +102,13 @@ def inherit(callers: Declared) -> None:
 
 
 def gather(job: dict[str, ModuleType]) -> Declared:
-    """Adds what these modules, and the files beside them and the script, declare."""
-    files = map(_read_file, _folders(job))
-    _put_in_force(_inherited.joined(called, *files, *map(_of_module, job.values())))
+    _put_in_force(with_those_of(job))
     return in_force
+
+
+def with_those_of(job: dict[str, ModuleType]) -> Declared:
+    """Adds what these modules, and the files beside them and the script, declare."""
+    return _inherited.joined(called, *map(_read_file, _folders(job)), *map(_of_module, job.values()))
 
 
 def _declare(new: Declared) -> None:

@@ -16,17 +16,28 @@ from weakref import WeakKeyDictionary
 
 from tenure._api import session
 from tenure._functions import loaded
-from tenure._inspection import refusal
+from tenure._inspection import declarations, digests, reach, refusal
 from tenure._native import ObjectRef
 from tenure._per_worker.definitions import Definitions, Premises, digest_of
 from tenure._per_worker.recipe import Call, Recipe
-from tenure._state.surroundings import options, quantlib
+from tenure._state.surroundings import leftovers, options, quantlib, seeds
+from tenure._values import copied_generators, streams
 
 K = TypeVar("K")
 
 _MOST_OBJECTS = 16
 _MOST_BYTES = 1 << 30
 """Before a build, the least recently used objects go until the rest are within both limits."""
+_GENERATORS = frozenset(
+    {
+        "random.Random",
+        "numpy.random.BitGenerator",
+        "numpy.random.Generator",
+        "numpy.random.RandomState",
+        "numpy.random.SeedSequence",
+    }
+)
+"""A draw is no reason to build again, which would only repeat it."""
 
 _Key = tuple[bytes, object]
 """The name of the result that has the builder, and the state that the builder starts with."""
@@ -46,6 +57,14 @@ class Built:
     """All that it was built from. A task may be given one of those too, and must get the same object."""
     is_for_any_function: bool
     """Not if the builder has changed its function's globals or classes, since another's would lack that."""
+    builder: str
+    watched: digests.WatchedValue | None = None
+
+    def watch(self) -> None:
+        if not declarations.is_local(self.builder):
+            scope = declarations.scope(declarations.in_force, ())
+            scope = scope._replace(local=scope.local | _GENERATORS, names_the_script=True, is_for_calls=False)
+            self.watched = digests.WatchedValue(self.value, scope)
 
 
 @dataclasses.dataclass
@@ -65,6 +84,14 @@ _objects: dict[Built, None] = {}
 _uses = WeakKeyDictionary[object, dict[bytes, _Use]]()
 """For each loaded function, by the recipe's name."""
 
+_changers = set[_Key]()
+"""Those whose builders have changed a module or the environment."""
+
+_of_the_task: list[Built] = []
+
+_lent: set[Built] = set()
+"""Those that a task may have changed."""
+
 
 def call(function: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> object:
     """Native code calls this for a task that has a recipe among its arguments."""
@@ -74,10 +101,31 @@ def call(function: Callable[..., object], args: tuple[Any, ...], kwargs: dict[st
 
 def build_among(arguments: Mapping[K, object]) -> dict[K, Built]:
     """The objects for those of the running task's arguments that are recipes."""
+    _drop_changed()
     found = _objects_for(arguments, set())
-    if found:
-        quantlib.worker.check_additions(frozenset[int]().union(*(it.additions for it in found.values())))
+    _lent.update(each for it in found.values() for each in (it, *it.inner))
+    if found and loaded.around_calls is not None:
+        _of_the_task.extend(found.values())
+        loaded.at_end.append(_of_the_task.clear)
     return found
+
+
+def _drop_changed() -> None:
+    changed = [it for it in _lent if it.watched is not None and it.watched.has_changed()]
+    builders = [it.builder for it in changed]
+    if changed:
+        _drop(changed)
+    _lent.clear()
+    for name in builders:
+        leftovers.report(f"the per-worker object of {name}", name)
+
+
+def _call_unless_changed(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
+    """What a builder has changed in this worker is only for the tasks that are given its object."""
+    quantlib.worker.check_additions(frozenset[int]().union(*(it.additions for it in _of_the_task)))
+    if not _changers <= {each.key for it in _of_the_task for each in (it, *it.inner)}:
+        refusal.refuse("The builder of another task's per-worker object has changed this worker's modules.")
+    return function(*args, **kwargs)
 
 
 def drop_freed() -> None:
@@ -147,10 +195,11 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
         inner = _objects_for(given, in_use)
         given |= {place: it.value for place, it in inner.items()}
         _drop(_surplus(in_use))
-        with quantlib.worker.building() as added:
+        with leftovers.accepting() as changed, quantlib.worker.building() as added:
             digest = use.definitions.digest()
             settings, size_before, began = options.read(), _resident_bytes(), time.perf_counter()
-            value = _apply(builder, given)
+            with seeds.building(int.from_bytes(use.key[0])):
+                value = _apply(builder, given)
             seconds, size = time.perf_counter() - began, max(_resident_bytes() - size_before, 0)
             if options.without_defaults(options.read()) != options.without_defaults(settings):
                 refusal.refuse(
@@ -159,11 +208,23 @@ def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
                     "other settings. Change them in the caller, or restore them before the builder returns."
                 )
     premises.save()
+    if any(not it.startswith("QuantLib.") for it in changed):
+        _changers.add(use.key)
+    if changed:
+        loaded.around_calls = _call_unless_changed
     additions = frozenset(added).union(*(it.additions for it in inner.values()))
     parts = [*dict.fromkeys(each for it in inner.values() for each in (it, *it.inner))]
-    return Built(
-        use.key, premises, value, seconds, size, additions, parts, use.definitions.digest() == digest
+    named = builder if hasattr(builder, "__qualname__") else getattr(builder, "func", type(builder))
+    name = f"{getattr(named, '__module__', None)}.{getattr(named, '__name__', '').strip('<>')}"
+    is_for_any = use.definitions.digest() == digest
+    built = Built(use.key, premises, value, seconds, size, additions, parts, is_for_any, name)
+    generators = copied_generators.among(reach.with_closures([value]).values())
+    copied_generators.receive(
+        (it, f"{use.key} {streams.state_of(it)}") for it in generators if not seeds.is_watched(it)
     )
+    for each in built, *parts:  # The builder may have added itself to those, as an observer does.
+        each.watch()
+    return built
 
 
 def _surplus(in_use: set[_Key]) -> list[Built]:
@@ -183,6 +244,7 @@ def _drop(dropped: list[Built]) -> None:
     for known in _uses.values():
         for name in [name for name, use in known.items() if use.built in dropped]:
             del known[name]
+    _lent.difference_update(dropped)
     while dropped:
         del _objects[dropped.pop()]
     if size > _MOST_BYTES // 64:  # A large object may be part of a cycle.

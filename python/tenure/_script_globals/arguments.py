@@ -25,6 +25,7 @@ from tenure._script_globals import anchors, manifest, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
 from tenure._values import (
     classes,
+    copied_generators,
     outlines,
     packed_classes,
     private_memory,
@@ -80,7 +81,9 @@ class _Pickler(ValuePickler):
         self.kept[function] = [*reach.kept_by(function), *slots["__globals__"].values()]
         state = (attributes, slots), classes.now() if self.dates_classes else 0
         is_checked = classes.running is None or brought is not None
-        return _make_function, (is_checked, *arguments), state, None, None, _set_state
+        return copied_generators.with_origins_of_globals(
+            slots, _make_function, (is_checked, *arguments), state, _set_state
+        )
 
 
 def _first_pickler(
@@ -123,6 +126,8 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     pickled = slices.dump(value, make, outlines.dump, only_of_variables=undated is not None)
     if pickled[2] and (written := manifest.current.get()) is not None:
         written.handles += map(hash, pickled[2])
+    elif pickled[2]:
+        manifest.note_escape(map(hash, pickled[2]))
     if undated is not None:
         undated += by_definition
     if not any(by_definition.values()):
@@ -283,6 +288,8 @@ def _make_function(is_checked: bool, code: Any, copy: namespaces.Namespace, *res
     if current is not None and not is_serving and (is_checked or current.is_loading_arguments):
         classes.note_loaded(cloudpickle._extract_code_globals(code))
         return cloudpickle._make_function(code, current.namespace, *rest)
+    if current is None and is_checked and (own := namespaces.of_the_running_task).get(namespaces.GIVEN):
+        copy = namespaces.Following.of(copy, own)  # It is a pool's call.
     return classes.function_of_a_result(code, copy, *rest)
 
 

@@ -3,7 +3,7 @@
 **The checks of a call read this, and search no argument.** A search would miss what a reducer adds.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from types import FunctionType
 from typing import Any, TypeVar
@@ -37,3 +37,11 @@ class Manifest:
 
 
 current = ContextVar[Manifest | None]("manifest", default=None)
+
+on_escape: list[Callable[[Iterable[int]], None]] = []
+
+
+def note_escape(handles: Iterable[int]) -> None:
+    """They have been pickled for no task, as for an actor or by their names. Any task may come by them."""
+    for listener in on_escape:
+        listener(handles)

@@ -52,7 +52,9 @@ def to_send(values: Namespace, find: Callable[[str, str], object] | None = None)
     """A pickler is not asked about lists and dicts, so those that the reader has are replaced beforehand."""
     places = {name: references.place_of(it, name) for name, it in values.items()}
     return {
-        name: singletons.to_send(values[name]) if place is None else Loads(find or references.share, *place)
+        name: singletons.to_send(values[name])
+        if place is None
+        else Loads(find or references.value_at, *place)
         for name, place in places.items()
     }
 
@@ -74,6 +76,29 @@ def set_state_of_copy(function: FunctionType, state: Any) -> None:
     cloudpickle._function_setstate(function, state)
     if loading is not None:
         loading.append(function)
+
+
+class Following(dict[str, Any]):
+    """The globals of a `put` value's code in a pool's worker. They read those that the call was given."""
+
+    _KEY = "__tenure_following__"
+    _pools: Namespace
+    _as_loaded: Namespace
+
+    @classmethod
+    def of(cls, copy: Namespace, pools: Namespace) -> Namespace:
+        """`copy` is the dict that the value's pickle gives to each of its functions."""
+        if cls._KEY not in copy:
+            new = copy[cls._KEY] = cls(copy)
+            new._pools, new._as_loaded = pools, {it: pools[it] for it in pools[GIVEN] if it in pools}
+        return copy[cls._KEY]  # type: ignore[no-any-return]
+
+    def __getitem__(self, name: str) -> Any:
+        own = super().__getitem__(name)
+        return self._pools.get(name, own) if own is self._as_loaded.get(name, self) else own
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (), None, None, iter(self.items())
 
 
 class _Borrowing(dict[str, Any]):

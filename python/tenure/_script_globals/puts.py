@@ -67,6 +67,8 @@ by_handle: dict[int, frozenset[Record]] = {}
 _interned: dict[frozenset[Record], frozenset[Record]] = {}
 _passed_on: dict[frozenset[str], Record] = {}
 """Those of the handles that tasks have been given, and may return. It has one for each set of variables."""
+_escaped: dict[frozenset[str], Record] = {}
+"""The same for the handles that any task may come by."""
 _instances: dict[int, tuple[weakref.ref[object], set[Record]]] = {}
 """By `id`, the objects of values that have been put. The script may add one to a global later."""
 
@@ -167,6 +169,27 @@ def _records_of(handles: Iterable[int]) -> frozenset[Record]:
     return frozenset[Record]().union(*filter(None, set(map(by_handle.get, handles))))
 
 
+def _add(records: Iterable[Record], table: dict[frozenset[str], Record]) -> None:
+    for record in records:
+        table.setdefault(frozenset(it.name_of(it.key) for it in record.versions), record)
+
+
+manifest.on_escape.append(lambda handles: _add(_records_of(handles), _escaped))
+
+
+def globals_behind(handles: Iterable[int]) -> set[str]:
+    """Those that their code mentions, and that can travel apart from them."""
+    records = _records_of(handles)
+    names = {
+        it.key
+        for record in records
+        for it in record.versions
+        if it.cls is None and it.namespace is script_globals()
+    }
+    names -= {name for it in records for name in it.shared}
+    return {it for it in names if not namespaces.is_code(script_globals().get(it))}
+
+
 def classes_behind(handles: Iterable[int]) -> set[type]:
     return {it.cls for record in _records_of(handles) for it in record.versions if it.cls is not None}
 
@@ -179,7 +202,7 @@ class Call:
         """It takes the hashes of the handles that arrive as values, and of those that stay handles."""
         asks = any(_asks_for_subclasses(it.__code__) for it in definitions if type(it) is FunctionType)
         handles = inputs + carried
-        is_needed = asks or (handles and (_passed_on or not by_handle.keys().isdisjoint(handles)))
+        is_needed = asks or _escaped or (handles and (_passed_on or not by_handle.keys().isdisjoint(handles)))
         return cls(inputs, carried, definitions, asks) if is_needed else None
 
     def __init__(
@@ -188,10 +211,12 @@ class Call:
         inner, classes = _records_of(carried), frozenset(filter(_is_class, definitions))
         records = inner | _records_of(inputs)
         self._certain = self._possible = _Values(records, classes)
+        possible = set(_escaped.copy().values())
         if _passed_on and not all(map(by_handle.__contains__, (*inputs, *carried))):
-            self._possible = _Values(records.union(_passed_on.copy().values()), classes)
-        for record in inner:
-            _passed_on.setdefault(frozenset(it.name_of(it.key) for it in record.versions), record)
+            possible.update(_passed_on.copy().values())
+        if possible:
+            self._possible = _Values(records | possible, classes)
+        _add(inner, _passed_on)
         self._bases = _NOTHING
         if asks or any(_SUBCLASSES in it.used for it in records):
             # A function that has that name among its globals is sent with its classes' subclasses.

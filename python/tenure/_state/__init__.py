@@ -9,13 +9,15 @@ values in place, and makes the `proof`, which may end in a refusal.
 """
 
 from tenure._inspection.declarations import constant, local, send
+from tenure._inspection.digests import are_signs_due
 from tenure._native import Parts, Signs
 from tenure._script_globals import namespaces
-from tenure._state import copied_parts, leftovers, subclasses, surroundings
+from tenure._state import copied_parts, subclasses, surroundings
 from tenure._state.caller import current, end_task, forget, setup
 from tenure._state.imports import watch
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
+from tenure._values import copied_generators
 
 enter = worker.enter
 """A worker's first step for a task, before it unpickles anything of the user's."""
@@ -29,7 +31,9 @@ def check() -> None:
     """A worker's last step before a task's code runs. It raises if a module differs."""
     worker.check()
     namespaces.of_held_functions.start_task()
-    surroundings.seeds.after_loading(None if worker.snapshot is None else worker.snapshot.group)
+    surroundings.seeds.after_loading()
+    copied_generators.finish_loading()
+    surroundings.leftovers.after_loading()
 
 
 def confirm() -> None:
@@ -40,18 +44,11 @@ def confirm() -> None:
     surroundings.confirm_task()
 
 
-def are_signs_due(check_count: int) -> bool:
-    """Signs cost several full checks and may not last, so they are made ever more rarely."""
-    return check_count > 1 and (check_count.bit_count() == 1 or check_count % 64 == 0)
-
-
 def signs_of_rest() -> Signs:
     """It follows a `confirm`. While they hold, `enter`, `check` and `confirm` have nothing to do."""
     worker.note_signs(signs := Signs())
     copied_parts.note_signs(signs)
     surroundings.note_signs_of_rest(signs)
-    if worker.snapshot is not None:
-        leftovers.note_signs(signs, worker.snapshot)
     namespaces.of_held_functions.start_task()
     signs.add_variables(vars(namespaces.of_held_functions), "_before")
     signs.add_parts(Parts((namespaces.of_held_functions,)))

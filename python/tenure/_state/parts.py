@@ -5,13 +5,12 @@ comparison proves that the worker's variable equals the caller's, so the same po
 """
 
 import collections
-import dis
 import importlib
 from collections.abc import Callable, Container, Iterator
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
 
-from tenure._inspection import history, refusal
+from tenure._inspection import refusal
 from tenure._inspection.digests import definitions, digest_of
 from tenure._inspection.digests.contents import Contents, hold_nothing
 from tenure._inspection.modules import Place
@@ -20,7 +19,6 @@ from tenure._state import array_views, caller
 from tenure._state.proof import worker
 from tenure._state.snapshot import Snapshot
 from tenure._state.surroundings import library_variables
-from tenure._state.surroundings.script_assignments import MUTATORS
 from tenure._values import references
 from tenure.exceptions import StateError
 
@@ -29,7 +27,6 @@ Step = tuple[Callable[..., object], *tuple[Any, ...]]
 
 _Position = int | tuple[int, int]
 _Path = tuple[_Position, ...]
-_STORES = {it for name, it in dis.opmap.items() if name in ("STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")}
 
 
 class Part(NamedTuple):
@@ -51,13 +48,11 @@ def steps(pickled: list[object], snapshot: Snapshot) -> Iterator[tuple[object, S
     functions = [it for it in pickled if type(it) is FunctionType and it.__module__ == "__main__"]
     if changed := library_variables.changed_beside_flags(functions):
         yield object(), (library_variables.expect, changed)
-    if places := sorted({place for it in functions for place in _changed_through_modules(it)}):
-        yield object(), (_note_shared, places)
     homes = references.homes()
     for it in pickled if homes else ():
         if id(it) in homes and (place := references.place_of(it)):
             loaded.add(place[0])
-            yield it, (references.share, *place)
+            yield it, (references.value_at, *place)
     yield from (
         (it, (share, part)) for it, part in among(pickled, snapshot.needs(*loaded), enters_script=True)
     )
@@ -116,22 +111,6 @@ def _looked_up(pickled: list[object], snapshot: Snapshot) -> set[str]:
     return {name for it in code for name in definitions.looked_up_by(it) if name in snapshot.facts.began}
 
 
-def _changed_through_modules(function: FunctionType) -> Iterator[Place]:
-    """The objects that it may change, as with `market.USD.rates += 0.01`. A wrong guess costs a worker."""
-    names, operations = set(function.__code__.co_names), function.__code__.co_code[::2]
-    if _STORES.isdisjoint(operations) and MUTATORS.isdisjoint(names):
-        return
-    named = {it.__name__ for it in map(function.__globals__.get, names) if type(it) is history.Watched}
-    for module, path in references.homes().values():
-        is_named = module in named or module in names or module.rpartition(".")[2] in names
-        if is_named and names.issuperset(path.split(".")):
-            yield module, path
-
-
-def _note_shared(places: list[Place]) -> None:
-    references.shared.update(places)
-
-
 def _children_of(value: object, contents: Contents, with_members: bool) -> dict[_Position, object]:
     """The members of a set have the same position, so they are told apart by their digests."""
     children: list[tuple[Any, object]] = contents.of_node(value, hold_nothing).children
@@ -169,8 +148,7 @@ _read: dict[tuple[Place, _Path, bool], dict[_Position, object]] = {}
 def share(part: Part) -> object:
     """Returns this worker's own."""
     place, path, view = part
-    value = references.share(*place)
-    references.shared_in_part.add(place)
+    value = references.value_at(*place)
     for depth, position in enumerate(path):
         if (key := (place, path[:depth], type(position) is tuple)) not in _read:
             _read[key] = _children_of(value, _new_contents(), with_members=key[2])

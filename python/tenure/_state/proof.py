@@ -16,7 +16,7 @@ from tenure._script_globals import namespaces
 from tenure._state import received
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
-from tenure._state.surroundings import file_guard
+from tenure._state.surroundings import file_guard, seeds
 
 
 class Worker:
@@ -183,8 +183,8 @@ class Worker:
             return
         with self, contextlib.ExitStack() as unless_finished:
             unless_finished.callback(refusal.spoil)
-            for set_up in snapshot.set_ups:
-                self._repeat(set_up)
+            for number, set_up in enumerate(snapshot.set_ups, 1):
+                self._repeat(set_up, number)
             self._latest = history.LAST
             self.receiver.replace(snapshot.values)
             for name, copy in snapshot.later_globals.items():
@@ -192,7 +192,7 @@ class Worker:
                 namespaces.of_held_functions.update({} if copy is None else {name: copy.load()})
             unless_finished.pop_all()
 
-    def _repeat(self, set_up: SetUp) -> None:
+    def _repeat(self, set_up: SetUp, number: int) -> None:
         assert self.snapshot is not None
         self._latest = set_up.time
         set_up.surroundings.before_imports()
@@ -203,7 +203,11 @@ class Worker:
                 return
             self._complete()
             function, args, kwargs = set_up.call.load()
-            with history.setting_up(), file_guard.repeating_set_up(set_up.name, function):
+            with (
+                seeds.repeating_set_up(number),
+                history.setting_up(),
+                file_guard.repeating_set_up(set_up.name, function),
+            ):
                 function(*args, **kwargs)
         except Exception as error:
             error.add_note(f"A worker was repeating tenure.setup({set_up.name}, ...), before this task.")

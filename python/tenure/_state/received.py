@@ -5,10 +5,11 @@ each variable gets back what the task had, which the task may have changed. A va
 see is never set back. The import then reads and writes the earlier value beside it.
 """
 
+import contextlib
 import functools
 import importlib
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 from tenure._inspection import digests, history, modules
@@ -115,14 +116,13 @@ class Receiver:
     def has_shown(self, place: Place) -> bool:
         return place in self._variables and self._variables[place].shown is not None
 
-    def put_back(self, place: Place) -> object:
-        """Loads the variable again unless it is still equal. Returns the object that tasks were given."""
-        variable = self._variables[place]
-        modules.write(place, given := variable.value)
-        variable.shown = _STALE
-        self._show(place)
-        self._unproven.pop(place, None)
-        return given
+    @contextlib.contextmanager
+    def replacing(self, place: Place) -> Iterator[None]:
+        """The block may give the variable another copy of its value, which is no task's change."""
+        was_untouched = self.is_untouched(place)
+        yield
+        if was_untouched:
+            self._variables[place].value = modules.read(place)
 
     def is_untouched(self, place: Place) -> bool:
         """Whether the variable still has the object that it was given."""

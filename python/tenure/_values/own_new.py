@@ -23,6 +23,26 @@ def applies_to(kind: Any) -> bool:
     return all(it.__module__ == "__main__" and reach.PICKLING_METHODS.isdisjoint(vars(it)) for it in bases)
 
 
+def takes_arguments(kind: Any) -> bool:
+    """As `applies_to`, for one that has only said which arguments its `__new__` is to be given."""
+    if type(kind.__new__) is not FunctionType or kind in copyreg.dispatch_table:
+        return False
+    bases = [it for it in kind.__mro__[:-1] if it.__module__ not in ("abc", "typing")]
+    methods = {name for it in bases for name in reach.PICKLING_METHODS & vars(it).keys()}
+    is_plain = bool(methods) and all(it.startswith("__getnewargs") for it in methods)
+    return is_plain and all(it.__module__ == "__main__" for it in bases)
+
+
+def reduce_with_arguments(_: object, obj: Any) -> Any:
+    make, arguments, *rest = obj.__reduce_ex__(5)
+    return _new_if_loaded, (make, *arguments), *rest
+
+
+def _new_if_loaded(make: Any, kind: Any, *arguments: object) -> object:
+    """A class that is being loaded has no `__new__` yet, and is to keep this instance."""
+    return object.__new__(kind) if any(map(classes.is_empty, kind.__mro__)) else make(kind, *arguments)
+
+
 def reduce_without_new(obj: object) -> Any:
     return object.__new__, *obj.__reduce_ex__(5)[1:]
 

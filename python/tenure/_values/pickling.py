@@ -30,6 +30,7 @@ from tenure._values import (
     builtin_values,
     circles,
     classes,
+    copied_generators,
     derived,
     exception_values,
     mocks,
@@ -39,6 +40,7 @@ from tenure._values import (
     references,
     shared_dicts,
     shared_memory,
+    streams,
     torch_generator,
     ufuncs,
     wrappers,
@@ -79,6 +81,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     skips_new = False
     """See `own_new`. A result is new to its reader, whose `__new__` is to count it."""
     watches_torch = False
+    follows_generators = False
+    """See `copied_generators`."""
     is_for_variables = False
     """If so, a view of a dict brings that dict."""
     parts_frames = False
@@ -142,6 +146,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         with contextlib.suppress(KeyError):
             return self.library_reducers[kind]
         reduce = self.reducer_for(kind)
+        if streams.is_generator(kind):
+            reduce = functools.partial(_reduce_generator, reduce)
         if not reach.is_jobs(kind):
             self.library_reducers[kind] = reduce
         return reduce
@@ -176,6 +182,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduce = self.reducer_without_new(kind)
         elif shared_dicts.applies_to(kind):
             reduce = _reduce_with_shared_dict
+        elif self.skips_new and own_new.takes_arguments(kind):
+            reduce = own_new.reduce_with_arguments
         is_made_empty = base is None or not derived.is_known(base)
         if self.is_loaded and is_made_empty and circles.is_key(kind) and kind not in copyreg.dispatch_table:
             return _reduce_plain_key if reduce is None else functools.partial(_reduce_key, reduce)
@@ -280,6 +288,12 @@ def _reduce_module(_: ValuePickler, module: Any) -> Any:
         return None
     is_importable = classes.is_importable(module) and sys.modules.get(module.__name__) is module
     return (importlib.import_module, (module.__name__,)) if is_importable else None
+
+
+def _reduce_generator(otherwise: Reducer | None, pickler: ValuePickler, generator: object) -> Any:
+    reduced = None if otherwise is None else otherwise(pickler, generator)
+    is_followed = pickler.follows_generators and copied_generators.among([generator])
+    return copied_generators.with_origin(generator, reduced) if is_followed else reduced
 
 
 def _reduce_global_generator(_: object, generator: object) -> Any:

@@ -17,12 +17,6 @@ from tenure._values import wrappers
 
 _MOST_SPARE_BYTES = 8 << 10
 
-shared: set[Place] = set()
-"""The variables whose objects this worker has given to the script's functions as their globals."""
-
-shared_in_part: set[Place] = set()
-"""Those of them of which the script has a part."""
-
 _homes: dict[int, Place] | None = None
 """By an object's `id`, the variable through which a worker finds its own. It is made on first use."""
 
@@ -162,12 +156,6 @@ def place_of(obj: object, name: str | None = None) -> Place | None:
     if not declarations.is_local(".".join(place)):
         return place
     return place if name == place[1] and history.is_as_imported(place, obj) else None
-
-
-def share(module: str, path: str) -> Any:
-    """For a global of the script."""
-    shared.add((module, path))
-    return value_at(module, path)
 
 
 def value_at(module: str, path: str) -> Any:

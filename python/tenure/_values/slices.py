@@ -4,13 +4,16 @@ import itertools
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 from tenure._inspection import digests
+from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.mapped_files import bounds_of
 from tenure._inspection.reach import objects_in
 from tenure._values.pickling import MakePickler, Pickled, ValuePickler
 
+_WRITEABLE = 0x400
+"""To read that flag by its name warns, for a view from `broadcast_arrays`."""
 _FEW = 32
 """Among more views of one array, only neighbours are compared."""
 
@@ -56,29 +59,90 @@ def in_a_sent_value(value: object, arrays: list[Any]) -> Slices:
 
 
 def _have_one_owner(arrays: list[Any]) -> bool:
-    owners = Counter(id(it if it.base is None else it.base) for it in arrays)
-    return any(owners[id(it.base)] > 1 for it in arrays)
+    owners = Counter(id(_owner_of(it)) for it in arrays)
+    return any(it.base is not None and owners[id(_owner_of(it))] > 1 for it in arrays)
 
 
 def _of(objects: Iterable[Any], arrays: list[Any], must_share: Callable[[list[Any]], bool]) -> Slices:
     array, pickled = type(arrays[0]), set(map(id, arrays))
     groups = defaultdict[int, list[Any]](list)
     for it in objects:
-        if type(it) is array is type(it.base) and id(it) in pickled and _is_plain(it):
-            groups[id(it.base)].append(it)
+        if type(it) is array and id(it) in pickled and _is_plain(it):
+            groups[id(_owner_of(it))].append(it)
     slices: Slices = {}
     for key, views in groups.items():
-        if key in pickled or must_share(views):
-            memory = views[0].base if key in pickled else _span_of(views)
-            for it in views:
-                offset = it.ctypes.data - memory.ctypes.data
-                slices[id(it)] = array, (it.shape, it.dtype, memory, offset, it.strides)
+        if key in pickled:
+            slices |= _over(_owner_of(views[0]), views)
+        elif must_share(views):
+            span = _span_of(views)
+            slices |= _over_a_block(views, span.nbytes // 2) or _over(span, views)
     return slices
 
 
+def _owner_of(array: Any) -> Any:
+    return array if array.base is None else Memory(array).owner
+
+
+def _over(memory: Any, views: list[Any]) -> Slices:
+    return {id(it): _reduce(it, memory, it.ctypes.data - memory.ctypes.data, it.strides) for it in views}
+
+
+def _reduce(view: Any, memory: Any, offset: int, strides: Iterable[int]) -> tuple[Any, ...]:
+    reduced = type(view), (view.shape, view.dtype, memory, int(offset), tuple(map(int, strides)))
+    return reduced if view.flags.num & _WRITEABLE else (*reduced, False, None, None, type(view).setflags)
+
+
+def _over_a_block(views: list[Any], most_bytes: int) -> Slices | None:
+    """Over a copy of the rows and columns that they have. The span of a column is its whole matrix."""
+    numpy, base = sys.modules["numpy"], _owner_of(views[0])
+    if len(places := [it for view in views if (it := _place_of(view)) is not None]) < len(views):
+        return None
+    low, high = numpy.min([it.low for it in places], axis=0), numpy.max([it.high for it in places], axis=0)
+    if (block := base[tuple(map(slice, low, high + 1))]).nbytes > most_bytes:
+        return None
+    strides = (block := block.copy()).strides
+    pairs = zip(views, places, strict=True)
+    return {
+        id(view): _reduce(view, block, (it.first - low) @ strides, it.steps @ strides) for view, it in pairs
+    }
+
+
+class _Place(NamedTuple):
+    """Where a view is, in the indices of its array."""
+
+    first: Any
+    steps: Any
+    """A row for each of the view's axes."""
+    low: Any
+    high: Any
+
+
+def _place_of(view: Any) -> _Place | None:
+    """`None` unless each of its axes runs along one of the array's."""
+    numpy, base = sys.modules["numpy"], _owner_of(view)
+    cell, rest = divmod(view.ctypes.data - base.ctypes.data, base.itemsize)
+    if rest or view.dtype != base.dtype or base.ndim < 2:
+        return None
+    first = numpy.array(numpy.unravel_index(cell, base.shape, order="C" if base.flags.c_contiguous else "F"))
+    steps = numpy.zeros((view.ndim, base.ndim), int)
+    for row, stride in zip(steps, view.strides, strict=True):
+        if not (
+            axes := [
+                (it, at) for at, it in enumerate(base.strides) if base.shape[at] > 1 and stride % it == 0
+            ]
+        ):
+            return None
+        row[max(axes)[1]] = stride // max(axes)[0]
+    moves = steps * (numpy.array(view.shape, int)[:, None] - 1)
+    low, high = first + moves.clip(max=0).sum(axis=0), first + moves.clip(min=0).sum(axis=0)
+    return _Place(first, steps, low, high) if (low >= 0).all() and (high < base.shape).all() else None
+
+
 def _is_plain(view: Any) -> bool:
-    are_numbers = all(it.flags.writeable and it.dtype.kind in "biufc" for it in (view, view.base))
-    return bool(are_numbers and view.size and view.base.flags.forc)
+    owner = _owner_of(view)
+    are_cells = all(it.dtype.kind in "biufcmMSUV" and not it.dtype.hasobject for it in (view, owner))
+    is_view = owner is not view and type(owner) is type(view)
+    return bool(is_view and are_cells and view.nbytes and owner.flags.forc and owner.flags.writeable)
 
 
 def _overlap(views: list[Any]) -> bool:
@@ -90,5 +154,5 @@ def _overlap(views: list[Any]) -> bool:
 def _span_of(views: list[Any]) -> Any:
     """The bytes of their array from the first that one of them has to the last."""
     starts, ends = zip(*map(bounds_of, views), strict=True)
-    whole = views[0].base.ravel("K").view("u1")
+    whole = _owner_of(views[0]).ravel("K").view("u1")
     return whole[min(starts) - whole.ctypes.data : max(ends) - whole.ctypes.data]

@@ -47,7 +47,7 @@ _POLL_S = 0.01
 def restart_if_needed(newborn: Newborn, preloaded: Preloaded | None, loaded: LoadedFiles) -> None:
     """What the fork server has loaded, NumPy at least, can neither read a job's variables nor be replaced."""
     setup = Setup.decode(newborn.setup)
-    has_variables = setup.env_vars or newborn.variables
+    has_variables = setup.env_vars or newborn.variables or setup.optimize != sys.flags.optimize
     is_usable = not has_variables and "numpy" not in setup.replaced_modules and not loaded.have_changed()
     if is_usable and (preloaded is None or preloaded.suits(setup, newborn.want)):
         return

@@ -19,6 +19,9 @@ use crate::mapping::Mapping;
 
 const LEN: usize = DISK_BASE as usize;
 
+/// Private memory counts toward `ulimit -d` once it is writable, so each write makes only this much so.
+const WRITABLE_PIECE: usize = 16 << 20;
+
 /// Linux's `si_code` for an access that a mapping's permissions forbid.
 const SEGV_ACCERR: c_int = 2;
 
@@ -37,6 +40,8 @@ struct Slot {
     base: AtomicPtr<u8>,
     descriptor: AtomicI32,
     is_written: AtomicBool,
+    /// Until then, to allow a write would let it change the stored value.
+    is_private: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -55,6 +60,7 @@ impl SharedMapping {
         let slot = SLOTS.iter().find(claim).ok_or(io::ErrorKind::QuotaExceeded)?;
         slot.descriptor.store(memory.as_raw_fd(), SeqCst);
         slot.is_written.store(false, SeqCst);
+        slot.is_private.store(false, SeqCst);
         Ok(Self { mapping, slot })
     }
 
@@ -79,7 +85,12 @@ impl Drop for SharedMapping {
 impl Slot {
     const fn empty() -> Self {
         let base = AtomicPtr::new(ptr::null_mut());
-        Self { base, descriptor: AtomicI32::new(-1), is_written: AtomicBool::new(false) }
+        Self {
+            base,
+            descriptor: AtomicI32::new(-1),
+            is_written: AtomicBool::new(false),
+            is_private: AtomicBool::new(false),
+        }
     }
 
     fn contains(&self, address: usize) -> bool {
@@ -87,22 +98,36 @@ impl Slot {
         base != 0 && (base..base + LEN).contains(&address)
     }
 
-    /// If another thread is already doing this, the caller's write faults again until that thread is done.
-    fn make_copy_on_write(&self) -> io::Result<()> {
+    /// If another thread is still making the mapping private, the write faults again until that thread is done.
+    fn allow_write_at(&self, address: usize) -> io::Result<()> {
         // The flag comes first, so that no view is handed out after a page has been copied.
-        if self.is_written.swap(true, SeqCst) {
+        if !self.is_written.swap(true, SeqCst) {
+            self.make_private()?;
+        }
+        if !self.is_private.load(SeqCst) {
             return Ok(());
         }
+        let base = self.base.load(SeqCst);
+        let piece = base.wrapping_add((address - base.addr()) / WRITABLE_PIECE * WRITABLE_PIECE).cast();
+        // SAFETY: the piece is within our own mapping, and no other process sees a write to a private one.
+        if unsafe { libc::mprotect(piece, WRITABLE_PIECE, libc::PROT_READ | libc::PROT_WRITE) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(())
+    }
+
+    fn make_private(&self) -> io::Result<()> {
         let (base, descriptor) = (self.base.load(SeqCst).cast(), self.descriptor.load(SeqCst));
         let flags = libc::MAP_PRIVATE | libc::MAP_FIXED | libc::MAP_NORESERVE;
         // SAFETY: this replaces our own mapping, in one step, with one that shows the same bytes.
         unsafe {
-            if libc::mmap(base, LEN, libc::PROT_READ | libc::PROT_WRITE, flags, descriptor, 0) != base {
+            if libc::mmap(base, LEN, libc::PROT_READ, flags, descriptor, 0) != base {
                 return Err(io::Error::last_os_error());
             }
             libc::madvise(base, LEN, libc::MADV_DONTDUMP);
             libc::write(libc::STDERR_FILENO, WARNING.as_ptr().cast(), WARNING.len());
         }
+        self.is_private.store(true, SeqCst);
         Ok(())
     }
 }
@@ -125,8 +150,8 @@ type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
 extern "C" fn on_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes a valid `info`, which has an address if the code is a fault's.
     let address = unsafe { ((*info).si_code == SEGV_ACCERR).then(|| (*info).si_addr().addr()) };
-    let slot = address.and_then(|address| SLOTS.iter().find(|slot| slot.contains(address)));
-    if slot.is_some_and(|slot| slot.make_copy_on_write().is_ok()) {
+    let allow = |address| SLOTS.iter().any(|it| it.contains(address) && it.allow_write_at(address).is_ok());
+    if address.is_some_and(allow) {
         return;
     }
     let previous =

@@ -12,7 +12,6 @@ from weakref import WeakValueDictionary
 
 from tenure import _state
 from tenure._api.results import put
-from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import may_read, variables_of
@@ -20,8 +19,9 @@ from tenure._inspection import declarations, digests, modules, reach
 from tenure._inspection.reach import ATOMS
 from tenure._interpreter import singletons
 from tenure._interpreter.bytecode import names_in
+from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import keys
-from tenure._state import parts
+from tenure._state import held_functions, parts
 from tenure._values import cached_results, classes, pickling, references, wrappers
 from tenure._values.checksums import checksum_of
 from tenure._values.watch import Watch
@@ -134,6 +134,9 @@ class Script:
 
     def note_inherited(self, snapshot: _state.Snapshot) -> None:
         self._inherited, self._held = snapshot, held_functions.places(snapshot)
+
+    def has_sent(self, name: str) -> bool:
+        return (id(script_globals()), name) in self._variables
 
     def describe(self, mentions: Mentions) -> State:
         """The state now of what a call mentions, and of all that it leads to."""

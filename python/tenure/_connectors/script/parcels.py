@@ -3,8 +3,8 @@
 from types import FunctionType
 from typing import Any, NamedTuple
 
-from tenure._connectors.script.held_functions import Held
 from tenure._native import ObjectRef
+from tenure._state.held_functions import Held
 from tenure._state.parts import Part
 
 

@@ -147,7 +147,7 @@ class ArgumentPickler(_HolderPickler):
 
 
 class PiecePickler(_HolderPickler):
-    skips_new = is_for_variables = True
+    skips_new = follows_generators = is_for_variables = True
 
     def __init__(self, script: "Script", piece: "Piece", *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)

@@ -19,13 +19,12 @@ from weakref import WeakValueDictionary
 
 from tenure import _native
 from tenure._api.results import get
-from tenure._connectors.script import held_functions
 from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._inspection import digests, refusal
 from tenure._inspection.digests.definitions import is_dispatcher
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
-from tenure._state import copied_parts, parts, proof
+from tenure._state import copied_parts, held_functions, parts, proof
 from tenure._values import cached_results, classes, references, stand_ins, wrappers
 from tenure._values.checksums import checksum_of
 from tenure.exceptions import StateError

@@ -16,7 +16,13 @@ only make two equal values look different.
 from tenure._inspection.digests.caches import clearings, repeat_clearings, watch_clearings
 from tenure._inspection.digests.comparison import Difference, ModuleDigest, Variable, describe, differences
 from tenure._inspection.digests.definitions import BOOKKEEPING
-from tenure._inspection.digests.reader import Reader, digest_of, mutable_objects_in
+from tenure._inspection.digests.reader import (
+    Reader,
+    WatchedValue,
+    are_signs_due,
+    digest_of,
+    mutable_objects_in,
+)
 from tenure._inspection.digests.scope import Scope
 
 __all__ = [
@@ -26,6 +32,8 @@ __all__ = [
     "Reader",
     "Scope",
     "Variable",
+    "WatchedValue",
+    "are_signs_due",
     "clearings",
     "describe",
     "differences",

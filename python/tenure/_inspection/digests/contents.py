@@ -4,6 +4,7 @@ An immutable value that leads to nothing mutable is folded into the hash of what
 object is a node of the graph, so it matters whether two of them are one object.
 """
 
+import _io
 import dataclasses
 import gc
 import logging
@@ -75,6 +76,8 @@ class Contents:
         """The definitions that it has met, with their names at that time."""
         self.has_met_results = False
         """Whether it has met a handle or a view of the store."""
+        self.has_met_finalizers = False
+        """Whether it has met an object that acts as it is freed, as a file flushes its buffer."""
         self._layouts: dict[int, tuple[type, Layout]] = {}
         roots = sorted(scope.roots, key=len, reverse=True)
         self.encoder = Encoder(
@@ -99,7 +102,16 @@ class Contents:
     def layout(self, kind: type) -> Layout:
         if (known := self._layouts.get(id(kind))) is None:
             known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope.is_job, self.exemptions)
+            self.has_met_finalizers |= self._has_own_finalizer(kind)
         return known[1]
+
+    def note_finalizer(self, value: object) -> None:
+        is_file = issubclass(type(value), _io._IOBase) and value is not sys.stdout and value is not sys.stderr
+        self.has_met_finalizers |= is_file or self._has_own_finalizer(type(value))
+
+    def _has_own_finalizer(self, kind: type) -> bool:
+        homes = (module_of(it) for it in peek(kind, "__mro__") if "__del__" in namespace_of(it))
+        return any(it == "__main__" or self.scope.is_job(it) for it in homes)
 
     def plan_for(self, kind: type) -> Plan:
         layout = self.layout(kind)
@@ -168,6 +180,7 @@ class Contents:
         if (layout := self.layout(kind)).defining_attributes:
             return [peek(kind, "__name__"), *libraries.values_of(value, layout.defining_attributes).values()]
         if layout.is_of_each_process:
+            self.note_finalizer(value)
             return ["of each process"]
         if issubclass(kind, str) and sql.applies_to(kind):
             return sql.parts_of_name(value)
@@ -252,7 +265,8 @@ class Contents:
         if (kind := type(definition)) is Cached:
             caches.watch_clearings(definition)
             # Its table is watched even while it is empty, since a result may be changed later.
-            for part in definition, *(it for it in gc.get_referents(definition) if type(it) is dict):
+            tables = (it for it in gc.get_referents(definition) if type(it) is dict)
+            for part in (definition, *tables) if self.scope.is_for_calls else (vars(definition),):
                 hold(part)
             return ["cached", *chain(*caches.attributes_of(definition).items())]
         own, hints = namespace_of(definition), annotations.of(definition, hold)

@@ -132,6 +132,12 @@ def size_in_bytes(obj: Any) -> int:
     return int(obj.nbytes) if issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())) else 0
 
 
+def is_read_only(obj: Any) -> bool:
+    if not issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())):
+        return False
+    return not (obj.flags.writeable or Memory(obj).owner.flags.writeable or obj.dtype.hasobject)
+
+
 def is_frame(kind: type) -> bool:
     return reader_for(kind) is _parts_of_frame
 

@@ -12,7 +12,7 @@ from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
 from tenure._inspection.digests.contents import Contents, Hold
 from tenure._inspection.digests.descriptions import Outline, outline_of
-from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.digests.libraries import Memory, is_read_only
 from tenure._inspection.digests.objects import Node, Objects
 from tenure._inspection.digests.results import CacheCheck, keys_in, results_in
 from tenure._inspection.digests.scope import Scope, namespace_of, peek, resolve
@@ -65,7 +65,7 @@ class Reader:
         objects, start_ns = self._objects, time.perf_counter_ns()
         if objects is None or self._namespaces.have_changed() or objects.has_changed():
             return True
-        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS:
+        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS or not objects.contents.scope.is_for_calls:
             self._slow_checks = 0
         else:
             self._slow_checks += 1
@@ -154,7 +154,8 @@ class Reader:
             if objects.graph.has_left_a_constant(kept, constants := self._constants(objects, scope)):
                 return self.read(modules, scope)
             objects.keep(kept, constants)
-            if not objects.keeps_alive(kept):  # Otherwise each call reads everything again.
+            would_delay = objects.contents.has_met_finalizers and not scope.is_for_calls
+            if not would_delay and not objects.keeps_alive(kept):  # Otherwise each check reads all again.
                 self._objects, keys = objects, dict[int, list[Node]]()
                 for table, each in objects.keys.items():
                     for key in each:
@@ -191,9 +192,11 @@ class Reader:
         return listing
 
     def _constants(self, objects: Objects, scope: Scope) -> list[Node]:
+        """The arrays that NumPy keeps from changing. Any other part may change despite its declaration."""
         named = [node for place, node in self._nodes.items() if scope.is_constant(".".join(place))]
         inner = (objects.node_of(resolve(it)[2]) for it in scope.constant)
-        return named + [it for it in inner if it is not None]
+        nodes = objects.graph.reachable(named + [it for it in inner if it is not None], [])
+        return [it for it in nodes if is_read_only(objects.graph[it])]
 
     def _digests(
         self, roots: Mapping[str, Mapping[str, _Root]], objects: Objects, kept: list[Node]
@@ -203,7 +206,8 @@ class Reader:
         for module, each in roots.items():
             nodes = [it.node for it in each.values() if it.node is not None]
             needs = {*objects.graph.needs(nodes), *(it.needs for it in each.values())}
-            results = results_in(caches[module], objects, kept) if self._watches else {}
+            has_results = self._watches and objects.contents.scope.is_for_calls
+            results = results_in(caches[module], objects, kept) if has_results else {}
             needed = frozenset[str]().union(*needs) - {module}
             digests[module] = ModuleDigest(variables[module], needed, beside, results)
             if own := {key: objects.caches[node] for key, node in caches[module].items()}:
@@ -293,6 +297,7 @@ class _Search:
             homes = map(definitions.home_of, type.__subclasses__(value))
             needs = frozenset(it[0] for it in homes if it and "<" not in it[1] and self._scope.is_job(it[0]))
         if is_local:
+            self._objects.contents.note_finalizer(value)
             return
         content = self._objects.contents.of_parts([compared])
         is_node = content.children or (is_home and compared is value)
@@ -316,11 +321,35 @@ def digest_of(value: object, scope: Scope) -> Variable:
     return Variable(digest, outline_of("", value, contents), unreadable)
 
 
+class WatchedValue:
+    """Tells whether a value still has its first digest, as it does after a change has been undone."""
+
+    def __init__(self, value: object, scope: Scope) -> None:
+        self._value, self._objects = value, Objects(Contents(scope), watches=True)
+        self._digest = self._read()
+
+    def _read(self) -> int:
+        [found] = self._objects.digests_of([self._value], roots := list[Node]())
+        self._objects.keep(roots, [])
+        return found.digest
+
+    def has_changed(self) -> bool:
+        if not self._objects.has_changed():
+            return False
+        self._objects.read_changed()
+        return self._read() != self._digest
+
+
 def mutable_objects_in(value: object) -> list[object]:
     """Those whose identity is part of its digest."""
     objects = Objects(Contents(Scope(lambda _: False)), watches=False)
     objects.digests_of([value], [])
     return objects.graph.objects()
+
+
+def are_signs_due(check_count: int) -> bool:
+    """Signs cost several full checks and may not last, so they are made ever more rarely."""
+    return check_count > 1 and (check_count.bit_count() == 1 or check_count % 64 == 0)
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:

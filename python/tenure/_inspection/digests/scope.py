@@ -19,6 +19,8 @@ class Scope(NamedTuple):
     """These are compared even inside a module or a class that is local."""
     names_the_script: bool = False
     """Whether the script's classes and functions count by name, because their copies are sent anyway."""
+    is_for_calls: bool = True
+    """False for the check of what a task has left, which lets the caches of `functools` grow."""
 
     def is_local(self, name: str) -> bool:
         """The most specific declaration decides."""

@@ -27,7 +27,7 @@ def warn_once(objects: Objects, variables: Mapping[Place, Node]) -> None:
         _has_warned, name = True, ".".join(place)
         warnings.warn(
             f"Each call takes at least {cost_ns // 1000} microseconds to check that {name} has not changed. "
-            f'If it never changes, add tenure.constant("{name}"). If each process may have its own, '
-            f'add tenure.local("{name}").',
+            f'If it has arrays that never change, make them read-only and add tenure.constant("{name}"). '
+            f'If each process may have its own, add tenure.local("{name}").',
             stacklevel=1,
         )

@@ -62,7 +62,16 @@ def parts_of(obj: Any, read: Callable[[], Attributes], hold: Callable[[object], 
     hold(namespace_of(obj))
     hold(obj)
     items = next(NATIVE_BASES[it] for it in bases if it in NATIVE_BASES)(obj)
-    return [type(obj), own_type, tuple(listeners), len(items), *items, *chain(*compared(obj, read()))]
+    attributes = [(name, _programs_own(it, hold) if name == "info" else it) for name, it in read()]
+    return [type(obj), own_type, tuple(listeners), len(items), *items, *chain(*compared(obj, attributes))]
+
+
+def _programs_own(info: Any, hold: Callable[[object], None]) -> object:
+    """The library notes in a column's `info` that it has set up its listeners."""
+    if type(info) is not dict:
+        return info
+    hold(info)
+    return tuple(it for it in info.copy().items() if not str(it[0]).startswith("_ext_mutable_listener"))
 
 
 def compared(obj: object, attributes: Attributes) -> Attributes:

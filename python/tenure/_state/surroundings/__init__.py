@@ -11,7 +11,7 @@ import pickle
 import sys
 import threading
 import warnings
-from collections.abc import Callable, Container, Hashable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from importlib.machinery import ModuleSpec
 from types import TracebackType
 from typing import Literal, NamedTuple
@@ -25,6 +25,7 @@ from tenure._state.surroundings import (
     generators,
     imports,
     inherited,
+    leftovers,
     library_values,
     library_variables,
     moment,
@@ -36,7 +37,7 @@ from tenure._state.surroundings import (
     variables,
 )
 from tenure._state.surroundings.moment import Moment
-from tenure._values import classes, torch_generator
+from tenure._values import classes, copied_generators, torch_generator
 
 Kind = Literal["task", "fork", "fork of one", "spawn"]
 """Whose rules apply. A pool's workers inherit what those of the process pool that it stands for would."""
@@ -55,8 +56,6 @@ class Surroundings(NamedTuple):
     inherited: inherited.Settings
     seed: object
     pins: pins.Pins
-    of_a_parent: tuple[str, ...] = ()
-    """The libraries whose options the caller, a task, has itself changed."""
     group: int = 0
     """Stands for all that a worker cannot take back. It is 0 for the defaults."""
 
@@ -156,9 +155,8 @@ def _read(kind: Kind) -> Surroundings:
     # A task that has changed a setting has spoiled a worker of the default group. Its children avoid those.
     _has_differed |= _entered is not None and group != _entered.group
     group = group or int(_has_differed)
-    own = options.changed_among(options.OF_EACH_THREAD, _entered.now.options) if _entered else ()
     return Surroundings(
-        kind, now, origins, history, values, tables, registered, settings, seed, pinned, own, group
+        kind, now, origins, history, values, tables, registered, settings, seed, pinned, group
     )
 
 
@@ -190,6 +188,9 @@ class importing:
     def __enter__(self) -> None:
         if _is_worker and self._is_job:
             seeds.before_loading()
+            if classes.running is not None and classes.running.is_serving:
+                leftovers.stop()
+            leftovers.before_loading()
         native_writes.pause_for_import(self._context)
         if self._is_repeat:
             quantlib.worker.note_repeated_import()
@@ -244,6 +245,7 @@ def _end_loading() -> None:
     """After an import that a task's own code has made."""
     if _has_started and not _depth.imports and classes.running is not None and classes.running.has_started:
         seeds.after_loading()
+        leftovers.after_loading()
 
 
 class _Depth(threading.local):
@@ -256,7 +258,7 @@ _depth = _Depth()
 
 _is_worker = False
 _entered: Surroundings | None = None
-_has_started = _has_run_a_task = False
+_has_started = False
 _refused: set[str] = set()
 """A refusal stands, so no later import, such as one that reports it, needs to raise it again."""
 
@@ -301,9 +303,9 @@ def begin_task() -> None:
     torch_generator.begin_task()
 
 
-def start_task(sent: Surroundings, function: Hashable, script_functions: Callable[[], Iterable[str]]) -> None:
-    """`function` names the task's, and the last gives the qualified names of those of the script it has."""
-    global _entered, _has_run_a_task
+def start_task(sent: Surroundings, script_functions: Callable[[], Iterable[str]]) -> None:
+    """`script_functions` gives the qualified names of the script's functions that the task has."""
+    global _entered
     _entered = sent
     pins.enter(sent.pins)
     if sent.pins.reloaded:
@@ -313,18 +315,15 @@ def start_task(sent: Surroundings, function: Hashable, script_functions: Callabl
         names = {*script_functions(), *(it.__code__.co_qualname for it in of_arguments)}
         names.update(classes.running.other_functions if classes.running else ())
         _refuse_if_any(list(variables.findings(names)))
-    if sent.of_a_parent and options.changed_among(sent.of_a_parent, sent.now.options) and _has_run_a_task:
-        refusal.refuse("An earlier task has changed options that this task's parent has set.")
-    _has_run_a_task = True
     if directory.is_moved:
         refusal.refuse("An earlier task has moved this worker to another directory.")
-    quantlib.worker.check_function(function)
 
 
 def note_signs_of_rest(signs: Signs) -> None:
     """While those hold, `confirm_task` has nothing to do for a task."""
     signs.add_length(library_variables.expected, 0)
     signs.add_length(seeds.watched, 0)
+    signs.add_length(copied_generators.undrawn, 0)
 
 
 def confirm_task() -> None:
@@ -337,3 +336,4 @@ def confirm_task() -> None:
 def end_task() -> None:
     directory.end_task()
     seeds.end_task()
+    leftovers.end_task()

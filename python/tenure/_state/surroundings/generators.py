@@ -11,8 +11,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-MARK = 0x7E_4E_2E
-"""The entropy of a seed sequence that `seeds` has put in the place of a discarded one."""
+from tenure._values.streams import has_been_seeded
 
 _untouched: dict[str, object] = {}
 """Each generator's state, as the worker's start or a repeated import has left it."""
@@ -25,12 +24,6 @@ def note_start() -> None:
 def _numpy() -> Any:
     module = sys.modules.get("numpy.random")
     return module if hasattr(module, "get_bit_generator") else None
-
-
-def has_been_seeded(bit_generator: Any) -> bool:
-    """`numpy.random.seed` discards the seed sequence."""
-    entropy = getattr(bit_generator.seed_seq, "entropy", MARK)
-    return type(entropy) is int and entropy == MARK
 
 
 def _states() -> dict[str, Any]:
@@ -49,10 +42,16 @@ def around_import(*, may_seed: bool) -> Iterator[None]:
         yield
     finally:
         for name, state in _states().items():
-            if may_seed and before.get(name) == _untouched.get(name):
+            if may_seed and _is_untouched(name, before.get(name)):
                 _untouched[name] = state
             elif state != before.get(name):
                 _restore(name, before.get(name))
+
+
+def _is_untouched(name: str, state: Any) -> bool:
+    """`streams` may have given NumPy's an equal bit generator."""
+    known: Any = _untouched.get(name)
+    return bool(state == known or (name == "numpy" and state and known and state[1] == known[1]))
 
 
 def _restore(name: str, state: Any) -> None:

@@ -11,8 +11,8 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from tenure._state.surroundings.generators import has_been_seeded
 from tenure._state.surroundings.variables import stack
+from tenure._values.streams import has_been_seeded
 
 Settings = dict[str, object]
 """By module. Those that are the defaults are left out."""

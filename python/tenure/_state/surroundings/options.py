@@ -254,11 +254,6 @@ def read() -> dict[str, Options]:
     return {name: it for name, it in sorted(found.items()) if it}
 
 
-def changed_among(libraries: tuple[str, ...], given: dict[str, Options]) -> tuple[str, ...]:
-    ready = ((name, *_ready[name]) for name in libraries if name in _ready)
-    return tuple(name for name, module, library in ready if library.read(module) != given.get(name, {}))
-
-
 def write(options: dict[str, Options]) -> None:
     for name in LIBRARIES:
         if name in _ready:

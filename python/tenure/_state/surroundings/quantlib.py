@@ -6,7 +6,7 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 
 import contextlib
 import functools
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from tenure._inspection import declarations, refusal
@@ -169,21 +169,17 @@ def _differences(callers: Tables, *, may_have_more: bool) -> Iterator[tuple[str,
 
 
 class Worker:
-    """Tasks often set QuantLib's date and leave it so. Another function must not price at that date."""
+    """Compares the tables with the caller's, and counts what builders have added to them."""
 
     def __init__(self) -> None:
         self._compared: int | None = None
         """The version of the tables that were last compared."""
         self._is_due = True
-        self._settings: dict[str, Any] | None = None
-        self._function: Hashable = None
         self._additions: list[int] = []
         """For each build that has changed the tables, how many writes it made."""
 
     def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
         """It looks after imports, until a task writes to the tables. What tasks add is their own."""
-        if library is not None and self._settings is None:
-            self._settings = read_settings(library)
         if library is not None and callers is not None and self._is_due:
             is_first, self._is_due = self._compared is None, False
             self._compared = -1 if may_have_more else version
@@ -193,36 +189,17 @@ class Worker:
     def note_repeated_import(self) -> None:
         self._is_due |= self._compared == version
 
-    def accept_settings(self) -> None:
-        """A pool's initializer has chosen them for all its calls."""
-        self._settings = None if library is None else read_settings(library)
-
-    def _are_settings_changed(self) -> bool:
-        if self._settings is None or declarations.is_local("QuantLib.Settings"):
-            return False
-        return read_settings(library) != self._settings
-
-    def check_function(self, function: Hashable) -> None:
-        """Setting the date back would undo a set-up that runs only once, so a fresh worker is needed."""
-        last, self._function = self._function, function
-        if last is not None and last != function and self._are_settings_changed():
-            refusal.refuse(
-                "A task of another function has changed QuantLib's Settings.", ["QuantLib.Settings"]
-            )
-
     @contextlib.contextmanager
     def building(self) -> Iterator[list[int]]:
-        """A per-worker object is built with the caller's settings. Its additions end up in the list."""
-        added, before, first_version = list[int](), _shared_tables(), version
-        with contextlib.ExitStack() as stack:
-            stack.callback(lambda: added.extend(self._note_additions(before, version - first_version)))
-            if self._settings is not None and self._are_settings_changed():
-                stack.callback(_set, library, read_settings(library))
-                _set(library, self._settings)
+        """The additions of a per-worker object end up in the list."""
+        added, before, first_version = list[int](), shared_tables(), version
+        try:
             yield added
+        finally:
+            added += self._note_additions(before, version - first_version)
 
     def _note_additions(self, before: Tables, write_count: int) -> list[int]:
-        if _shared_tables() != before:
+        if shared_tables() != before:
             self._additions.append(write_count)
             return [len(self._additions) - 1]
         return [0] if self._additions == [write_count] else []  # It has written the same entries again.
@@ -233,7 +210,8 @@ class Worker:
             refusal.refuse("Another task's per-worker object has changed QuantLib's fixings or holidays.")
 
 
-def _shared_tables() -> Tables:
+def shared_tables() -> Tables:
+    """Those that are not declared local."""
     return {
         kind: it
         for kind, it in (tables() or {}).items()

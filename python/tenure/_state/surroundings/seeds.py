@@ -1,46 +1,89 @@
-"""The random generators that an import or a set-up has seeded, and that every worker therefore starts alike.
+"""The random generators that every worker starts alike. **No two tasks are given the same numbers by one.**
 
-**Only one task of a job may draw from such a generator without seeding it.** That task has the numbers that
-one process would give it. Any other would repeat them, or go on from whichever task its worker had run.
+Only one worker's tasks may draw from a generator that an import or a set-up has seeded, unless they seed it
+first. The same goes for the copies of a function's generator. The driver decides which worker that is.
 """
 
+import collections
 import contextlib
+import dis
 import functools
 import random
 import sys
 from collections.abc import Iterator
-from types import BuiltinMethodType, CellType, FunctionType, MethodType, SimpleNamespace
-from typing import Any
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, SimpleNamespace
+from typing import Any, NamedTuple
 
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, modules, reach, refusal
+from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.definitions import is_definition
 from tenure._inspection.digests.scope import module_of
-from tenure._state.surroundings import streams
-from tenure._state.surroundings.streams import Stream
-from tenure._values import classes
+from tenure._interpreter.main_module import script_globals
+from tenure._values import classes, copied_generators, streams
+from tenure._values.streams import Stream, global_generators
 
-_CONTAINERS = dict, list, tuple, functools.partial, BuiltinMethodType, CellType, MethodType, SimpleNamespace
+_CONTAINERS = (
+    dict,
+    list,
+    tuple,
+    collections.deque,
+    functools.partial,
+    BuiltinMethodType,
+    CellType,
+    MethodType,
+    SimpleNamespace,
+)
+
+
+class _Draws(NamedTuple):
+    """Those from the copies of one generator."""
+
+    tasks: set[int]
+    end: str
+    """The state that the last left. The program may hand that on to the next."""
+
+
+def _name_of(generator: object) -> str | None:
+    variables = {} if generator is None else script_globals().copy()
+    return next(
+        (f"__main__.{at}" for at, it in variables.items() if id(generator) in reach.objects_in([it])), None
+    )
 
 
 class FirstDraws:
     """The driver's record of which task has drawn from each."""
 
     def __init__(self) -> None:
-        self._first: dict[tuple[str, int], tuple[str, int, Stream | None]] = {}
+        self._first: dict[tuple[str, int, str], tuple[int, Stream | None]] = {}
+        self._states: dict[tuple[str, int], str] = {}
+        self._of_copies: dict[str, _Draws] = {}
 
-    def answer(self, name: str, group: int, state: str, task: int, is_workers_first: bool) -> str:
+    def answer_for_copy(self, origin: str, kind: str, task: int, start: str, end: str) -> str | None:
+        """The generator's name, if the task has repeated another's numbers."""
+        draws = self._of_copies.setdefault(origin, _Draws(set(), start))
+        if task in draws.tasks:
+            return None
+        if start != draws.end:
+            copies = copied_generators.known.copy().values()
+            generator = next((it.stream.generator for it in copies if it.origin == origin), None)
+            return None if declarations.is_local(name := _name_of(generator) or kind) else name
+        self._of_copies[origin] = _Draws(draws.tasks | {task}, end)
+        return None
+
+    def answer(self, name: str, set_up: int, state: str, task: int, is_workers_first: bool) -> str:
         """If the driver has seeded its own again, it means another task to have the same numbers."""
-        first_state, first_task, own = self._first.get((name, group), (state, task, None))
-        if state != first_state:
-            return "unlike"
-        if not is_workers_first or (task != first_task and not (own and own.is_seeded_again())):
+        first_task, own = self._first.get(key := (name, set_up, state), (task, None))
+        is_renewed = own is not None and own.is_seeded_again()
+        if is_workers_first:
+            generator = (dict(_in_modules()) | global_generators()).get(name)
+            if task != first_task and not is_renewed and generator is (own and own.generator):
+                return "repeated"
+            self._first[key] = task, None if generator is None else Stream(generator)
+        elif is_renewed:
             return "repeated"
-        streams.count_seeds()
-        generator = (dict(_in_modules()) | _globals()).get(name)
-        self._first[name, group] = state, task, None if generator is None else Stream(generator)
-        return "first"
+        return "first" if self._states.setdefault((name, set_up), state) == state else "unlike"
 
 
 # The worker's side
@@ -55,22 +98,16 @@ _first_states: dict[str, str] = {}
 """As they were before this worker's first draws."""
 _of_tasks = set[str]()
 """Those that a task has seeded, or that differ between workers."""
+_of_imports = reach.Objects()
+"""All that have ever been watched."""
 _global_streams: dict[str, Stream] = {}
-_group: int | None = None
+_set_ups: dict[str, int] = {}
+"""For each, the number of the last set-up that has seeded it."""
 _is_loading = False
 is_only_worker = False
 """Such a worker runs all of a pool's calls in their order, as one process would."""
-
-
-def _numpy() -> Any:
-    """Before NumPy 2, a generator cannot be given a seed sequence."""
-    is_new = hasattr(sys.modules.get("numpy"), "isdtype")
-    return sys.modules.get("numpy.random") if is_new else None
-
-
-def _globals() -> dict[str, Any]:
-    numpys = getattr(getattr(_numpy(), "mtrand", None), "_rand", None)
-    return {"random": vars(random)["_inst"]} | ({} if numpys is None else {"numpy.random": numpys})
+has_initializer = False
+"""A pool's initializer may seed the global generators for all its calls."""
 
 
 class _Holders(reach.OpenClasses):
@@ -82,12 +119,17 @@ class _Holders(reach.OpenClasses):
         )
 
 
+def _data_of(value: Any) -> object:
+    if type(value) is reach.Cached:
+        return [result for _, result in Cache(value, frozenset()).entries()]
+    return reach.kept_by(value) if type(value) is FunctionType else value
+
+
 def _in_modules() -> Iterator[tuple[str, Any]]:
-    numpy, seen, is_open = _numpy(), reach.Objects(), _Holders()
-    kinds = random.Random, *(getattr(numpy, it, ()) for it in ("Generator", "RandomState", "SeedSequence"))
-    seen |= {id(it): it for it in _globals().values()}
+    seen, is_open = reach.Objects(), _Holders()
+    seen |= {id(it): it for it in global_generators().values()}
     variables = {
-        f"{name}.{path}": reach.kept_by(value) if type(value) is FunctionType else value
+        f"{name}.{path}": _data_of(value)
         for name, module in modules.job_modules().items()
         for path, value in modules.variables_of(module)
     }
@@ -97,10 +139,9 @@ def _in_modules() -> Iterator[tuple[str, Any]]:
             objects = reach.objects_in([variables[name]], seen, is_open)
         objects = {key: it for key, it in objects.items() if key not in seen}
         seen |= objects
-        found = (it for it in objects.values() if issubclass(type(it), kinds))
+        found = (it for it in objects.values() if streams.is_generator(type(it)))
         for number, it in enumerate(() if _is_declared(name) else found):
-            if not isinstance(it, random.SystemRandom):
-                yield f"{name} {number}", it
+            yield f"{name} {number}", it
 
 
 def _is_declared(name: str) -> bool:
@@ -111,24 +152,35 @@ def before_loading() -> None:
     """Imports or set-ups are about to run. What they draw or seed is no task's doing."""
     global _is_loading
     if not _is_loading:
-        streams.count_seeds()
-        _note_draws()
-        _global_streams.update((name, Stream(it)) for name, it in _globals().items())
+        streams.watch_seeds()
+        _note_draws(goes_on=True)
+        _global_streams.update((name, Stream(it)) for name, it in global_generators().items())
         _is_loading = True
 
 
-def after_loading(group: int | None = None) -> None:
-    """`group` stands for the caller's set-ups and sent values."""
-    global _is_loading, _group
-    _group = _group if group is None else group
+def after_loading() -> None:
+    global _is_loading
     if _is_loading and not is_only_worker:
-        for name, it in _globals().items():
+        for name, it in global_generators().items():
             known = _global_streams.get(name)
             is_seeded = known.is_seeded_again() if known else it._bit_generator.seed_seq is None
-            if (is_seeded or name in watched) and not _is_declared(name):
+            if (is_seeded or name in watched or name in _set_ups.keys() - _of_tasks) and not _is_declared(
+                name
+            ):
                 watched[name] = Stream(it)
-        watched.update((name, Stream(it)) for name, it in _found(_group, len(modules.job_modules())).items())
+        watched.update((name, Stream(it)) for name, it in _found(len(modules.job_modules())).items())
+        _of_imports.update((id(it.generator), it.generator) for it in watched.values())
     _is_loading = False
+
+
+@contextlib.contextmanager
+def repeating_set_up(number: int) -> Iterator[None]:
+    """If it seeds a generator, the calls after it may have the same numbers as those before."""
+    before = {name: Stream(it) for name, it in (dict(_in_modules()) | global_generators()).items()}
+    yield
+    for name, it in (dict(_in_modules()) | global_generators()).items():
+        if name not in before or before[name].generator is not it or before[name].is_seeded_again():
+            _set_ups[name] = number
 
 
 @functools.lru_cache(maxsize=1)
@@ -137,42 +189,118 @@ def _found(*stamp: object) -> dict[str, Any]:
     return {name: it for name, it in _in_modules() if name not in _of_tasks}
 
 
+def is_watched(generator: object) -> bool:
+    return any(it.generator is generator for it in watched.values())
+
+
 def _release(name: str) -> None:
     watched.pop(name, None)
     _of_tasks.add(name)
     _found.cache_clear()
 
 
-def _note_draws() -> None:
+def _note_draws(*, goes_on: bool = False) -> None:
+    """If the task `goes_on`, the same seed as the import's is for the draws that are to come."""
     for name, generator in list(watched.items()):
         if name not in _granted and generator.has_moved():
-            if generator.has_left():
+            if not generator.has_drawn():
                 _release(name)
             else:
                 _drawn.setdefault(name, name not in _first_states)
                 watched[name] = Stream(generator.generator)
                 _first_states.setdefault(name, generator.state)
-        elif name not in _granted and generator.is_seeded_again():  # The task has set it back.
-            watched[name] = Stream(generator.generator)
+        elif name not in _granted and generator.is_seeded_again():
+            if goes_on and not generator.has_drawn():
+                _release(name)
+            else:
+                watched[name] = Stream(generator.generator)
 
 
-def confirm() -> None:
+@contextlib.contextmanager
+def building(recipe: int) -> Iterator[None]:
+    """Each build of a per-worker object is meant to draw the same numbers, as each run of one task is."""
+    confirm()
+    _watch_anew()
+    others = {name: Stream(it) for name, it in global_generators().items() if name not in watched}
+    undrawn = copied_generators.undrawn.copy()
+    yield
+    confirm(recipe)
+    _watch_anew()
+    copied_generators.watch_again(undrawn)
+    for name, it in others.items():
+        if it.is_seeded_again() and not _is_declared(name):
+            watched[name] = Stream(it.generator)
+
+
+def _watch_anew() -> None:
+    for name in _granted & watched.keys():
+        watched[name] = Stream(watched[name].generator)
+        del _first_states[name]
+    _granted.clear()
+
+
+def confirm(recipe: int | None = None) -> None:
+    if classes.running is None or places.driver is None:
+        return
+    task = recipe or classes.running.lineage
+    for origin, stream in copied_generators.newly_drawn():
+        kind = f"{type(stream.generator).__module__}.{type(stream.generator).__name__}"
+        if name := questions.ask(
+            places.driver, "copied_draw", origin, kind, task, stream.state, stream.state_now()
+        ):
+            _refuse(f"copies of {name}", name)
     _note_draws()
-    while _drawn and classes.running is not None and places.driver is not None:
-        (name, is_first), task = _drawn.popitem(), classes.running.lineage
-        answer = questions.ask(places.driver, "first_draw", name, _group, _first_states[name], task, is_first)
+    while _drawn:
+        name, is_first = _drawn.popitem()
+        answer = questions.ask(
+            places.driver, "first_draw", name, _set_ups.get(name, 0), _first_states[name], task, is_first
+        )
         if answer == "first":
             _granted.add(name)
         elif answer == "unlike":
             _release(name)
         elif answer == "repeated":
             variable = name.partition(" ")[0]
-            refusal.refuse(
-                f"This task and another have drawn from {variable}, which an import or a set-up has seeded. "
-                "Every worker starts it alike, so tasks would repeat each other's numbers. Give each task a "
-                f'seed of its own. If the numbers do not matter, add tenure.local("{variable}").',
-                [variable],
-            )
+            _refuse(f"{variable}, which an import or a set-up has seeded", variable)
+
+
+def confirm_made() -> None:
+    """A module may make its generator on first use, which one process does once and each worker again."""
+    if classes.running is None or places.driver is None or is_only_worker or has_initializer:
+        return
+    for name, generator in _made_on_first_use():
+        # Its first state is gone. Only some generators keep a trace of their seed.
+        bits = streams.bits_of(generator)
+        origin = f"{name} {(bits and bits.state['state'].get('inc')) or streams.state_of(generator)}"
+        if questions.ask(places.driver, "copied_draw", origin, name, classes.running.lineage, "", "used"):
+            _refuse(f"{name}, which is seeded as it is first used", name)
+
+
+def _made_on_first_use() -> Iterator[tuple[str, object]]:
+    for module_name, module in modules.job_modules().items():
+        variables = dict(modules.variables_of(module))
+        code = [it.__code__ for it in variables.values() if type(it) is FunctionType]
+        for path, value in variables.items():
+            parts: Any = _data_of(value) if type(value) is reach.Cached else [value]
+            for it in copied_generators.among(value.values() if type(value) is dict else parts):
+                is_known = id(it) in _of_imports or _is_declared(name := f"{module_name}.{path}")
+                if not is_known and not any(_assigns_before_reading(each, path) for each in code):
+                    yield name, it
+
+
+def _assigns_before_reading(code: CodeType, name: str) -> bool:
+    """Such a function seeds the generator at each call, in one process too."""
+    uses = (it.opname for it in dis.get_instructions(code) if it.argval == name)
+    return name in code.co_names and next(uses, "") == "STORE_GLOBAL"
+
+
+def _refuse(what: str, variable: str) -> None:
+    refusal.refuse(
+        f"This task and another have drawn from {what}. "
+        "Every worker starts it alike, so tasks would repeat each other's numbers. Give each task a "
+        f'seed of its own. If the numbers do not matter, add tenure.local("{variable}").',
+        [variable],
+    )
 
 
 def end_task() -> None:
@@ -181,3 +309,19 @@ def end_task() -> None:
         _granted.clear()
         _note_draws()
         _drawn.clear()
+    if copied_generators.known:
+        copied_generators.end_task()
+    if not (is_only_worker or has_initializer or _is_loading):
+        _forget_seeds()
+
+
+def _forget_seeds() -> None:
+    """If tasks on two workers have set the same seed, the tasks after those would draw the same numbers."""
+    if streams.is_global_seeded:
+        if "random" not in watched and not _is_declared("random"):
+            random.seed()
+        streams.is_global_seeded = False
+    numpy = sys.modules.get("numpy.random.mtrand")
+    is_seeded = numpy is not None and getattr(numpy._rand._bit_generator, "seed_seq", numpy) is None
+    if numpy and is_seeded and "numpy.random" not in watched and not _is_declared("numpy.random"):
+        numpy.set_bit_generator(sys.modules["numpy.random"].MT19937())

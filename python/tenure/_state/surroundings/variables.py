@@ -212,6 +212,11 @@ def note_start_of_driver(env_vars: Container[str]) -> None:
     version += 1
 
 
+def apart_from_libraries(values: Values) -> Values:
+    """The runtime is one too: it adds to `PYTHONPATH` each package that a worker fetches."""
+    return {name: it for name, it in values.items() if name not in _of_libraries and name != b"PYTHONPATH"}
+
+
 # The caller's side
 
 

@@ -1,6 +1,6 @@
 """The script's functions that a job's module holds too, as after `hooks.PRICE = price`.
 
-Such a function reaches a worker twice: with the module's state, and as a holder. The holder then takes the
+Such a function reaches a worker twice: with the module's state, and with a call. The call's then takes the
 other's place, so that the module and the calls share one function, with its cache and its attributes.
 """
 
@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from types import CellType, FunctionType
 from typing import Any, NamedTuple
 
-from tenure import _state
 from tenure._inspection import declarations, modules, reach
+from tenure._state.snapshot import Snapshot
 from tenure._values import derived
 
 
@@ -23,7 +23,7 @@ class Held(NamedTuple):
     namesake_count: int
 
 
-def places(snapshot: _state.Snapshot) -> dict[int, list[Held]]:
+def places(snapshot: Snapshot) -> dict[int, list[Held]]:
     """By the `id` of each function."""
     found: dict[int, list[Held]] = {}
     for place, value in _variables_with_functions(snapshot):
@@ -36,7 +36,7 @@ def places(snapshot: _state.Snapshot) -> dict[int, list[Held]]:
     return found
 
 
-def _variables_with_functions(snapshot: _state.Snapshot) -> Iterator[tuple[modules.Place, object]]:
+def _variables_with_functions(snapshot: Snapshot) -> Iterator[tuple[modules.Place, object]]:
     """Those that travel, and those of other modules that have imported such a function."""
     for name, module in modules.job_modules().items() if snapshot.values else ():
         for path, value in modules.variables_of(module):
@@ -45,14 +45,16 @@ def _variables_with_functions(snapshot: _state.Snapshot) -> Iterator[tuple[modul
                 yield (name, path), value
 
 
-def replace(place: Held, holder: Any) -> None:
-    """Unless the initializer or a call has put something else there."""
+def replace(place: Held, holder: Any) -> object:
+    """Returns the other copy, or `None` if the initializer or a call has put something else there."""
     variable = [value := modules.read(place[:2])]
     objects = reach.objects_in([variable])
-    if len(namesakes := _functions_in(objects).get(holder.__qualname__, [])) == place.namesake_count:
-        _replace_in(objects, namesakes[place.position], holder)
+    if len(namesakes := _functions_in(objects).get(holder.__qualname__, [])) != place.namesake_count:
+        return None
+    _replace_in(objects, namesakes[place.position], holder)
     if variable[0] is not value:
         modules.write(place[:2], variable[0])
+    return namesakes[place.position]
 
 
 def _functions_in(objects: reach.Objects) -> dict[str, list[object]]:

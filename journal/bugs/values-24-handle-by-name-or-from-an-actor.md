@@ -1,0 +1,12 @@
+# values-24: A handle from an actor or a name had the globals of its `put` (open in part)
+
+Found by the developer of the checks of values.
+
+**How it showed.** A method priced with `RATE = 1` after the driver had set 2.
+
+**Cause.** A call brought changed globals only for the handles in its own pickle.
+
+**Fix.** A handle that is pickled for no task is noted, and every later call brings the globals that have changed since its `put`. So each such change sends every function again.
+A global that shares an object with the value cannot be sent apart. To raise for it would refuse calls that never touch the value, so that case is still wrong.
+
+**Test.** `a_handle_that_a_task_fetches_leads_to_the_globals_of_the_call`.

@@ -1,0 +1,149 @@
+"""What a call leaves in its worker reaches no later call, whichever interface either comes through."""
+
+import pytest
+
+MODEL = """
+import decimal, os, random, sys
+import numpy as np
+
+RATE, TABLE, CURVE, _memo = 1, {"usd": [1]}, np.ones(1000), {}
+__tenure_local__ = ["_memo"]
+
+class Desk:
+    limit = 1
+
+def run(statement):
+    exec(statement, globals(), {})
+    late = sys.modules.get("late")
+    settings = decimal.getcontext().prec, np.geterr()["over"], os.environ.get("SCENARIO"), len(sys.argv)
+    return (RATE, repr(TABLE), CURVE.sum(), Desk.limit, late.RATE if late else 1, *settings), os.getpid()
+"""
+
+CHANGES = [
+    "global RATE; RATE = 2",
+    "TABLE['usd'][0] = 2",
+    "TABLE['eur'] = 2",
+    "CURVE[500] = 2",
+    "Desk.limit = 2",
+    "import late; late.RATE = 2",
+    "TABLE.clear(); import late",
+    "decimal.getcontext().prec = 4",
+    "np.seterr(over='ignore')",
+    "os.environ['SCENARIO'] = 'up'",
+    "sys.argv.append('--up')",
+    "TABLE.clear(); raise KeyError",
+]
+
+INTERFACES = {
+    "task": "tenure.get(task.remote(it))",
+    "batch": "tenure.get(task.map([it]))[0]",
+    "executor": "pool.submit(model.run, it).result()",
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_no_change_reaches_a_later_call_and_only_a_change_costs_a_worker(script, tmp_path, interface):
+    (tmp_path / "model.py").write_text(MODEL)
+    (tmp_path / "late.py").write_text("RATE = 1")
+    script(f"""
+        import contextlib, tenure, model
+        tenure.init(num_cpus=1)
+        task, pool = tenure.remote(model.run), tenure.Executor(2)
+        call = lambda it: {INTERFACES[interface]}
+        first = call("")
+        for harmless in "_memo[1] = 2", "TABLE['eur'] = 2; del TABLE['eur']", "random.seed(1)", "import late":
+            call(harmless)
+            assert call("") == first, harmless
+        for change in {CHANGES}:
+            for _ in range(3):  # The quick form of the check begins after a few calls.
+                call("")
+            with contextlib.suppress(KeyError):
+                assert call(change)[0] != first[0], change
+            assert call("")[0] == first[0], change
+        """).succeed()
+
+
+def test_an_actor_does_not_start_with_what_a_task_has_left(script, tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    script("""
+        import tenure, model
+        tenure.init(num_cpus=1)
+
+        @tenure.remote
+        class Reader:
+            def read(self): return model.TABLE
+
+        tenure.get(tenure.remote(model.run).remote("TABLE.clear()"))
+        assert tenure.get(Reader.remote().read.remote()) == model.TABLE
+        """).succeed()
+
+
+def test_calls_may_build_on_a_variable_that_their_initializer_has_set(script, tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    script("""
+        import tenure, model
+        tenure.init(num_cpus=1)
+        with tenure.Executor(2, initializer=model.run, initargs=["TABLE.clear()"]) as pool:
+            assert len({pool.submit(model.run, f"TABLE[{it}] = 1").result()[1] for it in range(3)}) == 1
+        """).succeed()
+
+
+def test_a_per_worker_object_is_as_it_was_built_and_its_builders_changes_are_only_for_its_tasks(
+    script, tmp_path
+):
+    (tmp_path / "model.py").write_text(MODEL)
+    script("""
+        import os, tenure, model
+        tenure.init(num_cpus=1)
+
+        def build(rate):
+            model.TABLE.setdefault("rate", rate)
+            return {"rates": [rate], "build": os.urandom(8)}
+
+        @tenure.remote
+        def price(market, bump):
+            market["rates"][0] += bump
+            return market["rates"][0], model.TABLE["rate"], market["build"]
+
+        base, up = tenure.per_worker(build, 1), tenure.per_worker(build, 2)
+        assert len({tenure.get(price.remote(base, 0)) for _ in range(3)}) == 1
+        assert [tenure.get(price.remote(base, it))[:2] for it in (10, 10, 0)] == [(11, 1), (11, 1), (1, 1)]
+        assert tenure.get(price.remote(up, 0))[:2] == (2, 2)
+        assert tenure.get(tenure.remote(lambda: model.TABLE).remote()) == model.TABLE
+        """).succeed()
+
+
+def test_a_caught_timeout_leaves_no_half_filled_global_of_the_script(script):
+    script("""
+        import contextlib, tenure
+        tenure.init(num_cpus=1)
+        TABLE = []
+
+        @tenure.remote
+        def total(handles, timeout):
+            with contextlib.suppress(tenure.exceptions.GetTimeoutError):
+                if not TABLE:
+                    TABLE.append(1)
+                    TABLE.extend(tenure.get(handles, timeout=timeout))
+                return sum(TABLE)
+
+        never = tenure.remote(resources={"absent": 1})(lambda: 1).remote()
+        assert tenure.get(total.remote([never], 0.01)) is None
+        assert tenure.get(total.remote([tenure.put(1)], None)) == 2
+        """).succeed()
+
+
+def test_the_driver_names_a_variable_that_keeps_costing_workers(script, tmp_path):
+    (tmp_path / "rates.py").write_text("_memo = {}\ndef rate(day): return _memo.setdefault(day, 1)")
+    program = script("""
+        import tenure, rates
+        tenure.init(num_cpus=2)
+        rate = tenure.remote(max_retries=0)(rates.rate)
+        assert sum(tenure.get([rate.remote(it) for it in range(40)])) == 40
+        """)
+    program.succeed()
+    assert program.stderr.count('tenure.local("rates._memo")') == 1
+
+
+OPEN_CASES = {"test_a_caught_timeout_leaves_no_half_filled_global_of_the_script": "known-35"}
