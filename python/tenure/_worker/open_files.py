@@ -223,7 +223,7 @@ def _find_files() -> None:
 def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
     """The file and all that it writes through. It is empty unless that ends in an open file on a disk."""
     layers = [file]
-    with contextlib.suppress(AttributeError, ValueError, StopIteration):
+    with contextlib.suppress(AttributeError, TypeError, ValueError, StopIteration):
         while not isinstance(file, io.FileIO):
             name = next((inner[it] for it in type(file).__mro__ if it in inner), None)
             # A library's wrapper, such as fsspec's, has the file in an attribute.
