@@ -1,11 +1,12 @@
 # What submitted jobs deliver, and what survives an upgrade
 
 A tester of the operator's tools read the fixes of relaunch-1 to 18, outcome-1 to 8 and tools-1 to 23, and tried them on real processes at 0da81b0d and 652fb6c0.
-The finds are cron-1 to cron-33 in `journal/bugs/`. Their kinds are model-labelled. Each has a control that passes. The causes come from reading, and neither
+The finds are cron-1 to cron-35 in `journal/bugs/`. Their kinds are model-labelled. Each has a control that passes. The causes come from reading, and neither
 the fixes nor most of the ways round were tried.
 
 The tests are in `tests/resuming/test_deliveries_of_scripts.py`, `tests/resuming/test_hidden_sources.py` and `tests/operations/test_second_launches_and_restores.py`.
 Those of cron-1, 2, 20 and 31 rely on how this release saves files, so they cannot judge 0.2.0. For the first three, separate scripts did.
+cron-34 and cron-35 come from trying the first fixes of these finds, at 2076587a. Their tests are in `tests/resuming/test_old_and_copied_runs.py`.
 
 ## What held
 
@@ -21,6 +22,8 @@ Those of cron-1, 2, 20 and 31 rely on how this release saves files, so they cann
 - **Two users and a head of root's** shared a folder of mode 2770 for a submission, and two users shared one for a run.
 - A script's daemon outlived a later script's failure, and a script could start a local cluster.
 - Files with spaces, line breaks, `*`, `[` and `%` in their names, and one of 130 MiB, reached a bucket.
+- The fix of cron-2 kept all of 2,500 files after a second SIGTERM, and after a drain's timeout.
+- A third run under faults, of three minutes in MinIO at 2076587a, had 63 submissions and the same result.
 
 ## Failed runs
 
@@ -33,7 +36,6 @@ Those of cron-1, 2, 20 and 31 rely on how this release saves files, so they cann
 
 These were seen once, and have no test:
 
-- A counter such as `itertools.count()` that gives each checkpoint's call a seed starts again after a resume, so seeds repeat.
 - `tenure wait` says that a job with no run "was lost with its machine" if it had succeeded and its node has since drained.
 - After a kill that could not be recorded says to repeat it, the repeat fails with "no running job" once the first has been recorded.
 - A script's own `_parent/x` and its `../x` are saved under one name.
