@@ -31,6 +31,7 @@ cron-34 and cron-35 come from trying the first fixes of these finds, at 2076587a
 - The control of cron-22 failed at first. That was another bug, cron-26.
 - One try of `tenure up` on 0.2.0 chose a port of 127.0.0.1 that another cluster had. That cluster's head refused the driver and one command for their secret. The test now lets `up` choose its port.
 - One try of `tenure.output` wrote nothing to its draft by mistake, and was not repeated.
+- After its fix, the test of cron-2 failed once with status 1. The second node had not come to stand by, and the test gave `wait` no `--run`, which the manual then requires. It does now, with the same assertion.
 
 ## Leads
 

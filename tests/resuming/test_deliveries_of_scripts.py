@@ -85,7 +85,8 @@ def test_a_success_has_its_files_though_its_node_was_stopped(office, node, stop)
     if stop == "SIGINT":
         node.process.wait(90)
     away.rename(document)
-    assert (command("wait", job).returncode, set(saved(office, "report"))) == (0, {b"priced"})
+    status = command("wait", job, f"--run={office.root}/run").returncode  # No other node may know of it.
+    assert (status, set(saved(office, "report"))) == (0, {b"priced"})
 
 
 @pytest.mark.parametrize(
