@@ -17,6 +17,7 @@ Any wait counts, since a later task may hand the path on.
 
 A value that has only numbers and dates is left out, because it can name no file. A function that reads a file at a fixed path, and is given nothing that leads there, stays under the stated limit.
 A value of version 1 counts only if it has a text that looks like a path. Without that, one batch of the names of desks had the rest of a sample of version 1 computed again.
+A value that cannot be saved is computed in every launch. It counts if it has an address, or the path of a file that was written after its launch began.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# resume-28: a path in a submitted job's own folder stops it from resuming (open)
+# resume-28: a path in a submitted job's own folder stops it from resuming
 
 **Found by** a tester of saved runs.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. Every launch gets a new folder, and `Manifest` records the absolute path.
 
-**Test.** `tests/resuming/test_endings_of_submissions.py` has `test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes`. That file's `OPEN_CASES` lists what still fails.
+**The fix.** The manifest also has the checksum of each variable, and of the arguments, without the script's folder. Either may match. It costs nothing.
+
+**Test.** `tests/resuming/test_endings_of_submissions.py` has `test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes`.

@@ -114,3 +114,18 @@ def test_a_change_to_a_module_that_an_earlier_skipped_call_imported_is_made(nigh
         print(tenure.get([tenure.checkpoint(it, draw) for it in env("NAMES")]))
     """)
     assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["[7, 6]", "[7, 6, 5]"]
+
+
+@pytest.mark.parametrize("at_the_top", ["import numpy", ""])
+def test_a_call_that_imports_and_seeds_numpys_generator_leaves_it_seeded(night, at_the_top):
+    night.write(f"""
+        {at_the_top}
+        def draw(name):
+            import numpy as np
+            if name == "a":
+                np.random.seed(1)
+            return tenure.put(np.random.randint(1000))
+        init()
+        print(tenure.get([tenure.checkpoint(it, draw, it) for it in env("NAMES")]))
+    """)
+    assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["[37, 235]", "[37, 235, 908]"]

@@ -142,8 +142,3 @@ def test_a_job_that_leaves_a_scratch_file_larger_than_memory_runs_once_and_ends(
         desk.cluster.add_node(prefix=["prlimit", f"--data={16 << 30}"])
     desk.cluster.wait_for_nodes()
     assert (desk.status(desk.submit(), 35), trace.count("launch")) == (0, 1)
-
-
-OPEN_CASES = {
-    "test_a_submitted_job_that_gives_its_workers_a_path_in_its_folder_resumes[os.path.abspath('data')]": "resume-28",
-}

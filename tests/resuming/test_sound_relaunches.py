@@ -46,6 +46,21 @@ def test_a_name_follows_a_source_that_has_rewritten_its_file(night, path):
     assert night.succeed(DESKS="ab") == "1 shock"
 
 
+@pytest.mark.parametrize("given", ["tenure.get(drawn)[:1]", "drawn"], ids=["by_value", "by_handle"])
+def test_a_name_follows_a_source_that_cannot_be_saved_and_rewrites_its_file(night, given):
+    night.write(f"""
+        @tenure.remote
+        def draw():
+            pathlib.Path(RUN + ".txt").write_text(os.urandom(8).hex())
+            return RUN + ".txt", lambda years: 0.02
+        read = tenure.remote(lambda drawn: pathlib.Path(drawn[0]).read_text())
+        init()
+        drawn = tenure.checkpoint("shock", draw.remote)
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote, {given}) for desk in env("DESKS")]))))
+    """)
+    assert [night.succeed(DESKS=it) for it in ("a", "ab")] == ["1", "1"]
+
+
 READS = {
     "get": "tenure.get(drawn)",
     "future": "drawn.future().result()",

@@ -285,7 +285,7 @@ class Checkpoints:
         old = self._index.latest(name) if sets_aside and None in results else []
         is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
         self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
-        self.reads.note_name(name, sets_aside)
+        self.reads.note_call(name, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

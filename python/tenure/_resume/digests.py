@@ -80,7 +80,7 @@ class OnlyInWorkers(NamedTuple):
 
 
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
-RESOURCE = "resource"
+RESOURCE, UNREADABLE = "resource", "unreadable"
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 _READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period")}
 """These have no pickle, and their `repr` is known to show all of them. Another's may be rounded or cut."""
@@ -255,7 +255,7 @@ class Digester:
 
     def _left_unread(self, value: object) -> list[object]:
         self._unread = f"an object of the class {type(value).__name__}"
-        return ["unreadable", type(value).__name__]
+        return [UNREADABLE, type(value).__name__]
 
     def _note_handle(self, value: Any) -> None:
         if type(value) is ObjectRef and value._is_recipe():

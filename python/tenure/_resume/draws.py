@@ -5,14 +5,18 @@ would count that scenario twice.
 """
 
 import base64
+import importlib
 import pickle
 from collections.abc import Mapping
 from typing import Any
 
-from tenure._resume.digests import Digester
+from tenure._resume.digests import Digester, global_generators
 
 States = dict[str, bytes]
 Draws = dict[str, list[str]]
+
+_UNIMPORTED = ""
+"""The state of a global generator before the call that has imported and seeded it."""
 
 
 def states_of(generators: Mapping[str, Any]) -> States:
@@ -22,8 +26,12 @@ def states_of(generators: Mapping[str, Any]) -> States:
 def since(before: States, generators: Mapping[str, Any]) -> Draws | None:
     """For each that a call has drawn from, a digest of its state before, and its state now."""
     changed = {name: it for name, it in states_of(generators).items() if it != before[name]}
+    imported = {name: it for name, it in global_generators().items() if name not in generators}
+    # NumPy's loses its seed sequence as it is seeded.
+    changed |= states_of({name: it for name, it in imported.items() if it._bit_generator._seed_seq is None})
     return {
-        name: [_digest(before[name]), base64.b64encode(it).decode()] for name, it in changed.items()
+        name: [_digest(before[name]) if name in before else _UNIMPORTED, base64.b64encode(it).decode()]
+        for name, it in changed.items()
     } or None
 
 
@@ -50,7 +58,11 @@ class Sequences:
 
     def are_in_step(self, draws: Draws, now: Mapping[str, str]) -> bool:
         """If not, the names come in another order, and another of them would get these very draws."""
-        return all(now.get(name) == before for name, (before, _) in draws.items() if name in self._seeded)
+        return all(
+            now.get(name, _UNIMPORTED) == before
+            for name, (before, _) in draws.items()
+            if name in self._seeded or before == _UNIMPORTED
+        )
 
 
 def repeat(
@@ -58,8 +70,10 @@ def repeat(
 ) -> None:
     """A generator that has another state than it had then is not seeded, and is left alone."""
     for name, (before, after) in draws.items():
-        if now.get(name) == before or name in self_seeded:
-            generators[name].__setstate__(pickle.loads(base64.b64decode(after)))
+        if now.get(name, _UNIMPORTED) == before or name in self_seeded:
+            if name not in generators:
+                importlib.import_module(name)
+            (global_generators() | dict(generators))[name].__setstate__(pickle.loads(base64.b64decode(after)))
 
 
 def _digest(state: bytes) -> str:

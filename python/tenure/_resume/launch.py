@@ -43,9 +43,11 @@ class Launch:
             self._claim = self._begin()
         job_notes.note_launch(self._run.storage.address, self._claim.folder)
         self._names, self._lock = set[str](), threading.Lock()
-        folder = values.Folder(self._run.storage.address, self._claim.number, self._claim.folder)
+        folder = values.Folder(
+            self._run.storage.address, self._claim.number, self._claim.folder, self._claim.time
+        )
         marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
-        self._reader = InputReader(root, marks.of, self._index.has_format_1)
+        self._reader = InputReader(root, marks.of, self._index.has_format_1, self._despite)
         self._comparer = comparer = Comparer(client, self._run, self._index, self._despite, self._manifest)
         self._lease = LeaseKeeper(
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())

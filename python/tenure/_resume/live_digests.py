@@ -1,19 +1,20 @@
 """Digests of the driver's own objects, which a call may change and which are therefore read many times."""
 
+import contextlib
 import datetime
 import decimal
 import gc
 import itertools
 import marshal
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Any, NamedTuple
 
 from tenure._inspection import reach
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.scope import namespace_of
 from tenure._native import ObjectRef
-from tenure._resume.digests import ATOMS, RESOURCE, Digest, Digester, Handle, Marked, is_own
+from tenure._resume.digests import ATOMS, RESOURCE, UNREADABLE, Digest, Digester, Handle, Marked, is_own
 
 Marker = Callable[[Sequence[Handle | Marked | str]], Marked]
 
@@ -45,7 +46,7 @@ class LiveDigester(Digester):
         self.hidden: list[object] = []
         """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
         self.resources: list[object] = []
-        """Locks and streams, which have nothing to read."""
+        """Locks, streams and all else that has no pickle, which no watch could follow."""
         self.shallow: list[object] = []
         """Dicts of which it has read only some items."""
         self.caches: list[Cache] = []
@@ -59,7 +60,9 @@ class LiveDigester(Digester):
 
     def objects_of(self, value: object) -> dict[int, tuple[Any, object]]:
         """By `id`, those that it has read, each with its token. What a reducer has made is left out."""
-        lasting = reach.objects_in([value, *self.hidden]) if self._known else {}
+        lasting: Container[int] = self._known
+        with contextlib.suppress(TypeError):  # One of their classes cannot be hashed.
+            lasting = reach.objects_in([value, *self.hidden]) if self._known else {}
         return {key: it for key, it in self._known.items() if key in lasting}
 
     def _parts(self, value: Any) -> Iterable[object]:
@@ -72,7 +75,7 @@ class LiveDigester(Digester):
         elif is_own(kind.__module__) and not reach.is_code(kind):
             self.hidden += (it for it in parts[-1:] if type(it) is dict or type(it) is tuple)
             parts += self._attributes_left_out(value, parts[1:])
-        self.resources += [value] if parts and parts[0] is RESOURCE else []
+        self.resources += [value] if parts and (parts[0] is RESOURCE or parts[0] is UNREADABLE) else []
         if reach.is_code(kind):
             self.hidden += (it for it in parts if it is not None and type(it) is not str)
         self._has_order |= issubclass(kind, dict | list | tuple) and len(parts) > 2
@@ -86,6 +89,9 @@ class LiveDigester(Digester):
         """The driver's own code has those too. One that cannot be read is taken to be a connection."""
         if type(attributes := namespace_of(value)) is not dict or any(it is attributes for it in pickled):
             return []
+        if not attributes:
+            self.shallow.append(attributes)
+            return []
         kept = reach.objects_in(pickled, leaves={*map(id, attributes.values())})
         kept |= {
             id(part): part
@@ -96,7 +102,7 @@ class LiveDigester(Digester):
         others = {
             name: it
             for name, it in attributes.items()
-            if id(it) not in kept and not name[0] == name[-1] == "_" and not Digester("").digest(it).unread
+            if id(it) not in kept and not Digester("").digest(it).unread
         }
         self.hidden += others.values()
         self.shallow.append(attributes)

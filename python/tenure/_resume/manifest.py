@@ -45,9 +45,9 @@ class Manifest:
         self._run, self._despite, self._lock = run, despite, threading.Lock()
         self.entries = {
             "script": _script_checksum(),
-            "arguments": checksum(json.dumps(list(map(str, sys.argv[1:]))).encode()),
+            "arguments": _checksums_of(json.dumps(list(map(str, sys.argv[1:])))),
             "python": "{}.{}".format(*sys.version_info),
-            **{f"env_vars {name}": checksum(os.fsencode(it)) for name, it in env.env_vars.items()},
+            **{f"env_vars {name}": _checksums_of(it) for name, it in env.env_vars.items()},
             **{f"package {name}": it for name, it in packages_here().items()},
         }
         for archive in env.archives():
@@ -149,12 +149,25 @@ class Manifest:
         differing = {
             key: (old, new)
             for key, (old, new) in sorted(pairs.items())
-            if old != new and _kind(key) not in self._despite and _name(key) not in self._despite
+            if not _are_alike(old, new)
+            and _kind(key) not in self._despite
+            and _name(key) not in self._despite
         }
         if differing:
             what = ", ".join(_describe(key, *pair) for key, pair in differing.items())
             problem = f"This launch differs from the run at {self._run.storage.address} in: {what}."
             raise refusal(self._run, problem, set(map(_name, differing)))
+
+
+def _checksums_of(text: str) -> str:
+    """The second is without the script's folder, since each launch of a submitted job has its own."""
+    root = os.path.dirname(script_path())
+    texts = text, text.replace(root, "\0") if len(root) > 1 else text
+    return " or ".join(checksum(os.fsencode(it)) for it in dict.fromkeys(texts))
+
+
+def _are_alike(old: str | None, new: str | None) -> bool:
+    return old == new or bool(old and new and {*old.split(" or ")} & {*new.split(" or ")})
 
 
 def _kind(key: str) -> str:

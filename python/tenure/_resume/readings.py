@@ -1,6 +1,8 @@
 """The digest of each variable's value, which is kept until a watch finds that the value has changed."""
 
+import contextlib
 import time
+from collections.abc import Container
 from typing import Any
 
 from tenure._inspection import reach
@@ -55,7 +57,13 @@ class Reading:
         return self._watch is not None and self._watch.has_changed()
 
     def mutable_objects(self) -> reach.Objects:
-        return reach.mutable_among({key: it for key, (it, _) in self.objects.items()})
+        objects = {key: it for key, (it, _) in self.objects.items()}
+        with contextlib.suppress(TypeError):  # One of their classes cannot be hashed.
+            return reach.mutable_among(objects)
+        return objects
+
+    def stop_watching(self) -> None:
+        self._watch = None
 
 
 class Readings:
@@ -72,11 +80,11 @@ class Readings:
 class LiveReadings(Readings):
     """The latest reading of each of the driver's variables, by its dotted name."""
 
-    def __init__(self, root: str, mark: Marker, makes_chunks: bool) -> None:
+    def __init__(self, root: str, mark: Marker, makes_chunks: bool, despite: Container[str]) -> None:
         super().__init__(root, mark)
         self.changing = set[str]()
         """Those that have been changed in place or by a call. They may follow the order of the names."""
-        self._makes_chunks = makes_chunks
+        self._makes_chunks, self._despite = makes_chunks, despite
         self._latest: dict[str, tuple[Reading, float]] = {}
         """Each with the time for which it is kept unused."""
         self._used_at: dict[str, float] = {}
@@ -91,6 +99,8 @@ class LiveReadings(Readings):
         mark, chunks = self._mark if is_compared else None, known.chunks if known else {}
         digester = LiveDigester(self._root, False, mark, chunks if self._makes_chunks else None)
         reading = Reading(value, digester.digest(value), digester, mark)
+        if name in self._despite:
+            reading.stop_watching()
         now = id(value), hash((reading.digest.value, *reading.handles))
         if (then := self._contents.get(name, now)) != now and then[0] == now[0] and reading.mutable_objects():
             self.changing.add(name)

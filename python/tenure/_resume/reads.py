@@ -8,6 +8,8 @@ the text, so every saved name that comes up after the read is computed again.
 import threading
 from collections import deque
 
+from tenure._resume.digests import Digest
+from tenure._resume.handles import NAMES_A_FILE
 from tenure._resume.index import Found, Index, Stamp
 from tenure._resume.loader import Loader
 
@@ -20,6 +22,14 @@ class Reads:
         self._waits, self._lock = 0, threading.Lock()
         self._earliest: dict[str | None, Found] = {}
         """Of those that may have been read, by the launch that replaced them. This one is `None`."""
+        self._unsaved: tuple[int, str, Stamp] | None = None
+        """The first that every launch computes again, and that names a file."""
+
+    def note_call(self, name: str, sets_aside: bool) -> None:
+        for it, stamp in self._index.unsaved.get(name, ()):
+            if self._unsaved is None and Digest.from_json(it.outcome) == NAMES_A_FILE:
+                self._unsaved = self._waits, name, stamp
+        self.note_name(name, sets_aside)
 
     def note_name(self, name: str, sets_aside: bool) -> None:
         for found in self._index.entries.get(name, ()):
@@ -33,6 +43,8 @@ class Reads:
 
     def source_of(self, stamp: Stamp) -> str | None:
         """One whose old value may have gone into a value that was saved there."""
+        if self._unsaved and self._unsaved[0] < self._waits and self._unsaved[2] <= stamp:
+            return self._unsaved[1]
         with self._lock:
             while self._named and self._named[0][0] < self._waits:
                 _, by, found = self._named.popleft()

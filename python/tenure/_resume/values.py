@@ -4,6 +4,7 @@ A saved value is a standard pickle that names nothing of tenure's, so that any l
 runtime's own pickler keeps more of some objects, so a value is saved only if its pickle loads as its equal.
 """
 
+import contextlib
 import io
 import itertools
 import os
@@ -13,13 +14,14 @@ import pkgutil
 import re
 import sys
 import time
+from collections.abc import Iterable
 from types import FunctionType
 from typing import Any, NamedTuple, cast
 
 from tenure import _native
 from tenure._batches.parts import Part
 from tenure._resume import handles, manifest
-from tenure._resume.digests import Digest
+from tenure._resume.digests import Digest, Digester
 from tenure._resume.run import claim_path
 from tenure._storage import Storage, open_address
 from tenure._values import references
@@ -48,6 +50,8 @@ class Folder(NamedTuple):
     address: str
     launch: int
     path: str
+    began: float
+    """In seconds since 1970."""
 
     def open(self) -> Storage:
         """A machine that has not mounted a shared folder would otherwise write to its own disk."""
@@ -98,7 +102,11 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
         except Exception as error:
             reason = str(error) or type(error).__name__
         if data is None:
-            saved.places.append(Unsavable(reason, handles.outcome_of(root, is_part, value, deadline)))
+            names_a_file = _Texts(root).has_file_written_since(folder.began, items)
+            outcome = (
+                handles.NAMES_A_FILE if names_a_file else handles.outcome_of(root, is_part, value, deadline)
+            )
+            saved.places.append(Unsavable(reason, outcome))
             continue
         saved.plain.update([position] if is_plain else [])
         saved.records.update([position] if _is_record(data) else [])
@@ -186,6 +194,23 @@ def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
     ):
         raise pickle.PicklingError("pickle does not keep all of it")
     return data, pickler.classes, pickler.is_plain
+
+
+class _Texts(Digester):
+    def has_file_written_since(self, began: float, value: object) -> bool:
+        self._texts = set[str]()
+        self.digest([value])
+        for text in self._texts:
+            with contextlib.suppress(OSError, ValueError):
+                files = [it.path for it in os.scandir(text)] if os.path.isdir(text) else [text]
+                if any(os.path.isfile(it) and os.path.getmtime(it) >= began for it in files):
+                    return True
+        return any("://" in it for it in self._texts)  # Nothing shows when that was written.
+
+    def _parts(self, value: Any) -> Iterable[object]:
+        parts = super()._parts(value)
+        self._texts.update(it for it in parts if type(it) is str and ("/" in it or "." in it))
+        return parts
 
 
 class Pickler(pickle.Pickler):
