@@ -1,4 +1,4 @@
-# resume-9: edited code was not seen (narrowed)
+# resume-9: edited code was not seen
 
 Found by a tester of saved runs.
 
@@ -12,7 +12,7 @@ The manifest covers only the modules that were sent.
 
 ## Fix
 
-The code of every function that the driver can reach is now an input. A module that only a task finds, on a path that it adds or if it exists, is still open.
+The code of every function that the driver can reach is now an input. The manifest also has the checksum of each file that a task has found on a path of its own, and whether each module that tasks asked for existed at `init`. That adds an entry for each top-level import of the workers.
 
 The case in which the function adds the folder then failed once. The saving thread could find the edit first and end the session, so the script got a plain `TenureError`. `checkpoint` now looks after its call too, and raises `ResumeError` itself.
 

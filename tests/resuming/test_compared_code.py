@@ -156,10 +156,3 @@ def test_a_run_does_not_mix_two_versions_of_a_package_on_the_nodes(
         add_node("2.0")
     second.exit_code()
     assert (second.stdout, answer(night)) == ("", REFUSED)
-
-
-OPEN_CASES = {
-    "test_a_launch_with_an_edited_module_does_not_get_the_old_value[on_a_path_that_the_task_adds]": "resume-9",
-    "test_a_module_that_tasks_import_if_it_exists_is_compared[added]": "resume-9",
-    "test_a_module_that_tasks_import_if_it_exists_is_compared[removed]": "resume-9",
-}

@@ -306,3 +306,14 @@ def test_the_submission_that_the_first_release_saved_is_taken_up(desk, tmp_path)
     desk.start(1)
     assert command("wait", job, f"--run={run}").returncode == 5
     assert printed_by(job) == ["valuing 2027-01-01"] * 2
+
+
+def test_the_submissions_of_format_2_are_taken_up(desk, tmp_path):
+    """One has a link to data that this machine lacks. The other has succeeded, and closes a run."""
+    run = shutil.copytree(Path(__file__).with_name("samples") / "submission-2", tmp_path / "sample")
+    desk.start(1)
+    assert command("wait", "2a00000001", f"--run={run}").returncode == 5
+    assert printed_by("2a00000001") == ["valuing 2027-01-01 at 0.02"] * 2
+    assert command("wait", "2a00000002", f"--run={run}").returncode == 0
+    outcome = Outcome.of(Submission(str(run), "2a00000002").launches.last_claim())
+    assert outcome == Outcome(0, "succeeded", {"/nonexistent/runs/2027-01-01": "1-00c0ffee00c0ffee"})

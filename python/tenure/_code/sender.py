@@ -80,7 +80,9 @@ class Sender:
             self._offer(archive)
         client.offer("names", b"[]")
         client.offer(pins.MISSED_KEY, b"[]")
-        self._missed: list[str] = []
+        self.missed: list[str] = []
+        self.found_by_tasks: list[str] = []
+        """The files of the modules in folders that only tasks have on their path."""
         self._pin(pins.Pins())
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
@@ -264,9 +266,11 @@ class Sender:
             elif key.startswith(outputs.PREFIX):
                 self._outputs.note(key)
             elif key.startswith(pins.LISTED_PREFIX):
-                self._missed.append(key.removeprefix(pins.LISTED_PREFIX))
-                self._client.offer(pins.MISSED_KEY, json.dumps(self._missed).encode())
+                self.missed.append(key.removeprefix(pins.LISTED_PREFIX))
+                self._client.offer(pins.MISSED_KEY, json.dumps(self.missed).encode())
             elif key.startswith(first_texts.PREFIX):
+                with contextlib.suppress(ValueError):
+                    self.found_by_tasks += json.loads(key.removeprefix(first_texts.PREFIX))[1:]
                 self._client.offer(key, first_texts.answer(key))
             elif key.startswith(FOLDER_PREFIX):
                 answer = b"null"
@@ -295,6 +299,7 @@ class Sender:
         except (OSError, ValueError) as error:
             return Source.unsent(paths[0], f"{error}.", {}).encode()
         archive.offer(self._client)
+        self.found_by_tasks += files.values()
         return Source.sent(paths[0], archive.parcel).encode()
 
     def _serve_module(self, key: str) -> None:

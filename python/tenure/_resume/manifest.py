@@ -17,6 +17,7 @@ from tenure._code import local, packages, sender
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum, file_checksum
+from tenure._resume import task_imports
 from tenure._resume.run import Run
 from tenure.exceptions import ResumeError
 
@@ -58,6 +59,7 @@ class Manifest:
         self._sent_modules = set[str]()
         self._unchecked_modules = set[str]()
         self._searched: object = None
+        self._imports_of_tasks = task_imports.TaskImports(os.path.dirname(script_path()))
 
     def inherit(self, old: Mapping[str, str]) -> None:
         """Raises if this launch differs from the run."""
@@ -66,6 +68,10 @@ class Manifest:
             it for it in keys if _kind(it) in _KNOWN_AT_THE_START or (it in old and it in self.entries)
         )
         self._compare({key: (old.get(key), self.entries.get(key)) for key in compared})
+        of_tasks = {key: it for key, it in old.items() if _kind(key) in task_imports.KINDS}
+        if "module" not in self._despite:
+            self._compare({key: (it, self._imports_of_tasks.now(key, it)) for key, it in of_tasks.items()})
+        self.entries |= of_tasks
         self.entries |= {key: it for key, it in old.items() if _kind(key) in ("module", "worker_package")}
         # A package may be missing for one launch, as during its upgrade.
         self.entries = {key: it for key, it in old.items() if _kind(key) == "package"} | self.entries
@@ -107,6 +113,8 @@ class Manifest:
 
     def take_additions(self) -> dict[str, str]:
         self.note_sent_modules()
+        if (code := sender.current) is not None:
+            self._add(self._imports_of_tasks.entries(code))
         with self._lock:
             additions, self._additions = self._additions, {}
         return additions

@@ -209,7 +209,7 @@ class _Texts(Digester):
 
     def _parts(self, value: Any) -> Iterable[object]:
         parts = super()._parts(value)
-        self._texts.update(it for it in parts if type(it) is str and ("/" in it or "." in it))
+        self._texts.update(it for it in parts if type(it) is str and it[1:] and ("/" in it or "." in it))
         return parts
 
 
