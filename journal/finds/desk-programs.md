@@ -10,7 +10,7 @@ A tester of the clients and connectors wrote small programs such as a bank's eng
 - `tenure.output` published the files of pandas, Polars, NumPy, HDF5, SQLite and Excel, also from threads that wrote one path.
 - Threads with different decimal contexts shared functions, batches, streams and pools. scikit-learn and SciPy gave their own answers through joblib and an Executor.
 - Handles behind builders, items, pools and failed items were freed within 31 s.
-- Two runs of two minutes on three nodes had 25 kills and 12 pauses. All 332 rounds of batches, streams, awaited handles, per-worker curves, drafts, an Executor, joblib and Dask were right.
+- Four runs of about two minutes on three nodes had 56 kills and 25 pauses. All 741 rounds of batches, streams, awaited handles, per-worker curves, drafts, an Executor, joblib and Dask were right.
 
 ## Runs that failed for other reasons
 
@@ -26,4 +26,5 @@ The first two runs of the subclasses failed, for a missing import and for the fi
 - Dask's `store` into a target that only adds to a number loses the sum, with no error.
 - An import's header was discarded from a worker's own file, if a command had just made that file.
 - A nested `tenure.output(draft.with_suffix(".sha"))` is dropped with the outer draft, though the warning advises a `tenure.output` of its own.
+- After nodes were killed, four hidden folders of drafts stayed, each with only its lock, though their files had been written again. No test shows it.
 - Submitted jobs, other versions of Python and network file systems were not tried.
