@@ -1,6 +1,6 @@
 # Programs of a trading desk, against one process
 
-A tester of the clients and connectors wrote small programs such as a bank's engineers would. Each ran in one process, on the release e24b8baa, and on the newest code. The 33 finds are `desk-1` to `desk-33` in `journal/bugs/`, and their kinds are model-labelled. None needs a fault.
+A tester of the clients and connectors wrote small programs such as a bank's engineers would. Each ran in one process, on the release e24b8baa, and on the newest code. The 34 finds are `desk-1` to `desk-34` in `journal/bugs/`, and their kinds are model-labelled. None needs a fault.
 
 ## What held
 
