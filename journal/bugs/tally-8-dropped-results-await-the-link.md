@@ -1,4 +1,4 @@
-# tally-8: Dropped results stay in the stores until a slow link has carried them (open)
+# tally-8: Dropped results stay in the stores until a slow link has carried them
 
 A tester of the core found it. Its kind is "other promise" (model-labelled). It is a regression: the test passes on 0.2.0.
 
@@ -8,10 +8,10 @@ The stores still had 222 MiB after 35 s, and 190 MiB after 50 s. They empty at t
 **The promise.** Promise 3: memory is reclaimed within 30 s of the last reference. `BytesInUse` excuses a transfer that is using the bytes, but nothing wants these.
 
 **The cause.** `download` in `owner/copies/fetching.rs` starts every download at once, and nothing calls one off when its result is dropped or its task is cancelled. `seconds::forget` ends only the effort.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Call the download off when its result is freed or cancelled, and let outputs that nothing holds or retains wait for no second copy.
+**The fix.** Each tick goes through some of the owner's running downloads. An output that nothing holds or retains stops waiting for its copy, and the download of a value that has gone is called off.
+That alone left 110 MiB on the runners. A lane hung up on unwanted pieces only if it had at most eight, and nothing else. It now also counts them every 5 s, and hangs up if they exceed 512 KiB.
 
-**A way round it.** Keep fewer such tasks in flight, or run the driver near the cluster.
+**The cost.** The pieces that are still wanted go on over a new connection, and lose the bytes that were in flight.
 
-**The test.** See `test_kept_results_that_are_dropped_unread_are_reclaimed` in `tests/references/test_dropped_results_behind_a_slow_link.py`.
+**The test.** The case with no cancellation has a test beside it. See `test_kept_results_that_are_dropped_unread_are_reclaimed` in `tests/references/test_dropped_results_behind_a_slow_link.py`.

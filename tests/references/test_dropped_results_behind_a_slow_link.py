@@ -18,13 +18,14 @@ def draw(trace):
     return os.urandom(MIB)
 
 
-def drop_unread_results(mbits: int):
+def drop_unread_results(mbits: int, cancels: bool = True):
     fleet, trace = Fleet(2, nodes_each=1, driver_mbits=mbits), Trace(scratch())
     handles = [draw.remote(trace) for _ in range(150)]
     trace.wait_for("drawn", 150)
     fleet.cluster.wait_until_stored(100 * MIB)
-    while handles:
+    while handles and cancels:
         tenure.cancel(handles.pop())
+    handles.clear()
     deadline = time.monotonic() + RECLAIM_LIMIT_S + 5
     while (left := fleet.cluster.total("store_bytes")) and time.monotonic() < deadline:
         time.sleep(1)
@@ -36,6 +37,5 @@ def test_kept_results_that_are_dropped_unread_are_reclaimed(sandboxed, mbits):
     sandboxed(drop_unread_results, mbits)
 
 
-OPEN_CASES = {"test_kept_results_that_are_dropped_unread_are_reclaimed[slow]": "tally-8"}
-
-EXPECTED_ERRORS = {"test_kept_results_that_are_dropped_unread_are_reclaimed[slow]": "still in the stores"}
+def test_kept_results_that_are_dropped_without_being_cancelled_are_reclaimed(sandboxed):
+    sandboxed(drop_unread_results, 8, False)

@@ -27,6 +27,8 @@ use crate::wire::{Turn, Wire};
 const SILENCE: Duration = Duration::from_secs(1);
 /// After this long a tunnel takes no more requests, so that the direct path is tried again.
 const TUNNEL_LIFE: Duration = Duration::from_secs(10);
+/// This often a lane counts the bytes that it has asked for and no longer wants, which keep their copies in the source's memory.
+const COUNT_UNWANTED_EVERY: Duration = Duration::from_secs(5);
 
 pub(super) struct Lane {
     source: Peer,
@@ -96,6 +98,7 @@ impl Lane {
         let retire_at = wire.is_tunnelled().then(|| Instant::now() + TUNNEL_LIFE);
         let mut busy_since = Instant::now();
         let mut probed = busy_since;
+        let mut counted = busy_since;
         let mut alarm = Alarm::new();
         loop {
             let retiring = retire_at.is_some_and(|at| at <= Instant::now());
@@ -120,6 +123,12 @@ impl Lane {
                         // A request cannot be withdrawn, and its bytes would take a slow link from those that are wanted.
                         if self.is_worth_hanging_up() {
                             return Ok(());
+                        }
+                        if wire.last_read() >= counted.max(busy_since) + COUNT_UNWANTED_EVERY {
+                            if self.unwanted_bytes() > SMALL_BYTES {
+                                return Ok(());
+                            }
+                            counted = wire.last_read();
                         }
                     }
                     Turn::Drained => {}
@@ -166,7 +175,11 @@ impl Lane {
     fn is_worth_hanging_up(&self) -> bool {
         self.asked.len() <= PIECES_AT_ONCE
             && !self.asked.values().any(Piece::is_wanted)
-            && self.asked.values().map(Piece::remaining_bytes).sum::<u64>() > SMALL_BYTES
+            && self.unwanted_bytes() > SMALL_BYTES
+    }
+
+    fn unwanted_bytes(&self) -> u64 {
+        self.asked.values().filter(|piece| !piece.is_wanted()).map(Piece::remaining_bytes).sum()
     }
 
     fn on_response(&mut self, body: &[u8]) -> Result<(), Violation> {

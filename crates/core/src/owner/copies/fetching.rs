@@ -1,12 +1,13 @@
 //! The downloads of second copies to their owner's node.
 //!
-//! A result waits for its download however slow the link is. Its runner bounds what waits (`runner/unsettled.rs`).
+//! A result waits for its download however slow the link is, unless it is dropped. Its runner bounds what waits (`runner/unsettled.rs`).
 //! Second copies go to other machines only while the owner is short of room (`seconds.rs`).
 //!
 //! The owner fetches those later, so that they too outlast any number of other nodes. **That never delays or fails anything**:
 //! it is done only while the link is idle and within the owner's share of its store, and a large download gives way to a reader.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use super::{STEPS_PER_TICK, seconds};
@@ -27,6 +28,8 @@ pub(in crate::owner) struct Fetching {
     /// The downloads that are under way, with their sizes.
     running: BTreeMap<CopyId, u64>,
     running_bytes: u64,
+    /// The last of those that was looked at to see whether it is still wanted.
+    reviewed: Option<CopyId>,
     /// Results whose second copies are on other nodes.
     later: BTreeSet<Seq>,
     /// None of those is fetched before this time, because results are still going elsewhere or the last download failed.
@@ -95,6 +98,21 @@ pub(in crate::owner) fn on_fetched(
         _ => seconds::on_not_fetched(state, seq, extent.err().unwrap_or(Unavailable::NoSource), services),
     }
     catch_up(state, services);
+}
+
+/// Ends some of the downloads of values that have been dropped, which a slow link would otherwise keep in memory (promise 3).
+pub(super) fn call_off_unwanted(state: &mut OwnerState, services: &mut Services) {
+    let rest = (state.fetching.reviewed.map_or(Unbounded, Excluded), Unbounded);
+    let next: Vec<_> =
+        state.fetching.running.range(rest).take(STEPS_PER_TICK).map(|(&copy, _)| copy).collect();
+    state.fetching.reviewed = next.get(STEPS_PER_TICK - 1).copied();
+    for copy in next {
+        if state.results.stored_as(copy).is_some() {
+            seconds::end_if_unwanted(state, copy.result.seq, services);
+        } else {
+            services.store.call_off(copy, &mut services.cx);
+        }
+    }
 }
 
 fn is_idle(OwnerState { fetching, .. }: &OwnerState, Services { cx, store, .. }: &Services) -> bool {

@@ -238,6 +238,7 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     take_steps(STEPS_PER_TICK, || deferring::step(state, services));
     take_steps(STEPS_PER_TICK, || seconds::step(state, services));
     take_steps(STEPS_PER_TICK, || missing::step(state, services));
+    fetching::call_off_unwanted(state, services);
     fetching::catch_up(state, services);
     handing_on::tick(state, services);
     mirrors::tick(state, services);

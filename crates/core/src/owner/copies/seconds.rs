@@ -263,6 +263,15 @@ fn finish(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     draining::resume(state, seq, services);
 }
 
+/// An output that is held only because it waits for its copy need not wait.
+pub(super) fn end_if_unwanted(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    if state.seconds.efforts.get(&seq).is_some_and(|effort| matches!(effort.goal, Goal::Secure(..)))
+        && state.results.get(seq).is_some_and(|it| !it.is_finished() && (it.holds, it.retains) == (1, 0))
+    {
+        end(state, seq, true, services);
+    }
+}
+
 fn end(state: &mut OwnerState, seq: Seq, has_value: bool, services: &mut Services) {
     let goal = state.seconds.efforts.get(&seq).map(|effort| effort.goal);
     forget(state, seq);
