@@ -23,12 +23,12 @@ def is_readable(handle) -> bool:
         return False
 
 
-@pytest.mark.parametrize("wait", ["none", "timed_out", "after_the_loss"])
+@pytest.mark.parametrize("wait", ["none", "timed_out", "timed_out_in_place", "after_the_loss"])
 def test_a_result_that_wait_has_not_returned_outlives_its_node(cluster, trace, wait):
     doomed = cluster.start_model()
     handles = [simulate.remote(trace) for _ in range(10)]
-    if wait == "timed_out":
-        _, handles = tenure.wait(handles, timeout=0.2)
+    if wait.startswith("timed_out"):
+        _, handles = tenure.wait(handles, timeout=0.2, fetch_local=wait == "timed_out")
     trace.open("begun")
     cluster.wait_until_finished(10)
     cluster.replace_model(doomed)
@@ -36,9 +36,3 @@ def test_a_result_that_wait_has_not_returned_outlives_its_node(cluster, trace, w
     if wait == "after_the_loss":
         handles, _ = tenure.wait(handles, num_returns=10, fetch_local=False)
     assert sum(map(is_readable, handles)) == 10
-
-
-OPEN_CASES = {
-    "test_a_result_that_wait_has_not_returned_outlives_its_node[timed_out]": "tally-4",
-    "test_a_result_that_wait_has_not_returned_outlives_its_node[after_the_loss]": "tally-4",
-}

@@ -198,7 +198,7 @@ impl Borrows {
         let answer = self.lenders.get(&result.owner.node)?.loans.get(&result)?.unclaimed.as_deref()?;
         match need {
             Need::Finished | Need::Ready => Some(Answer::Finished),
-            Need::Value => (*answer != Answer::Finished).then(|| answer.clone()),
+            Need::Copy | Need::Value => (*answer != Answer::Finished).then(|| answer.clone()),
         }
     }
 

@@ -6,7 +6,7 @@ use super::{Progress, Read};
 use crate::owner::send_acknowledgements;
 use crate::services::Services;
 use crate::signal::{Asker, Item, ReadId};
-use crate::{Got, Need, Reply, ResultId};
+use crate::{Got, Message, Need, Reply, ResultId, Set};
 
 #[derive(Clone, Debug)]
 pub(super) struct Closing {
@@ -21,13 +21,16 @@ pub(super) struct Closing {
     serial: u32,
     need: Need,
     is_timed: bool,
+    /// A `wait` returns only this many of the results that are ready.
+    enough: usize,
+    unfixed: Set<u32>,
 }
 
 impl Closing {
     /// `reply` has yet to be given its values, or the indexes of the results that are ready.
     pub fn new(id: ReadId, read: Read, reply: Option<Reply>) -> Self {
         let unseen = matches!(reply, Some(Reply::Got { got: Got::Failed(_), .. })).then_some(read.unseen);
-        let Read { serial, is_timed, .. } = read;
+        let Read { serial, is_timed, enough, unfixed, .. } = read;
         Self {
             id,
             reply,
@@ -37,6 +40,8 @@ impl Closing {
             serial,
             need: read.mode.need(),
             is_timed,
+            enough,
+            unfixed,
         }
     }
 
@@ -71,7 +76,13 @@ impl Closing {
             }
             (_, Some(Reply::Got { got: Got::Values(_), .. })) => unreachable!("{result:?} is not ready"),
             (Progress::Ready(Some(view)), _) => services.store.unpin_view(&view),
-            (Progress::Ready(None), Some(Reply::Waited { ready, .. })) => ready.push(self.index),
+            (Progress::Ready(None), Some(Reply::Waited { ready, .. })) => {
+                if ready.len() < self.enough && self.unfixed.contains(&self.index) {
+                    let question = Message::Locate { result, need: Need::Ready, priority: 0 };
+                    services.cx.send(result.owner.node, question);
+                }
+                ready.push(self.index);
+            }
             (Progress::Locating { .. }, _) => {
                 let item = Item { read: self.id, index: self.index, serial: self.serial };
                 services.locator.withdraw(result, self.need, Asker::Read(item));

@@ -25,7 +25,7 @@ use crate::store::Store;
 use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
-    Refusal, Reply, ResultId, Sizes, Time, View,
+    Refusal, Reply, ResultId, Set, Sizes, Time, View,
 };
 
 /// A read that has just put a question to another node outlasts its timeout by this much. Otherwise
@@ -85,7 +85,10 @@ struct Read {
     is_overdue: bool,
     /// How many more must be ready.
     short: usize,
+    enough: usize,
     wants_all: bool,
+    /// The items of a `wait` whose owners would still let a rebuild change them. Those that it returns are fixed as it closes.
+    unfixed: Set<u32>,
     /// Its task has a time limit, so it also asks which of its results have finished.
     is_timed: bool,
     /// The first error. A `wait` reports none.
@@ -109,11 +112,18 @@ enum Progress {
     Ready(Option<View>),
 }
 
+impl Need {
+    pub(crate) fn wants_bytes(self) -> bool {
+        matches!(self, Self::Copy | Self::Value)
+    }
+}
+
 impl ReadMode {
     pub(crate) fn need(self) -> Need {
         match self {
             Self::Wait { fetch: false } => Need::Ready,
-            Self::Wait { fetch: true } | Self::Get => Need::Value,
+            Self::Wait { fetch: true } => Need::Copy,
+            Self::Get => Need::Value,
         }
     }
 }
@@ -154,6 +164,8 @@ impl Reads {
             is_overdue: false,
             is_timed: false,
             short: enough,
+            enough,
+            unfixed: Set::default(),
             failure: None,
             opened: now,
             progressed: now,
@@ -182,7 +194,7 @@ impl Reads {
 
     /// Call it as a task with a time limit opens a read. See [`has_finished`](Self::has_finished).
     pub fn ask_if_finished(&mut self, id: ReadId, Services { cx, locator, .. }: &mut Services) {
-        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need() == Need::Value) else {
+        let Some(read) = self.open.get_mut(&id).filter(|read| read.mode.need().wants_bytes()) else {
             return;
         };
         read.is_timed = true;
@@ -250,6 +262,7 @@ impl Reads {
 
     pub fn on_located(&mut self, item: Item, answer: Answer, services: &mut Services) {
         let Some(read) = self.open.get_mut(&item.read).filter(|it| it.serial == item.serial) else { return };
+        read.unfixed.extend((read.mode.need() == Need::Ready).then_some(item.index));
         let failure = read.on_answer(item, answer, services).err();
         self.end_if_done(item.read, failure, services);
     }
@@ -484,6 +497,10 @@ impl Read {
             self.unasked.push_back(item.index);
             return Ok(());
         };
+        // Another node's answer has been remembered from a `wait` that did not use it.
+        if self.mode.need() == Need::Ready && result.owner.node != services.cx.me.node {
+            self.unfixed.insert(item.index);
+        }
         self.on_answer(item, answer, services)
     }
 
@@ -556,6 +573,7 @@ impl Read {
             Answer::Refused(refusal) => Err(refusal.into_failure(*result)),
             Answer::Stored(location) => {
                 *progress = Progress::Fetching(location.copy.checksum);
+                self.unfixed.extend((self.mode != ReadMode::Get).then_some(item.index));
                 let has_turn = self.fetching < self.fetch_limit && self.unfetched.is_empty();
                 return if has_turn {
                     self.fetch(item, &location, services)

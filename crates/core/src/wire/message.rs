@@ -372,8 +372,10 @@ pub enum CopyPurpose {
 pub enum Need {
     /// Its task has ended once. Nothing is rebuilt for this.
     Finished,
-    /// The same, for a program that is then told that the result is ready. So no rebuild may give it another value.
+    /// The same, for a `wait`. If it is answered at once, and the value has not been lost, no rebuild may give another.
     Ready,
+    /// As for `Value`, but only to fetch it, so a rebuild may still give another.
+    Copy,
     Value,
 }
 

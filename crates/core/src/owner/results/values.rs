@@ -48,8 +48,9 @@ impl Results {
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
         let entry = self.entries.get_mut(seq)?;
         // A result whose task has stalled has a failure, though it is not finished.
-        if need != Need::Value {
-            entry.is_seen |= need == Need::Ready && entry.is_finished();
+        if !need.wants_bytes() {
+            entry.is_seen |=
+                need == Need::Ready && entry.is_finished() && !matches!(entry.value, Value::Absent);
             return (entry.is_finished() || matches!(entry.value, Value::Failed(_)))
                 .then_some(Answer::Finished);
         }
@@ -60,7 +61,7 @@ impl Results {
         if !entry.is_available(cx) {
             return None;
         }
-        entry.is_seen = true;
+        entry.is_seen |= need == Need::Value;
         Some(match &entry.value {
             Value::Absent => unreachable!("it is available"),
             Value::Inline(bytes) => Answer::Inline(bytes.clone()),

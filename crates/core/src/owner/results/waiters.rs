@@ -103,12 +103,14 @@ impl Waiters {
             self.untold = Some((seq, tasks.drain(TOLD_AT_ONCE..).rev().collect()));
         }
         nodes.retain(|&mut (node, need)| {
-            let Some(answer) = results.answer(seq, need, &mut services.cx) else { return true };
+            // The `wait` that asked may have ended since. If it has not, its node asks again, and that fixes the value.
+            let asked = if need == Need::Ready { Need::Finished } else { need };
+            let Some(answer) = results.answer(seq, asked, &mut services.cx) else { return true };
             let answer = services.route(answer, node);
             services.cx.send(node, Message::Located { result: results.owner.result(seq), need, answer });
             false
         });
-        let is_wanted = nodes.iter().any(|(_, need)| *need == Need::Value);
+        let is_wanted = nodes.iter().any(|(_, need)| need.wants_bytes());
         if !nodes.is_empty() {
             self.by_result.insert(seq, Waiting { tasks: SmallVec::new(), nodes });
         }
