@@ -74,7 +74,18 @@ const LEND_X: &[Op] = &[Put('x', ""), Submit('f')];
 const AWAIT_G: &[Op] = &[Submit('g'), Get('g')];
 const KEEP_X: &[Op] = &[Detach("x", &[Get('x')])];
 
-pub static SCENARIOS: [Scenario; 15] = [
+const RESULTS: Scenario = Scenario {
+    name: "results",
+    driver: &[Submit('f'), Get('f'), Drop("f"), Get('x')],
+    tasks: &[
+        task('f', "b", "", &[Submit('g'), Get('g'), Return("x")]),
+        task('g', "c", "", &[Put('x', ""), Return("x")]),
+    ],
+    sights: &[OutputSettled, OutlivesSlack, OwnerLost, Rejoined],
+    ..THREE
+};
+
+pub static SCENARIOS: [Scenario; 16] = [
     // a -> b -> c in arguments. The middle borrower is the only cover that c has.
     Scenario {
         name: "arguments",
@@ -117,16 +128,9 @@ pub static SCENARIOS: [Scenario; 15] = [
         ..THREE
     },
     // c -> b -> a in results.
-    Scenario {
-        name: "results",
-        driver: &[Submit('f'), Get('f'), Drop("f"), Get('x')],
-        tasks: &[
-            task('f', "b", "", &[Submit('g'), Get('g'), Return("x")]),
-            task('g', "c", "", &[Put('x', ""), Return("x")]),
-        ],
-        sights: &[OutputSettled, OutlivesSlack, OwnerLost, Rejoined],
-        ..THREE
-    },
+    RESULTS,
+    // The same with no late ticks, which is small enough to finish when a node is declared dead and rejoins.
+    Scenario { name: "rejoin", is_hurried: true, ..RESULTS },
     // The driver reads c's handle out of b's value.
     Scenario {
         name: "nested",
