@@ -100,6 +100,7 @@ exemptions! {
     TaskAwaitsVerdict,
     TaskAwaitsLargerStore,
     JobAwaitsQuorum,
+    TaskAwaitsChildren,
     TaskAwaitsRefund,
     TaskAwaitsIsolation,
     TaskAwaitsLease,

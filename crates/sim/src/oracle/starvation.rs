@@ -24,6 +24,9 @@ use crate::violation::{Checked, ensure};
 
 const WAIT_LIMIT: Duration = Duration::from_secs(5);
 
+/// A retry waits this long for the descendants of a try that raised.
+const CHILDREN_AWAITED_FOR: Duration = Duration::from_secs(20);
+
 /// A node that was slow or silent is avoided for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(20);
 
@@ -414,9 +417,25 @@ impl Oracle {
             ),
             (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
             (Exemption::TaskAwaitsLease, self.may_await_lease(call, WAIT_LIMIT, env)),
+            (Exemption::TaskAwaitsChildren, self.awaits_children_of_its_last_try(call, machines, env)),
             (Exemption::TaskAwaitsRefund, self.may_await_refund(call, env)),
             (Exemption::TaskAwaitsCalm, self.awaits_calm(call, idle, machines, env)),
         ])
+    }
+
+    /// Whether the task has lately raised and is to be retried, and one of its descendants is unfinished or has just ended.
+    fn awaits_children_of_its_last_try(&self, call: &Call, machines: &Machines, env: &Env) -> bool {
+        let is_descendant = |it: &Call| {
+            std::iter::successors(it.parent, |&task| self.call_of(task)?.parent).any(|task| task == call.id)
+        };
+        let is_awaited = |it: &Call| {
+            machines.is_pending(it.id)
+                || it.attempts.borrow().runs.iter().any(|run| run.ended > Some(env.ago(WAIT_LIMIT)))
+        };
+        call.task.retry_exceptions
+            && call.fate.get().raises > 0
+            && call.attempts.borrow().last_failure() > Some(env.ago(CHILDREN_AWAITED_FOR + WAIT_LIMIT))
+            && self.calls.iter().any(|it| is_descendant(it) && is_awaited(it))
     }
 
     /// Whether the task has lately used up its retries, and others have failed on one of its nodes too.
