@@ -82,8 +82,8 @@ class OnlyInWorkers(NamedTuple):
 ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 RESOURCE, UNREADABLE = "resource", "unreadable"
 _LOCKS = type(threading.Lock()), type(threading.RLock())
-_READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period")}
-"""These have no pickle, and their `repr` is known to show all of them. Another's may be rounded or cut."""
+_READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period"), ("itertools", "count")}
+"""These may have no pickle, and their `repr` shows all of them. Another's may be rounded or cut."""
 _VIEWS = tuple(map(type, ({}.keys(), {}.values(), {}.items())))
 _PIECE_BYTES = 1 << 20
 
