@@ -1,4 +1,4 @@
-# desk-20: The header that an import writes ends up after the tasks' rows (open)
+# desk-20: The header that an import writes ends up after the tasks' rows
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was wrong in another way.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_discard_buffers` in `_worker/open_files.py` takes it that the caller's import has appended those bytes already, but nothing flushes the driver's buffer.
 
-**Proposed fix.** Flush the files that the driver's imports have left open before a call first lets a worker repeat those imports.
+**Fix.** Before a call follows new imports, the caller flushes each empty file that it has open to append to (`surroundings/headers.py`). That costs one search of its heap for such a file.
 
 **Test.** `test_the_header_that_an_import_writes_comes_before_the_tasks_rows`.

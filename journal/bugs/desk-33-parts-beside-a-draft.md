@@ -1,4 +1,4 @@
-# desk-33: A merge that lists its draft's folder publishes an empty file (open)
+# desk-33: A merge that lists its draft's folder publishes an empty file
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_DraftPath` in `_api/drafts.py` leads to the output's neighbours only through `with_name` and `/`.
 
-**Proposed fix.** Have `glob`, `rglob` and `iterdir` of the draft's folder show those neighbours too, or raise.
+**Fix.** `glob`, `rglob` and `iterdir` of the draft's parent also give the files beside the output. A listing that takes the folder as a string, such as `os.listdir`, still misses them. Making `parent` the output's own folder was rejected, since a command that is run there with the draft's name would write the output in place.
 
 **Test.** `test_a_merge_finds_the_parts_beside_its_output`.

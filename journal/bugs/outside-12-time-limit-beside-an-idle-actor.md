@@ -1,9 +1,11 @@
-# outside-12: an idle actor of a higher priority suspends a time limit (open)
+# outside-12: a stuck task never times out beside an idle actor
 
-**Found by** a tester of what we assume of other tools.
+**Found by** a tester of outside tools and priorities.
 
-**How it showed.** A stuck task with `timeout=8` was still running after 40 s. An idle actor of a higher priority had reserved its CPU, and used none of it.
+**How it showed.** An idle actor of a higher priority had reserved the task's CPU. A task with `timeout=8` still ran after 40 s.
 
-**Cause**, as the tester gave it. `choose_starved` in `runner/preemption.rs` counts reserved CPUs and not used ones, so `review_starvation` keeps moving the deadline.
+**Cause.** Starvation went by reserved CPUs, and starved time is left out of a limit.
 
-**Test.** `tests/scheduling/test_priorities_and_actors.py` has `test_a_stuck_task_times_out_beside_an_idle_actor_of_a_higher_priority`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** The task still yields, but its clock stops only while the actor has a call. An actor that computes in a thread between its calls counts as idle.
+
+**Test.** `test_a_stuck_task_times_out_beside_an_idle_actor_of_a_higher_priority`.

@@ -1,4 +1,4 @@
-# tools-17: A cap that is lowered below queued tasks stops the account's other jobs (open)
+# tools-17: A cap that is lowered below queued tasks stops the account's other jobs
 
 A tester of the operator's tools found it at e24b8baa. Its kind is "crash or hang" (model-labelled).
 
@@ -10,8 +10,6 @@ A tester of the operator's tools found it at e24b8baa. Its kind is "crash or han
 
 **The cause**, from reading the code. `Quota::review` in `crates/core/src/runner/caps.rs` reports the queued task as `widest`. `Part::round_down` in `policy/allocator/quotas.rs` then rounds the node's quota down to 0.
 
-**A way round it.** Kill the job that has the large tasks, or raise the cap.
+**The fix.** A runner hands back the queued attempts that exceed their cap, and asks no quota for them. No cost is expected.
 
-**A proposed fix.** Hand back the queued attempts that exceed a new cap, and leave them out of `widest` and `wanted`.
-
-**The test.** Run `pytest --runxfail tests/scheduling/test_changes_of_policy.py -k "too_large_for_a_cap"`.
+**The test** is `test_tasks_that_are_too_large_for_a_cap_hold_up_no_other_job`.

@@ -2,10 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_the_header_that_an_import_writes_comes_before_the_tasks_rows[False]": "desk-20",
-}
-
 HANDLER = """
 import logging.handlers
 class Own(logging.handlers.MemoryHandler): pass

@@ -3,7 +3,6 @@
 import pytest
 
 OPEN_CASES = {
-    "test_a_handler_saves_the_tasks_rows_however_it_reaches_them[function]": "desk-30",
     "test_a_handler_saves_the_tasks_rows_however_it_reaches_them[deque]": "desk-30",
     "test_a_jobs_last_line_is_written_once[DATABASE.close()]": "desk-31",
     "test_a_jobs_last_line_is_written_once[LOG.close()]": "desk-31",

@@ -2,8 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {"test_a_merge_finds_the_parts_beside_its_output[draft]": "desk-33"}
-
 
 @pytest.mark.parametrize("beside", ["draft", "path"])
 def test_a_merge_finds_the_parts_beside_its_output(script, tmp_path, beside):

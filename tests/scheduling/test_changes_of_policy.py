@@ -54,5 +54,4 @@ def test_tasks_that_are_too_large_for_a_cap_hold_up_no_other_job(cluster, script
 
 OPEN_CASES = {
     "test_a_cap_on_the_default_account_reaches_a_running_job[new]": "tools-11",
-    "test_tasks_that_are_too_large_for_a_cap_hold_up_no_other_job[lowered]": "tools-17",
 }

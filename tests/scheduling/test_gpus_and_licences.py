@@ -140,15 +140,3 @@ def test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licen
 
 def test_control_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_cpus(firm, trace):
     preempt_a_child(firm, trace, {"num_cpus": 2})
-
-
-OPEN_CASES = {
-    "test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licence": "attempts-21",
-    "test_a_task_for_four_gpus_is_not_starved_by_later_tasks_for_one": "attempts-18",
-}
-
-EXPECTED_ERRORS = {
-    # On a busy machine the starved task has not run by the end of the read.
-    "test_a_task_for_four_gpus_is_not_starved_by_later_tasks_for_one": (" < 150", "in time. Task int"),
-    "test_a_parent_does_not_time_out_while_a_higher_priority_has_its_childs_licence": "TaskTimeoutError",
-}

@@ -87,7 +87,6 @@ def test_control_a_user_with_another_name_has_the_defaults(firm):
 
 
 OPEN_CASES = {
-    "test_a_stuck_task_times_out_beside_an_idle_actor_of_a_higher_priority": "outside-12",
     "test_a_user_with_an_accounts_name_has_the_defaults": "outside-16",
 }
 

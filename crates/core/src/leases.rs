@@ -7,7 +7,7 @@
 //! Invariant: a child's lease ends no later than its parent's. Each level's is shorter by as long as a lease is fresh, so a
 //! fresh parent's children need no word of their own. Those of any other parent *lag*, and each answer says by how much.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -21,6 +21,10 @@ const FRESH_FOR: Duration = SUSPECT_AFTER.saturating_sub(TICK);
 
 /// A node that wakes only for its heartbeats still has time to renew a lease that is fresh for this much longer.
 const RENEW_BEFORE: Duration = Duration::from_millis(750);
+
+/// A submitter whose answers are late is asked this often, or two of its answers together could take as long as a lease.
+const ASK_SLOW_EVERY: Duration = Duration::from_secs(2);
+const MOST_UNANSWERED: usize = 10;
 
 /// Deeper levels get the 11 s of this one, since a shorter lease would end at any stall. Each may outlast its parent's by
 /// [`FRESH_FOR`], if word that it has been given up cannot reach it.
@@ -58,10 +62,10 @@ struct Lease {
     covers_children: bool,
     childless_attempts: u32,
     has_had_children: bool,
-    /// The request that has yet to be answered: when it was made, and whether it covers children.
-    asked: Option<(Time, bool)>,
-    /// Whether the last answer came too late to be fresh.
-    was_late: bool,
+    /// The requests that have yet to be answered, in order: when each was made, and whether it covers children.
+    asked: VecDeque<(Time, bool)>,
+    /// When the first came, if the last answers were too late to be fresh.
+    late_since: Option<Time>,
     /// Until then it is asked for on every tick, since a new attempt lags and probably will not for long.
     eager_until: Time,
 }
@@ -141,8 +145,13 @@ impl Leases {
             || lease.confirmed < since
             || (covers_children && !lease.covers_children)
             || (cx.now < lease.eager_until && cx.now - lease.confirmed >= TICK);
-        if is_due && lease.asked.is_none() {
-            lease.asked = Some((cx.now, covers_children));
+        let may_ask = lease.asked.back().is_none_or(|&(last, _)| {
+            lease.late_since.is_some()
+                && cx.now - last >= ASK_SLOW_EVERY
+                && lease.asked.len() < MOST_UNANSWERED
+        });
+        if is_due && may_ask {
+            lease.asked.push_back((cx.now, covers_children));
             // The submitter relies on this as soon as it has the request, which is before its answer comes.
             lease.covers_children &= covers_children;
             cx.send(submitter, Message::AskLease { covers_children });
@@ -152,15 +161,18 @@ impl Leases {
     /// A late answer may itself have been held up by a cut. Two in a row show a slow submitter, whose tasks must still start.
     pub fn on_granted(&mut self, submitter: NodeId, lags_ms: Vec<(AttemptId, u32)>, now: Time) {
         let Some(lease) = self.by_submitter.get_mut(&submitter) else { return };
-        let Some((asked, covers_children)) = lease.asked.take().filter(|&(at, _)| at >= self.resumed) else {
+        let Some((asked, covers_children)) = lease.asked.pop_front().filter(|&(at, _)| at >= self.resumed)
+        else {
             return;
         };
         let (is_late, end) = (now - asked >= FRESH_FOR, asked + LEASE);
-        lease.fresh_until = if is_late && lease.was_late { now } else { asked } + FRESH_FOR;
+        let is_slow = is_late && lease.late_since.is_some_and(|since| since <= asked);
+        lease.fresh_until = if is_slow { now } else { asked } + FRESH_FOR;
         let lagging = |(attempt, lag_ms)| (attempt, lagged(end, lag_ms).max(lease.end_for(attempt)));
         lease.lagging = lags_ms.into_iter().map(lagging).collect();
-        (lease.confirmed, lease.end, lease.was_late) = (asked, end, is_late);
-        lease.covers_children = covers_children;
+        (lease.confirmed, lease.end) = (asked, end);
+        lease.late_since = is_late.then(|| lease.late_since.unwrap_or(now));
+        lease.covers_children = covers_children && lease.asked.iter().all(|&(_, covers)| covers);
     }
 
     /// An attempt has arrived.
@@ -183,7 +195,7 @@ impl Leases {
         let is_alive = |&node: &NodeId| node == cx.me.node || cx.roster.peer(node).is_some();
         needed.extend(self.submitters_of_parents().filter(is_alive));
         self.by_submitter
-            .retain(|node, it| needed.contains(node) || it.asked.is_some() || cx.now < it.fresh_until);
+            .retain(|node, it| needed.contains(node) || !it.asked.is_empty() || cx.now < it.fresh_until);
         needed.into_iter().for_each(|submitter| self.renew(submitter, cx));
     }
 
@@ -200,19 +212,21 @@ impl Leases {
             orphan.lease_ends = orphan.lease_ends.earlier_by(slept);
         }
         for lease in self.by_submitter.values_mut() {
-            (lease.fresh_until, lease.was_late) = (now, false);
+            (lease.fresh_until, lease.late_since) = (now, None);
             lease.lagging.values_mut().chain([&mut lease.end]).for_each(|end| *end = end.earlier_by(slept));
         }
     }
 
     /// Whether some lease is about to go stale, or some attempt to be taken for held up, unless an answer comes.
     pub fn needs_ticks(&self, now: Time) -> bool {
-        let is_recent = |(asked, _)| now <= asked + FRESH_FOR;
-        self.by_submitter.values().any(|lease| lease.asked.is_some_and(is_recent) || now < lease.eager_until)
+        let is_recent = |&(asked, _): &(Time, bool)| now <= asked + FRESH_FOR;
+        self.by_submitter
+            .values()
+            .any(|lease| lease.asked.front().is_some_and(is_recent) || now < lease.eager_until)
     }
 
     pub fn is_overdue(&self, submitter: NodeId, by: Duration, now: Time) -> bool {
-        let asked = self.by_submitter.get(&submitter).and_then(|lease| lease.asked);
+        let asked = self.by_submitter.get(&submitter).and_then(|lease| lease.asked.front().copied());
         asked.is_some_and(|(asked, _)| now - asked >= by)
     }
 
@@ -250,6 +264,10 @@ impl Leases {
         if self.parents.contains_key(&id) {
             self.revoked.insert(id);
         }
+    }
+
+    pub fn is_revoked(&self, id: SlotId) -> bool {
+        self.revoked.contains(&id)
     }
 
     /// The submitter of an attempt that has ended has had its verdict. Call it before that node's lease is forgotten.

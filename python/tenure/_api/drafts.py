@@ -17,7 +17,7 @@ import re
 import shutil
 import stat
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any, Self
 
@@ -40,6 +40,21 @@ class _DraftPath(PosixPath):
 
     def __truediv__(self, key: str | os.PathLike[str]) -> Self:
         return super().__truediv__(key)._placed()
+
+    def iterdir(self) -> Any:
+        return self._with_neighbours(Path.iterdir)
+
+    def glob(self, *args: Any, **kwargs: Any) -> Any:
+        return self._with_neighbours(lambda folder: folder.glob(*args, **kwargs))
+
+    def rglob(self, *args: Any, **kwargs: Any) -> Any:
+        return self._with_neighbours(lambda folder: folder.rglob(*args, **kwargs))
+
+    def _with_neighbours(self, search: Callable[[Path], Iterable[Path]]) -> Iterator[Path]:
+        yield from (it for it in search(Path(self)) if it.name != _LOCK)
+        if self in _draft_names:
+            found = search(Path(self.parents[1]))
+            yield from (it for it in found if not any(part.startswith(DRAFT_PREFIX) for part in it.parts))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Path, (str(self),)

@@ -140,7 +140,7 @@ class _StatePickler(pickle.Pickler):
         named = [value.__globals__.get(it) for it in names]
         holders = [vars(it) for it in named if isinstance(it, type | ModuleType)]
         members = [it.get(name) for it in holders for name in names]
-        data = [it for it in members if isinstance(it, list | dict | set | int | float)]
+        data = [it for it in members if isinstance(it, list | dict | set | int | float | FunctionType)]
         return list, (), [cells, named, data, value.__defaults__]
 
 

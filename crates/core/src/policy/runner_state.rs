@@ -33,6 +33,8 @@ pub(super) struct RunnerState {
     cpuless_lanes: u64,
     /// How many need a named resource.
     named_lanes: u64,
+    /// The same for each name.
+    lanes_with: Resources,
     /// As the runner last reported it.
     pub load: Load,
     /// How much of the backfill in that report this node has taken since.
@@ -129,6 +131,7 @@ impl RunnerState {
             mine: Resources::default(),
             cpuless_lanes: 0,
             named_lanes: 0,
+            lanes_with: Resources::default(),
             load: Load::default(),
             backfill_taken: 0,
             is_suspect,
@@ -163,6 +166,7 @@ impl RunnerState {
         self.mine.add_named(needs);
         self.cpuless_lanes += u64::from(needs.cpu == 0);
         self.named_lanes += u64::from(!needs.named.is_empty());
+        needs.named.keys().for_each(|name| *self.lanes_with.named.entry(name.clone()).or_default() += 1);
         if needs.cpu <= self.backfill() {
             self.backfill_taken += needs.cpu;
         }
@@ -173,6 +177,7 @@ impl RunnerState {
         self.mine.subtract_named(needs);
         self.cpuless_lanes -= u64::from(needs.cpu == 0);
         self.named_lanes -= u64::from(!needs.named.is_empty());
+        needs.named.keys().for_each(|name| *self.lanes_with.named.get_mut(name).expect("it was added") -= 1);
         self.backfill_taken = self.backfill_taken.checked_sub(needs.cpu).unwrap_or(self.backfill_taken);
     }
 
@@ -331,7 +336,18 @@ impl RunnerState {
             && self.fits(request)
             && (request.inherits_resources
                 || self.profile.resources.has_named(request.needs, &self.mine)
-                || self.may_overtake(request.needs))
+                || self.may_overtake(request.needs)
+                || self.must_be_saved_up_for(request.needs))
+    }
+
+    /// Whether the task needs more of a named resource than this node's lanes there do. Their like would take each part as it
+    /// came free, and only the runner can save up. Once one such task has been sent, no other with that resource is.
+    fn must_be_saved_up_for(&self, needs: &Resources) -> bool {
+        let is_larger = |(name, &amount): (&String, &u64)| {
+            (1..amount.saturating_mul(self.lanes_with.amount(name))).contains(&self.mine.amount(name))
+        };
+        needs.named.iter().any(is_larger)
+            && needs.named.keys().all(|name| self.mine.amount(name) <= self.profile.resources.amount(name))
     }
 
     /// Whether the task could start ahead of this node's lanes there, which wait for more of a named resource than

@@ -3,7 +3,7 @@
 //! Invariant: no task starts while that would take its account past its quota here. The quota stands while there is no head.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::slot::Slot;
 use super::slots::Slots;
 use super::worker::Worker;
 use crate::context::Context;
+use crate::signal::SlotId;
 use crate::{Accounts, CapUse, Effect, Time, ToHead};
 
 /// What was wanted is still asked for during this time, since the next task may be on its way.
@@ -48,6 +49,8 @@ struct Quota {
     used: u64,
     /// How many of the running and queued attempts need each amount of CPU.
     attempts: BTreeMap<u64, u64>,
+    /// The account's cap. An attempt that needs more can never start, so no quota is asked for it.
+    cap: Option<u64>,
     /// The most that they have lately needed in all and singly, and when.
     peak: (u64, u64, Time),
     /// When it first and last held an attempt back, if that was lately.
@@ -57,8 +60,12 @@ struct Quota {
 }
 
 impl Quota {
+    fn within_cap(&self) -> btree_map::Range<'_, u64, u64> {
+        self.attempts.range(..=self.cap.unwrap_or(u64::MAX))
+    }
+
     fn needed(&self) -> u64 {
-        self.attempts.iter().map(|(cpu, count)| cpu * count).sum()
+        self.within_cap().map(|(cpu, count)| cpu * count).sum()
     }
 
     fn most_in_use(&self) -> u64 {
@@ -69,7 +76,7 @@ impl Quota {
         self.used = used;
         let needed = self.needed().min(cpus);
         if needed >= self.peak.0 || now - self.peak.2 >= WANTED_FOR {
-            self.peak = (needed, self.attempts.keys().next_back().copied().unwrap_or(0), now);
+            self.peak = (needed, self.within_cap().next_back().map_or(0, |(&cpu, _)| cpu), now);
         }
         self.limited.take_if(|(_, last)| now - *last >= LIMITS_FOR);
         if needed > self.cpu {
@@ -152,6 +159,27 @@ impl Runner {
         }
     }
 
+    /// Those that were queued before their cap was lowered. They would make this node seem full to their account's other jobs.
+    pub(super) fn queued_beyond_caps(&self, cx: &Context) -> Vec<SlotId> {
+        if self
+            .slots
+            .demand
+            .classes
+            .caps
+            .accounts
+            .values()
+            .all(|it| it.within_cap().count() == it.attempts.len())
+        {
+            return Vec::new();
+        }
+        let cap_of = |id| cx.accounts.cap_of(&self.slots.get(id)?.template.job.account);
+        let queued = self.slots.queue.backwards();
+        queued
+            .filter(|&(needs, id, _)| cap_of(id).is_some_and(|cap| needs.cpu > cap))
+            .map(|(_, id, _)| id)
+            .collect()
+    }
+
     /// Whether a blocked task may have its CPU back. With no head its node cannot get more quota, and it cannot move.
     /// So it may then go on beyond the quota, if none of its account's other tasks is running here.
     pub(super) fn may_resume_within_cap(&self, slot: &Slot, cx: &Context) -> bool {
@@ -170,6 +198,7 @@ impl Runner {
         uses.clear();
         accounts.retain(|account, it| {
             let used = cpu_in_use(account, &self.pool);
+            it.cap = cx.accounts.cap_of(account);
             it.review(used, self.pool.offer.cpu, now);
             let ((wanted, widest, _), held) = (it.peak, it.cpu.max(used));
             if held + wanted > 0 {

@@ -168,7 +168,7 @@ impl Pool {
     /// The CPU that each job's tasks are using, apart from those that are starved.
     pub fn cpu_by_job(&self) -> Vec<(JobId, u64)> {
         let mut jobs = BTreeMap::<_, u64>::new();
-        let fed = self.running.iter().map(|id| &self.workers[id]).filter(|it| !it.starvation.is_starved());
+        let fed = self.running.iter().map(|id| &self.workers[id]).filter(|it| !it.starvation.is_displaced());
         fed.flat_map(|it| &it.grant).for_each(|it| *jobs.entry(it.job.id).or_default() += it.needs.cpu);
         jobs.into_iter().collect()
     }

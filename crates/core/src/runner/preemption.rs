@@ -18,6 +18,7 @@ use super::slots::Slots;
 use super::worker::{State, Worker};
 use super::{Runner, caps, eviction};
 use crate::context::Context;
+use crate::signal::SlotId;
 use crate::{Effect, Precedence, ProcessId, Time};
 
 /// A worker goes on yielding for this long after it was last starved, so that a stream of bursts costs no system calls.
@@ -33,10 +34,16 @@ pub(super) struct Starvation {
     /// The time up to which that has been left out of its time limit.
     counted_to: Time,
     pub is_yielding: bool,
+    /// It yields only to actors that have no calls, and so has its CPU all the same.
+    is_nominal: bool,
 }
 
 impl Starvation {
     pub fn is_starved(&self) -> bool {
+        self.since.is_some() && !self.is_nominal
+    }
+
+    pub fn is_displaced(&self) -> bool {
         self.since.is_some()
     }
 }
@@ -142,14 +149,16 @@ impl Runner {
         if !self.pool.preemption.is_under_way && !classes.has_any_below(classes.highest()) {
             return;
         }
-        let (starved, now) = (self.choose_starved(), cx.now);
+        let (starved, now) = (self.choose_starved(0), cx.now);
+        let slowed = self.choose_starved(self.cpu_of_idle_actors());
         let (is_permanent, mut is_under_way) = (self.pool.preemption.is_permanent, !starved.is_empty());
         for worker in self.pool.iter_mut() {
-            let Starvation { since, counted_to, is_yielding } = worker.starvation;
+            let Starvation { since, counted_to, is_yielding, .. } = worker.starvation;
             let precedence = starved.iter().find(|(id, _)| *id == worker.id).map(|(_, it)| *it);
-            if since.is_some() {
+            if worker.starvation.is_starved() {
                 worker.deadline = worker.deadline.map(|deadline| deadline + (now - counted_to));
             }
+            worker.starvation.is_nominal = slowed.iter().all(|&(id, _)| id != worker.id);
             if since.is_some() || precedence.is_some() {
                 worker.starvation.counted_to = now;
                 // Its time says nothing about this node's speed.
@@ -180,9 +189,13 @@ impl Runner {
             (starved.last().map(|(_, it)| *it), is_under_way);
     }
 
+    fn cpu_of_idle_actors(&self) -> u64 {
+        self.pool.held_by(|it| it.is_actor && it.running().is_some_and(|life| self.actors.is_idle(life))).cpu
+    }
+
     /// The workers that must yield so that the rest fit, the lowest priority first.
-    fn choose_starved(&self) -> Vec<(ProcessId, Precedence)> {
-        let mut excess = self.pool.in_use.cpu.saturating_sub(self.pool.offer.cpu);
+    fn choose_starved(&self, unused_cpu: u64) -> Vec<(ProcessId, Precedence)> {
+        let mut excess = self.pool.in_use.cpu.saturating_sub(self.pool.offer.cpu + unused_cpu);
         if excess == 0 {
             return Vec::new();
         }
@@ -205,16 +218,27 @@ impl Runner {
     }
 
     /// Call it on every tick, with the time since the last. While a higher priority keeps this node full, the tasks that a
-    /// blocked one waits for are probably starved too. So its clock stops.
-    pub fn excuse_blocked_tasks(&mut self, gap: Duration) {
+    /// blocked one waits for are probably starved too. So its clock stops. It also does while a higher priority has a named
+    /// resource here that one of its children needs.
+    pub fn excuse_blocked_tasks(
+        &mut self,
+        gap: Duration,
+        has_child_that_needs: impl Fn(SlotId, &str) -> bool,
+    ) {
         let highest = self.slots.demand.classes.highest();
-        if self.pool.has_cpu(1) {
-            return;
-        }
-        for worker in self.pool.iter_mut().filter(|it| it.deadline.is_some() && !it.reads.is_empty()) {
-            if slot_of(worker, &self.slots).is_some_and(|slot| slot.class.precedence < highest) {
-                worker.deadline = worker.deadline.map(|deadline| deadline + gap);
-            }
+        let is_excused = |worker: &&Worker| {
+            let Some((id, slot)) = worker.running().zip(slot_of(worker, &self.slots)) else { return false };
+            let outranks = |it: &Worker| {
+                slot_of(it, &self.slots).is_some_and(|it| it.class.precedence > slot.class.precedence)
+            };
+            let Pool { in_use, claimed, offer, .. } = &self.pool;
+            let is_full = || in_use.cpu + claimed.cpu >= offer.cpu + self.cpu_of_idle_actors();
+            (slot.class.precedence < highest && is_full())
+                || self.pool.held_by(outranks).named.keys().any(|name| has_child_that_needs(id, name))
+        };
+        let blocked = self.pool.iter().filter(|it| it.deadline.is_some() && !it.reads.is_empty());
+        for process in blocked.filter(is_excused).map(|it| it.id).collect::<Vec<_>>() {
+            self.pool.worker(process).deadline.iter_mut().for_each(|deadline| *deadline = *deadline + gap);
         }
     }
 }

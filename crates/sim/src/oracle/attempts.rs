@@ -37,6 +37,7 @@ pub(super) struct Sent {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Run {
     pub worker: OwnerId,
+    pub sent: Time,
     pub began: Time,
     pub ended: Option<Time>,
     /// It raised, crashed or timed out.

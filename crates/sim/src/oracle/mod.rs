@@ -325,8 +325,10 @@ impl Oracle {
     ) -> Rc<Call> {
         let call = self.call_of(task).expect("only what was submitted runs").clone();
         call.runs.set(call.runs.get() + 1);
+        let sent = call.attempts.borrow().sent.iter().find(|it| it.to == worker.node).map(|it| it.at);
         let run = Run {
             worker,
+            sent: sent.unwrap_or_default(),
             began: env.now(),
             ended: None,
             has_failed: false,

@@ -26,6 +26,13 @@ fn may_have_lost((call, number): Link) -> bool {
     call.attempts.borrow().runs.iter().enumerate().any(|(other, run)| other != number && run.was_heard)
 }
 
+/// Whether it was sent after another run had returned, and no outcome has come since. What was read is then the old value.
+fn is_unbeaten_rebuild((call, number): Link) -> bool {
+    let runs = &call.attempts.borrow().runs;
+    let mut heard = runs.iter().filter(|run| run.was_heard);
+    heard.clone().any(|run| !run.has_failed) && heard.all(|run| run.heard_at < runs[number].sent)
+}
+
 fn latest_on(call: &Call, worker: OwnerId) -> Option<Link<'_>> {
     Some((call, call.attempts.borrow().runs.iter().rposition(|run| run.worker == worker)?))
 }
@@ -50,7 +57,7 @@ impl Oracle {
             let (run, was_read) =
                 (run_of((ancestor, number)), ancestor.runs_when_read.get() > Some(number as u32));
             ensure!(
-                !(run.is_confined && was_read && !run.was_heard),
+                !(run.is_confined && was_read && !run.was_heard) || is_unbeaten_rebuild((ancestor, number)),
                 OneAttemptAtATime,
                 ancestor.id.first_output(),
                 "it has been read, and {worker:?} starts {:?} for a confined run that has lost",

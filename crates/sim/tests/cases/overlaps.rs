@@ -319,3 +319,24 @@ fn a_winner_waits_for_the_driver_to_hear_of_the_loser_and_not_for_the_loser() {
         script.check(|report| ends_after_the_fault(report, 13.8..16.0));
     }
 }
+
+/// Node 1 withholds the parent's outcome, since it cannot reach the owner of a handle in it.
+#[test]
+fn the_child_of_a_withheld_attempt_is_stopped_when_its_submitter_dies() {
+    let child = submit(task_on(2, [Step::WriteFile, sleep(40.0)], value(SMALL, &[])), &[], &[]);
+    let parent = submit(task_on(1, [child, sleep(1.0)], value(SMALL, &[0])), &[], &[0]);
+    let top = Task { max_retries: Some(0), ..task_on(3, [parent, sleep(2.0)], value(SMALL, &[])) };
+    let steps = [sleep(1.0), Step::Load(0), submit(top, &[], &[0]), get(1), sleep(60.0)];
+    let span = Duration::from_secs(8);
+    Script::new(3, steps)
+        .driver([put(LARGE, &[]), publish(0), sleep(60.0)])
+        .at(0.9, Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Node(4)), span })
+        .at(4.0, crash(3, Manner::Plain))
+        .in_each_timing(|plan| {
+            passes(plan);
+            let story = tenure_sim::replay(plan).story;
+            let kill = story.all().map(|it| it.to_string()).find(|it| it.contains("Kill(")).unwrap();
+            let at: f32 = kill.split_whitespace().next().unwrap().parse().unwrap();
+            assert!(at < 10.0, "{kill}");
+        });
+}

@@ -40,7 +40,7 @@ fn a_task_that_a_slow_node_holds_back_moves_to_an_idle_one() {
 #[test]
 fn the_first_seeds_keep_every_promise_with_tasks_that_write_files() {
     (0..300)
-        .chain([7_703_582, 7_704_178, 7_705_239])
+        .chain([3363, 7_703_582, 7_704_178, 7_705_239])
         .for_each(|seed| drop(passes(&Plan::with_writers(seed))));
 }
 
@@ -143,4 +143,9 @@ fn a_read_of_a_doubted_value_ends_with_the_late_verdict_on_its_last_node() {
 #[test]
 fn a_runner_lets_go_of_outputs_that_wait_only_for_a_silent_driver() {
     passes(&Plan::from_seed(66_017_101));
+}
+
+#[test]
+fn two_late_answers_do_not_add_up_to_a_lease() {
+    [65001460, 65012706].into_iter().for_each(|seed| drop(passes(&Plan::from_seed(seed))));
 }

@@ -22,6 +22,7 @@ from tenure._state.surroundings import (
     directory,
     file_guard,
     generators,
+    headers,
     inherited,
     library_values,
     library_variables,
@@ -132,6 +133,7 @@ def forget_failed(name: str) -> None:
 
 def history(*, to_a_pool: bool, sent: Iterable[library_values.Place]) -> History:
     """A task passes on its caller's, with those of the modules that only it has imported."""
+    headers.flush(version)
     by_start: dict[int, tuple[Moment, list[str]]] = {}
     for name, start in _starts.copy().items():
         by_start.setdefault(id(start), (start, []))[1].append(name)

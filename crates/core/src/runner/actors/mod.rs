@@ -69,6 +69,10 @@ impl Hosted {
         }
     }
 
+    pub fn is_idle(&self, life: SlotId) -> bool {
+        self.inboxes.get(&life).is_some_and(|inbox| inbox.count_assigned() == 0)
+    }
+
     pub fn needs_ticks(&self) -> bool {
         !self.withheld.is_empty() || self.inboxes.values().any(Inbox::needs_ticks)
     }
