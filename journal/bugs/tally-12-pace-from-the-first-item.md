@@ -1,4 +1,4 @@
-# tally-12: A generator's rebuild is paced by the size of its first item (open)
+# tally-12: A generator's rebuild is paced by the size of its first item
 
 A tester of the core found it. Its kind is "other promise" (model-labelled). The release has it too.
 
@@ -8,10 +8,7 @@ Its rebuild spills 344 MiB from a store of 64 MiB, as before the fix of record-8
 **The promise.** The brief: "the rebuild must not outrun memory".
 
 **The cause.** `next` in `owner/streams/pace.rs` divides its 16 MiB by the size of the first item, which `add` in `items.rs` has recorded. Its limit also moves only at ticks.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Count the bytes of the items that the rebuild has made and nothing has read, and move the limit as readers end.
-
-**A way round it.** Give a generator items of like sizes.
+**The fix.** The rebuild's lead follows the sizes of its latest items, and is never more items than it has made so far.
 
 **The test.** See `test_a_generators_rebuild_fits_its_store_whatever_its_first_item` in `tests/rebuilds/test_pace_of_generators.py`.

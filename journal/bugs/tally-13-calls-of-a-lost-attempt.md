@@ -1,4 +1,4 @@
-# tally-13: A lost attempt's unsent calls run among those of the next (open)
+# tally-13: A lost attempt's unsent calls run among those of the next
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled). The release has it too.
 
@@ -8,10 +8,7 @@ The attempt is killed, but its node sends those calls later, after the next atte
 **The promise.** docs/actors.md: a task that uses an actor "never runs twice at once", and its calls need only be safe to repeat. docs/guarantees.md: "A fault looks to a task like a crash and a restart."
 
 **The cause.** `kill` in `node/failures.rs` has the node inherit the killed worker's table, with its lines of calls. Calls are not an attempt's children, so `stop_next_child` in `node/descendants.rs` leaves them, and the next attempt does not wait for them.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** When an attempt is given up, fail the calls that it has made and that have not been sent.
-
-**A way round it.** `get` each argument before the call, and keep few calls in flight.
+**The fix.** When an attempt ends and its task may run again, its calls are cancelled from the first that lacks an input or a place in the window. Earlier ones still go, so a task that logs and then raises loses no entry.
 
 **The test.** See `test_a_lost_attempts_unsent_call_does_not_run_among_the_next_attempts` in `tests/ray_core/test_calls_of_lost_attempts.py`.

@@ -1,4 +1,4 @@
-# tally-9: `wait` lets a task pass children that have yet to run (open)
+# tally-9: `wait` lets a task pass children that have yet to run
 
 A tester of the core found it. Its kind is "wrong answer" (model-labelled). The release has it too.
 
@@ -8,10 +8,7 @@ The wait ends though no child has run, and the task's value is 0 for 3, for good
 **The promise.** docs/guarantees.md: a pause "costs time, never a right answer". docs/api.md: `wait` returns results that "are ready or have failed".
 
 **The cause.** `Results::answer` in `owner/results/values.rs` answers a wait with a stalled task's provisional failure. `Read::answer` in `reads/mod.rs` signals a passing failure only for a `get`.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Have a worker's `wait` go on through a provisional failure, or count it as meeting one.
-
-**A way round it.** Use `get` as the barrier.
+**The fix.** A stalled task marks the failure that it shows. A worker's `wait` does not count such a result as ready, and asks for it again each second. A driver's `wait` still returns, since it is promised news of a lost owner within 10 s.
 
 **The test.** See `test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run` in `tests/ray_core/test_fallbacks_around_calls.py`.

@@ -361,6 +361,22 @@ def test_nor_can_a_method_though_it_may_try_again(cluster, driver):
     assert get(often) == ["entry"]
 
 
+class Cache:
+    entries = None
+
+    def read(self, log):
+        self.entries = self.entries or read_log(log, 1)
+        return self.entries
+
+
+def test_a_method_cannot_store_a_fallback_for_an_unavailable_actor(cluster, driver):
+    cluster.start(2)
+    cache, creator = start(Cache), driver(CREATOR)
+    log = tenure.get_actor("log", "shared")
+    outcome(through_a_pause(creator, 60, lambda: cache.read.remote(log)))
+    assert outcome(cache.read.remote(log)) != ["fallback"]
+
+
 BUILDER = """
     class Pricer:
         def __init__(self, trace, rates):
@@ -387,3 +403,6 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
     comes_true(lambda: trace.count("built") > 0, seconds)
     builder.process.send_signal(signal.SIGCONT)
     assert builder.succeed().splitlines()[-1] == "5"
+
+
+OPEN_CASES = {"test_a_method_cannot_store_a_fallback_for_an_unavailable_actor": "fallback-1"}

@@ -141,8 +141,3 @@ def test_tasks_run_though_their_submitter_is_dropped_in_its_constructor(cluster,
     while trace.count("written") < 4 and time.monotonic() < deadline:
         time.sleep(0.05)
     assert trace.count("written") == 4
-
-
-OPEN_CASES = {
-    "test_tasks_run_though_their_submitter_is_dropped_in_its_constructor[slow]": "tally-11",
-}

@@ -53,6 +53,3 @@ def test_a_lost_attempts_unsent_call_does_not_run_among_the_next_attempts(cluste
     trace.wait_for("adder", 2)
     trace.open("pricing")
     assert (get(task), get(total.read.remote())) == (5, 5)
-
-
-OPEN_CASES = {"test_a_lost_attempts_unsent_call_does_not_run_among_the_next_attempts[parent]": "tally-13"}

@@ -232,6 +232,5 @@ def test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run
 
 
 OPEN_CASES = {
-    "test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run[wait]": "tally-9",
     "test_a_reader_ends_once_the_lender_of_an_argument_is_back[call]": "tally-10",
 }

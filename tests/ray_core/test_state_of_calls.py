@@ -360,7 +360,6 @@ def test_control_a_method_reads_a_class_attribute_by_self(script):
 
 OPEN_CASES = {
     "test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects": "actors-27",
-    "test_an_actor_lets_go_of_the_handles_that_an_argument_has_brought[per_worker]": "actors-19",
 }
 
 EXPECTED_ERRORS = {

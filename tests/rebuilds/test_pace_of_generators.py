@@ -39,6 +39,3 @@ def test_a_generators_rebuild_fits_its_store_whatever_its_first_item(cluster, fi
     get(result)
     time.sleep(HEARTBEATS_S)
     assert cluster.total("spilled_bytes_total") <= 64 * MIB
-
-
-OPEN_CASES = {"test_a_generators_rebuild_fits_its_store_whatever_its_first_item[header]": "tally-12?"}

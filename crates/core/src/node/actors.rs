@@ -4,7 +4,7 @@ use super::Node;
 use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Message, NameMessage, NodeId,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
     Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
@@ -120,6 +120,20 @@ impl Node {
         let attempt = self.runner.running_attempt(process).map(|(slot, _)| slot);
         if self.owners.of(process).expect("it is alive").note_caller(actor, attempt) {
             self.report_use_of_actor(process, actor);
+        }
+    }
+
+    /// If the attempt's task may run again, the calls that it has left waiting must not run among the next attempt's.
+    pub(super) fn withdraw_calls_of(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
+        let may_run_again = self.runner.is_given_up(attempt)
+            || self.runner.has_met_passing_failure(attempt)
+            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { retry: false, .. }));
+        if may_run_again
+            && !self.runner.is_actor(process)
+            && self.runner.cancellation_of(attempt).is_none()
+            && let Some(owner) = self.owners.of(process)
+        {
+            owner.withdraw_calls_of(attempt, &mut self.services);
         }
     }
 

@@ -7,6 +7,8 @@
 //! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
 //! and asks again when it has had time to catch up.
 //!
+//! A worker's `wait` goes on through the failure that a stalled task shows, or its own task would take that one for finished.
+//!
 //! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
 
@@ -76,6 +78,9 @@ struct Read {
     /// The items whose loss may be old news: the reader's own, and those of other owners.
     postponed_own: Vec<u32>,
     postponed_borrowed: Vec<u32>,
+    /// The items whose tasks show a failure and have not ended, and when to ask for them again.
+    stalled: Vec<u32>,
+    ask_for_stalled_at: Time,
     /// The items that wait for their turn to be fetched.
     unfetched: VecDeque<(u32, Location)>,
     /// How many the store has been asked for, and has not answered.
@@ -158,6 +163,8 @@ impl Reads {
             unasked: VecDeque::new(),
             postponed_own: Vec::new(),
             postponed_borrowed: Vec::new(),
+            stalled: Vec::new(),
+            ask_for_stalled_at: now,
             unfetched: VecDeque::new(),
             fetching: 0,
             fetch_limit: self.bite * BITES_FETCHED_AT_ONCE,
@@ -336,6 +343,10 @@ impl Reads {
             if is_up_to_date || cx.now - read.opened >= PRESUME_LOST_AFTER {
                 read.unasked.extend(read.postponed_borrowed.drain(..));
             }
+            if read.ask_for_stalled_at <= cx.now {
+                read.ask_for_stalled_at = cx.now + CONFIRM_OWNERS_EVERY;
+                read.unasked.extend(read.stalled.drain(..));
+            }
             self.busy.extend(read.has_steps().then_some(*id));
             read.is_postponing()
         });
@@ -427,12 +438,19 @@ impl Read {
     }
 
     fn is_postponing(&self) -> bool {
-        !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty()
+        !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty() || !self.stalled.is_empty()
     }
 
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
     fn postpone(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
         let owner = self.items[item.index as usize].0.owner;
+        let is_workers_wait = self.mode != ReadMode::Get && item.read.process != ProcessId::DRIVER;
+        if is_workers_wait
+            && matches!(answer, Answer::Failed(it) if it.is_provisional && (it.is_stalled || it.is_shelved))
+        {
+            self.stalled.push(item.index);
+            return true;
+        }
         let postponed = match answer {
             Answer::Failed(it)
                 if it.is_provisional && it.cause == Cause::OwnerLost && owner.node == cx.me.node =>

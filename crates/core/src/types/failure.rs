@@ -21,6 +21,8 @@ pub struct Failure {
     pub is_provisional: bool,
     /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
     pub is_shelved: bool,
+    /// If it is provisional, the task that shows it has not ended, and is to be tried again.
+    pub is_stalled: bool,
     /// An actor's method has raised after a fault failed one of its reads, or kept it from its retry.
     pub is_disturbed: bool,
     /// The task has raised for want of a value of this driver's, which has had its verdict and may return.
@@ -297,6 +299,7 @@ impl Failure {
             cause,
             is_provisional: false,
             is_shelved: false,
+            is_stalled: false,
             is_disturbed: false,
             absent_lender: None,
             call: None,

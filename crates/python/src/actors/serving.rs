@@ -39,6 +39,9 @@ pub struct ActorServer {
     cancelled: BTreeSet<u64>,
     last_read: Instant,
     collect_at: Option<Instant>,
+    sweeper: worker::calling::Sweeper,
+    /// Whether it had any per-worker object at the last sweep.
+    has_objects: bool,
 }
 
 #[pymethods]
@@ -71,6 +74,8 @@ impl ActorServer {
             cancelled: BTreeSet::new(),
             last_read: Instant::now(),
             collect_at: None,
+            sweeper: Default::default(),
+            has_objects: false,
         })
     }
 
@@ -79,6 +84,13 @@ impl ActorServer {
         let channel = &self.client.get().session.channel;
         loop {
             let now = Instant::now();
+            let is_collection_due = self.collect_at.is_some_and(|due| due <= now);
+            if (self.has_objects || is_collection_due) && !disturbances::is_any_running() {
+                let had_objects = std::mem::replace(&mut self.has_objects, self.sweeper.sweep_if_due(py)?);
+                if had_objects && !self.has_objects {
+                    self.collect_at = Some(now);
+                }
+            }
             // Handles in garbage cycles last until the collector runs, which in a quiet actor is never.
             if self.collect_at.is_some_and(|due| due <= now) {
                 self.collect_at = disturbances::is_any_running().then(|| now + COLLECT_WITHIN);
@@ -91,7 +103,7 @@ impl ActorServer {
                 self.last_read = now;
                 channel.catch_up();
             }
-            let timeout = self.collect_at.map(|_| worker::COLLECT_CHECK);
+            let timeout = (self.collect_at.is_some() || self.has_objects).then_some(worker::COLLECT_CHECK);
             match py.detach(|| channel.receive(Topic::Orders, timeout))? {
                 Some(Reply::Actor(ActorReply::Call(invocation))) => {
                     self.last_turn = invocation.turn;

@@ -132,6 +132,13 @@ impl Line {
         self.unsent.push_back(call);
     }
 
+    /// The unsent calls of the last attempt's, from the first that lacks an input or a place in the window.
+    pub fn held_up_of_last_attempt(&self, has_inputs: impl Fn(TaskSeq) -> bool) -> Vec<TaskSeq> {
+        let own = self.unsent.iter().copied().filter(|call| Some(call) >= self.task_starts.last());
+        let places = own.zip(self.sent.len()..);
+        places.skip_while(|&(call, place)| place < WINDOW && has_inputs(call)).map(|(call, _)| call).collect()
+    }
+
     /// The call has its inputs, or has ended.
     pub fn note_ready(&mut self, call: TaskSeq) {
         if !self.task_starts.is_empty() {

@@ -175,6 +175,10 @@ fn end(state: &mut OwnerState, seq: TaskSeq, why: ActorEnd, services: &mut Servi
     let run = state.tasks.run(seq);
     // Nobody reads a life's result. The calls that fail for this are reported if they go unread.
     run.is_acknowledged = true;
+    // Even if it is still in its constructor, its host is to keep the tasks that it has submitted.
+    if let (Phase::Placed(host, epoch), ActorEnd::Unreferenced) = (run.phase, &why) {
+        services.cx.send(host, Message::Actor(ActorMessage::Retire(epoch)));
+    }
     let node = if let Phase::Placed(host, _) = run.phase { host } else { services.cx.me.node };
     let failure = failing::failure(state, seq, node, Cause::ActorDied(why));
     failing::stop(state, seq, failure, Stop::EvenIfRunning, services);

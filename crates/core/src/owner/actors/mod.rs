@@ -23,8 +23,8 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Killing, NodeId, OwnerId, Role, TaskId,
-    TaskSeq, Time,
+    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Cancellation, Killing, NodeId, OwnerId,
+    Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -104,6 +104,16 @@ impl Owner {
     pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>) -> bool {
         self.state.actors.submitting_attempt = attempt;
         self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
+    }
+
+    /// Cancels the attempt's calls from the first that is held up. Those that only lack an address still go.
+    pub fn withdraw_calls_of(&mut self, attempt: SlotId, services: &mut Services) {
+        let OwnerState { actors, tasks, .. } = &self.state;
+        let lines = actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
+        let has_inputs = |call| matches!(tasks.phase(call), None | Some(Phase::AwaitingActor));
+        for call in lines.flat_map(|line| line.held_up_of_last_attempt(has_inputs)).collect::<Vec<_>>() {
+            self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
+        }
     }
 
     /// The owner's process is an actor with no handle left.

@@ -133,6 +133,7 @@ pub(in crate::owner) fn failure(
         cause,
         is_provisional,
         is_shelved: false,
+        is_stalled: false,
         is_disturbed: false,
         absent_lender: None,
         call: None,

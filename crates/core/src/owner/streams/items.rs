@@ -26,6 +26,7 @@ pub(in crate::owner) fn on_item(
         return keep_if_same(state, runner, item, services);
     };
     feed.received += 1;
+    feed.pace.on_item(&item.output);
     if item.copy().is_some() || !item.output.inner.is_empty() {
         feed.awaited = feed.received;
     }

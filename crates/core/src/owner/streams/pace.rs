@@ -6,7 +6,7 @@
 use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::state::OwnerState;
 use crate::timing::SUSPECT_AFTER;
-use crate::{ITEMS_LIMIT, TaskSeq, Time};
+use crate::{INLINE_BYTES, ITEMS_LIMIT, Output, TaskSeq, Time};
 
 /// The limit moves only at ticks, so a rebuild may be this far ahead whatever its backpressure.
 const AHEAD_BYTES: u64 = 16 << 20;
@@ -17,12 +17,22 @@ pub(super) struct Pace {
     pub limit: u32,
     /// The first rebuild in line, and when it will be overdue.
     head: Option<(TaskSeq, Time)>,
+    items: u32,
+    /// The size of its latest items. It rises at once, and falls by an eighth with each smaller one.
+    item_bytes: u64,
+}
+
+impl Pace {
+    pub fn on_item(&mut self, item: &Output) {
+        self.items += 1;
+        self.item_bytes = item.stored_bytes().max(self.item_bytes - self.item_bytes / 8);
+    }
 }
 
 /// Call it when an attempt has been sent, and on every tick.
 pub(super) fn review(state: &mut OwnerState, task: TaskSeq, now: Time) {
     if let Some(feed) = state.streams.feeds.get(&task).filter(|it| it.pace.limit < u32::MAX) {
-        let pace = next(state, task, feed.pace, now).unwrap_or(Pace { limit: u32::MAX, head: None });
+        let pace = next(state, task, feed.pace, now).unwrap_or(Pace { limit: u32::MAX, ..feed.pace });
         state.streams.feeds.entry(task).and_modify(|feed| feed.pace = pace);
     }
 }
@@ -31,11 +41,12 @@ fn next(state: &OwnerState, task: TaskSeq, last: Pace, now: Time) -> Option<Pace
     let generator = state.tasks.get(task)?;
     generator.run.as_ref().filter(|run| run.turn != Turn::Wanted && generator.template.timeout.is_none())?;
     let backpressure = generator.template.stream?.backpressure?.get();
-    let ahead = backpressure.max((AHEAD_BYTES / generator.first_run.output_bytes()) as u32);
+    // A few small items say little about the rest, so it at most doubles its count.
+    let ahead = backpressure.max(last.items.min((AHEAD_BYTES / last.item_bytes.max(INLINE_BYTES)) as u32));
     let (head, took) = pacing::head(state)?;
     let (_, overdue) = last.head.filter(|it| it.0 == head).unwrap_or((head, now + 2 * took + SUSPECT_AFTER));
     let needed = state.tasks.get(head)?.needed().iter().map(|it| it.seq);
     let last_needed = needed.filter(|it| (task.item(0)..task.item(ITEMS_LIMIT)).contains(it)).max();
     let limit = last_needed.map_or(0, |item| task.index_of_item(item) + 1).saturating_add(ahead);
-    (now < overdue).then_some(Pace { limit: limit.max(last.limit), head: Some((head, overdue)) })
+    (now < overdue).then_some(Pace { limit: limit.max(last.limit), head: Some((head, overdue)), ..last })
 }

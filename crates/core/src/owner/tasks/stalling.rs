@@ -83,7 +83,7 @@ pub(in crate::owner) fn stall(
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
     // A program that saw a call fail would make it again, and both would then change the actor.
     if state.tasks.task(seq).template.role != Role::Method {
-        show(state, seq, &Value::Failed(failure.clone()));
+        show(state, seq, &Value::Failed(Arc::new(Failure { is_stalled: true, ..(**failure).clone() })));
     }
     sleep_if_unheld(state, seq, failure, services);
     true

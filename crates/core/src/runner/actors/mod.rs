@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use self::inbox::Inbox;
 use self::shared_name::SharedName;
 use super::halting::Halt;
+use super::slot::Stage;
 use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
@@ -139,6 +140,11 @@ impl Runner {
         self.is_actor(process) && !life.is_some_and(|it| it.is_retiring)
     }
 
+    /// Whether one of the attempt's reads has failed for a cause that may pass, so that its outcome will not count.
+    pub fn has_met_passing_failure(&self, attempt: SlotId) -> bool {
+        self.slots.get(attempt).is_some_and(|it| it.met_passing_failure)
+    }
+
     /// The actor whose life the worker is running.
     pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
         self.running_attempt(process).filter(|_| self.is_actor(process))
@@ -179,9 +185,15 @@ impl Runner {
     }
 
     pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) -> Option<ProcessId> {
-        let process = self.actors.inboxes.get(&life)?.process;
-        self.slots.slot(life).is_retiring = true;
-        cx.reply(process, Reply::Finish);
+        let Stage::Assigned(process) = self.slots.get(life).filter(|it| it.template.role.is_actor())?.stage
+        else {
+            return None;
+        };
+        if !std::mem::replace(&mut self.slots.slot(life).is_retiring, true)
+            && self.actors.inboxes.contains_key(&life)
+        {
+            cx.reply(process, Reply::Finish);
+        }
         Some(process)
     }
 
