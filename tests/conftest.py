@@ -26,6 +26,8 @@ from support.sites import running_site  # noqa: E402
 from support.trace import Trace  # noqa: E402
 
 TESTS = Path(__file__).parent
+CACHES = Path.home() / ".cache/tenure-tests"
+"""A test's own folders are below a shared one, where a node keeps no code."""
 
 pytest_plugins = ["support.expected_failures", "support.launches", "support.ray_fixtures", "support.remedies"]
 
@@ -64,7 +66,11 @@ def private_machine(tmp_path, request):
         "PYTHONPATH": os.pathsep.join(map(str, [request.path.parent, TESTS, TESTS.parent / "acceptance"])),
         "OPENBLAS_NUM_THREADS": "1",
     }
-    with mock.patch.dict(os.environ, inherited | own, clear=True):
+    CACHES.mkdir(parents=True, exist_ok=True)
+    cache = tempfile.TemporaryDirectory(dir=CACHES, ignore_cleanup_errors=True)
+    is_trusting = request.node.get_closest_marker("trusts_local_users")
+    own |= {"TENURE_TRUST_LOCAL_USERS": "1"} if is_trusting else {"XDG_CACHE_HOME": cache.name}
+    with cache, mock.patch.dict(os.environ, inherited | own, clear=True):
         try:
             yield
             tenure.shutdown()

@@ -1,4 +1,4 @@
-# cron-30: A link within a submitted folder becomes a separate copy (open)
+# cron-30: A link within a submitted folder becomes a separate copy
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too.
 
@@ -13,6 +13,6 @@ outside or to code.
 
 **A way round it.** Use one name for the data.
 
-**A proposed fix.** Record a link within the folder too, and make it again as a relative one.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k link_within_a_submitted_folder`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k link_within_a_submitted_folder`.
+**The fix.** A link whose target is inside the folder is archived as a relative link.

@@ -1,4 +1,4 @@
-# cron-35: `tenure wait ID` fails once a backup of the job's run has been checked (open)
+# cron-35: `tenure wait ID` fails once a backup of the job's run has been checked
 
 A tester of the operator's tools found it at 2076587a. Its kind is "other promise" (model-labelled). It is a regression, which came with the fix of
 cron-6: the test passes on 0.2.0.
@@ -14,6 +14,6 @@ forget one.
 
 **A way round it.** Give `--run`.
 
-**A proposed fix.** With no `--run`, take the address that the job was submitted with.
+**The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k after_its_backup_has_been_checked`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_old_and_copied_runs.py -k after_its_backup_has_been_checked`.
+**The fix.** Only the addresses at which the job is still stored count.

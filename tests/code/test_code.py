@@ -99,6 +99,7 @@ def test_a_node_with_a_full_disk_still_imports(cluster, project):
     assert get(handle) == 5
 
 
+@pytest.mark.trusts_local_users
 def test_other_users_cannot_read_a_jobs_code(cluster, project):
     [node] = cluster.start()
     pricing = project.load("pricing", PRICING)
@@ -199,6 +200,7 @@ def test_the_drivers_version_wins_over_one_that_the_node_has(cluster, project, t
     assert get(attribute("desk", "VERSION")) == 2
 
 
+@pytest.mark.trusts_local_users
 def test_a_node_fetches_a_module_once_for_all_jobs_unpacks_it_once_for_each_and_keeps_it_out_of_the_store(
     cluster, project
 ):
@@ -264,6 +266,7 @@ def test_a_missing_package_is_named_with_its_node(cluster, project):
         assert fact in str(raised.value)
 
 
+@pytest.mark.trusts_local_users
 def test_a_package_takes_its_code_along_but_not_its_ignored_or_bulky_files(cluster, project):
     [node] = cluster.start()
     project.write(

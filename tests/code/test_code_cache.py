@@ -7,7 +7,7 @@ import pytest
 
 from support.trace import eventually
 
-pytestmark = pytest.mark.privileged
+pytestmark = [pytest.mark.trusts_local_users, pytest.mark.privileged]
 
 
 def remove_from_nodes(nodes, name):

@@ -7,7 +7,7 @@ import pytest
 from support.marks import REPRODUCTION
 from support.scenes.restarts import restart_on
 
-pytestmark = REPRODUCTION
+pytestmark = [pytest.mark.trusts_local_users, *REPRODUCTION]
 
 
 def test_a_subprocess_finds_the_jobs_module_in_a_folder_with_a_colon_in_a_container(site):

@@ -219,6 +219,7 @@ def test_a_slow_build_counts_toward_no_time_limit(site, index):
     assert driver.read() == "2.0"
 
 
+@pytest.mark.trusts_local_users
 def test_a_package_that_a_cleaner_has_removed_is_installed_again(site, index):
     index.publish("psutil", "0.1")
     [node] = site.add_nodes()

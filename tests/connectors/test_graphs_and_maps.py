@@ -141,6 +141,7 @@ def test_a_shell_runs_a_program_that_its_task_has_made_in_an_odd_folder_in_a_con
 
 
 @pytest.mark.parametrize("name", ["pbs.4711[3]", "pbs.4711"], ids=["bracket", "control"])
+@pytest.mark.trusts_local_users
 def test_a_package_finds_its_data_in_an_odd_folder_in_a_container(site, name):
     site.write("home/job/book/prices.csv", "42")
     site.write(

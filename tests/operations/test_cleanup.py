@@ -15,6 +15,8 @@ from support.processes import Program, is_running, started_by_this_test
 from support.tasks import echo, finish, get, noise
 from support.trace import eventually
 
+pytestmark = pytest.mark.trusts_local_users
+
 ENDINGS = {
     "Ctrl-C": Program.press_ctrl_c,
     "SIGTERM": lambda running: running.process.terminate(),

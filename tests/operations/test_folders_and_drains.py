@@ -18,7 +18,7 @@ from support.sites import UNSHARE
 from support.tasks import gated
 from support.trace import eventually
 
-pytestmark = REPRODUCTION
+pytestmark = [pytest.mark.trusts_local_users, *REPRODUCTION]
 
 
 def harden(site, node) -> None:

@@ -113,6 +113,7 @@ def test_a_record_that_the_head_may_not_read_hides_no_other(office, fault):
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("user", [65534, 0], ids=["another", "control"])
+@pytest.mark.trusts_local_users
 def test_checkpoints_are_saved_by_nodes_that_have_a_user_of_their_own(office, user):
     """The systemd unit gives them one. Here it may read anything, since the interpreter may be root's alone."""
     office.head()

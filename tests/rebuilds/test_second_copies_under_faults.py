@@ -14,7 +14,7 @@ from support.marks import REPRODUCTION
 from support.scenes.second_copies import PROGRAM, live_members
 from support.scenes.sick_disks import SICK_DISK, build
 
-pytestmark = REPRODUCTION
+pytestmark = [pytest.mark.trusts_local_users, *REPRODUCTION]
 
 
 def copies_on_nodes(site):

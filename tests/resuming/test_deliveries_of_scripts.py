@@ -19,7 +19,6 @@ from support.trace import eventually
 OPEN_CASES = {
     "test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[paused]": "cron-28?",
     "test_a_second_launch_takes_a_path_beside_its_folder[beside]": "cron-29",
-    "test_a_link_within_a_submitted_folder_leads_to_its_target[link]": "cron-30",
 }
 
 PRELUDE = """
@@ -199,6 +198,7 @@ def test_waiting_outlasts_a_pause_of_the_node_of_a_job_with_no_run(office, node,
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("how", ["list", "control"])
+@pytest.mark.trusts_local_users
 def test_two_users_share_a_folder_by_its_access_control_list(office, how):
     """They may read anything, since the interpreter may be root's alone."""
     home, group = shared_folder(office.root / "shared"), 7000

@@ -13,7 +13,6 @@ from support.scenes.operators import office as office
 OPEN_CASES = {
     "test_a_half_saved_run_of_format_1_gives_all_desks_one_input[day]": "cron-34",
     "test_a_half_saved_run_of_format_1_gives_all_desks_one_input[shock]": "cron-34",
-    "test_a_job_keeps_its_status_after_its_backup_has_been_checked[checked]": "cron-35",
 }
 
 

@@ -19,7 +19,7 @@ from support.marks import REPRODUCTION
 from support.processes import command
 from support.scenes.other_users import LEAKS_THE_SECRET, OTHER_USER, as_another_user, shared_folder
 
-pytestmark = REPRODUCTION
+pytestmark = [pytest.mark.trusts_local_users, *REPRODUCTION]
 
 # A node's own checkout
 

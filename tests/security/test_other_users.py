@@ -24,6 +24,7 @@ from support.scenes.other_users import (
 from tenure import _native
 
 pytestmark = [
+    pytest.mark.trusts_local_users,
     *REPRODUCTION,
     pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user"),
 ]

@@ -3,12 +3,13 @@
 import os
 import pathlib
 import shutil
+import sys
 
 import pytest
 from cluster import MIB, kill_all, program
 
 from support.privileges import with_mount
-from support.processes import command
+from support.processes import Program, command
 from support.scenes.operators import closed_home as closed_home
 from support.scenes.operators import indexes as indexes
 from support.scenes.operators import needs_root
@@ -120,8 +121,19 @@ def check_subprocess_after_a_cleaner(office, cluster, shared, is_planted):
 @needs_root
 @pytest.mark.parametrize("case", ["planted", "control"])
 def test_a_subprocess_imports_no_other_users_code_in_a_local_cluster(office, temporary, case):
-    """The test's own home is below a shared folder, so there is no private place for code."""
+    """The test's own home is below a shared folder, so it is no place for code."""
+    del os.environ["XDG_CACHE_HOME"]
     check_subprocess_after_a_cleaner(office, "local", temporary, case == "planted")
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("trust", ["", "1"])
+def test_a_local_cluster_is_refused_if_every_place_for_code_is_below_a_shared_folder(tmp_path, trust):
+    del os.environ["XDG_CACHE_HOME"]
+    closed = [it for path in ("/var/cache", "/run") for it in with_mount("-rt", "tmpfs", "none", path)]
+    argv = [*closed, sys.executable, "-c", "import tenure; tenure.init(num_cpus=1)"]
+    driver = Program(argv, tmp_path / "driver", TENURE_TRUST_LOCAL_USERS=trust)
+    assert (driver.exit_code() == 0, "other users could not" in driver.stderr) == (bool(trust), not trust)
 
 
 @pytest.mark.privileged
@@ -142,9 +154,3 @@ def test_another_user_cannot_keep_a_node_out_of_a_sticky_folder(office, case):
         as_another_user(scratch, "touch tenure.lock")
     office.head()
     office.node(f"--dir={scratch}")
-
-
-OPEN_CASES = {
-    "test_a_subprocess_imports_no_other_users_code_in_a_local_cluster[planted]": "operator-22",
-    "test_a_subprocess_imports_no_other_users_code_on_a_full_node[planted]": "operator-22",
-}

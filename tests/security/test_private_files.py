@@ -15,6 +15,8 @@ from support.scenes.operators import temporary as temporary
 from support.scenes.other_users import as_another_user
 from support.trace import eventually
 
+pytestmark = pytest.mark.trusts_local_users
+
 # The history, submitted folders and saved runs are open to other users
 
 READERS = {

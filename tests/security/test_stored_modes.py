@@ -9,7 +9,10 @@ from support.processes import command
 from support.scenes.other_users import COLLEAGUE, OWNER, TEAM, as_another_user, make
 from support.trace import eventually
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+pytestmark = [
+    pytest.mark.trusts_local_users,
+    pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user"),
+]
 
 AS_A_USER = """
     import os

@@ -27,6 +27,7 @@ from tenure import _native
 from tenure._code import folders
 
 pytestmark = [
+    pytest.mark.trusts_local_users,
     *REPRODUCTION,
     pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user"),
 ]
@@ -222,13 +223,6 @@ def test_code_in_the_home_goes_when_its_node_stops_or_another_starts(closed_fold
     else:
         node.process.terminate()
     assert site.watch(lambda: not file.parents[3].exists(), 60)
-
-
-def test_a_node_warns_if_every_place_for_code_is_below_a_shared_folder(site):
-    home = make(shared_folder(site.root / "shared") / "home")
-    node = add_default_node(site, shared_folder(site.root / "temporary"), f"HOME={home}")
-    assert site.watch(lambda: "Give --dir or XDG_CACHE_HOME" in node.log.read_text(), 60)
-    assert list(home.iterdir()) == []
 
 
 # Rules from the folders above a job

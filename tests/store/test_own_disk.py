@@ -8,7 +8,11 @@ from support import MIB
 from support.marks import REPRODUCTION
 from support.scenes.sick_disks import SICK_DISK, build, on_thin_volume
 
-pytestmark = [*REPRODUCTION, pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")]
+pytestmark = [
+    pytest.mark.trusts_local_users,
+    *REPRODUCTION,
+    pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc"),
+]
 
 
 # The thread that takes the file `hold` is kept from its wait for the device until the file `go` exists.

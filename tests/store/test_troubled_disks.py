@@ -8,7 +8,11 @@ from support import MIB
 from support.marks import REPRODUCTION
 from support.scenes.sick_disks import SICK_DISK, build, on_thin_volume
 
-pytestmark = [*REPRODUCTION, pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc")]
+pytestmark = [
+    pytest.mark.trusts_local_users,
+    *REPRODUCTION,
+    pytest.mark.skipif(not shutil.which("gcc"), reason="needs gcc"),
+]
 
 
 @pytest.mark.parametrize("device", ["fails", "control"])

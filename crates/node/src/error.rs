@@ -22,6 +22,11 @@ pub enum StartError {
     Site(String),
     #[error("cannot use {} as the node's folder: {source}; name another with --dir or TMPDIR", path.display())]
     Folder { path: PathBuf, source: io::Error },
+    #[error(
+        "there is no place for jobs' code where other users could not put their own ({0}); give --dir or XDG_CACHE_HOME a \
+         local folder that is not below a shared one, or set TENURE_TRUST_LOCAL_USERS=1 if you trust this machine's users"
+    )]
+    NoPrivatePlace(#[source] io::Error),
     #[error("cannot make the store: {0}; it takes address space but no memory, so lift `ulimit -v` and `-f`")]
     Store(#[source] io::Error),
     #[error("pidfd_open fails: {0}; workers need Linux 5.3 or later, and no filter on that system call")]

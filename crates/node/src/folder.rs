@@ -16,31 +16,20 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use rustix::fs::{FlockOperation, FsWord, StatVfsMountFlags, flock, statfs, statvfs};
+use rustix::fs::{FlockOperation, FsWord, flock, statfs};
 use rustix::io::Errno;
 use tenure_core::NodeId;
 use tenure_store::{Team, Trusted, checksum};
+
+use crate::places;
 
 pub const SPILL_FILE: &str = "tenure.spill";
 const CODE_FOLDER: &str = "tenure.code";
 const SCRIPTS_FOLDER: &str = "tenure.scripts";
 const OLD_SCRIPTS_FOLDER: &str = "tenure.old-scripts";
 const LOCK_FILE: &str = "tenure.lock";
-const MEMORY: &str = "/dev/shm";
 const DEFAULT_PREFIX: &str = "node-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
-/// NFS, SMB, CIFS, FUSE, Lustre, GPFS, Ceph, BeeGFS and AFS, as `statfs` names them.
-const NETWORK_MAGICS: [u32; 9] = [
-    0x6969,
-    0xfe53_4d42,
-    0xff53_4d42,
-    0x6573_5546,
-    0x0bd0_0bd0,
-    0x4750_4653,
-    0x00c3_6400,
-    0x1983_0326,
-    0x5346_414f,
-];
 /// A node that was killed a moment ago keeps its lock until the kernel has taken back its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -107,23 +96,10 @@ impl Folder {
 
     /// Finds the jobs' code a path that no other user can take, even after a cleaner has removed it. A subprocess that
     /// is already running would otherwise import what that user had put there.
-    pub fn protect_code(&mut self) {
-        let Err(why) = Trusted::make_closed_folder(&self.path) else { return };
-        let home = env::var_os("HOME").map(PathBuf::from).filter(|home| home.is_dir());
-        let variable = |name| env::var_os(name).map(PathBuf::from);
-        let places =
-            [variable("XDG_CACHE_HOME"), home.map(|it| it.join(".cache")), variable("XDG_RUNTIME_DIR")];
-        let roots = places.into_iter().flatten().filter(|it| it.is_absolute()).map(|it| it.join("tenure"));
-        self.for_code = roots
-            .filter(|root| suits_code(root))
-            .find_map(|root| Self::under(&root, self.node).ok().map(Box::new));
-        if self.for_code.is_none() {
-            tracing::warn!(
-                "jobs' code is kept in {}, where another user could put their own if a cleaner removed it ({why}). \
-                 Give --dir or XDG_CACHE_HOME a local folder that is not below a shared one.",
-                self.code_path().display()
-            );
-        }
+    pub fn protect_code(&mut self) -> io::Result<()> {
+        let Err(why) = Trusted::make_closed_folder(&self.path) else { return Ok(()) };
+        self.for_code = places::on_disk().find_map(|root| Self::under(&root, self.node).ok().map(Box::new));
+        if self.for_code.is_some() || places::may_be_shared() { Ok(()) } else { Err(why) }
     }
 
     /// The folder, for a thread that may outlive `self`.
@@ -148,7 +124,7 @@ impl Folder {
 
     /// A worker makes it. The node's id is random, so other users cannot take the name beforehand.
     pub fn memory_code_path(&self) -> PathBuf {
-        Path::new(MEMORY).join(format!("{}{}", memory_prefix(&self.path, &self.opened), self.node))
+        places::in_memory().join(format!("{}{}", memory_prefix(&self.path, &self.opened), self.node))
     }
 
     fn clear(&self) -> io::Result<()> {
@@ -162,13 +138,6 @@ impl Folder {
         }
         unless_missing(fs::remove_file(self.spill_path()))
     }
-}
-
-/// Makes the folder if it is safe. A network file system would take the imports and locks of every machine.
-fn suits_code(root: &Path) -> bool {
-    Trusted::make_closed_folder(root).is_ok()
-        && statfs(root).is_ok_and(|stats| !NETWORK_MAGICS.contains(&(stats.f_type as u32)))
-        && statvfs(root).is_ok_and(|stats| !stats.f_flag.contains(StatVfsMountFlags::NOEXEC))
 }
 
 /// Locks a file, since any user who can read the folder could lock that, and keep every node from starting.
@@ -201,13 +170,13 @@ fn memory_prefix(path: &Path, disk: &Trusted) -> String {
 }
 
 fn remove_code_in_memory(path: &Path, disk: &Trusted) {
-    let Ok(memory) = Trusted::open(MEMORY.as_ref(), Team::default()) else { return };
+    let Ok(memory) = Trusted::open(&places::in_memory(), Team::default()) else { return };
     let prefix = memory_prefix(path, disk);
     for entry in fs::read_dir(memory.by_descriptor()).into_iter().flatten().flatten() {
         if let Some(name) = entry.file_name().to_str().filter(|name| name.starts_with(&prefix))
             && let Err(error) = remove_own_folder(&memory, name)
         {
-            tracing::warn!(%error, name, "cannot remove the files of earlier jobs from {MEMORY}");
+            tracing::warn!(%error, name, "cannot remove the files of earlier jobs from memory");
         }
     }
 }

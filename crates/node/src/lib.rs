@@ -24,6 +24,7 @@ mod lull;
 mod memory;
 mod options;
 mod phase;
+mod places;
 mod reachability;
 mod running;
 mod shell;

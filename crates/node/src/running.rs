@@ -47,7 +47,7 @@ pub fn start(options: NodeOptions) -> Result<RunningNode, StartError> {
     let mut folder = claim_folder(options.dir.as_deref(), id)?;
     if options.driver.is_none() || options.cpus != Some(0.0) || !options.resources.is_empty() {
         pidfd_open(getpid(), PidfdFlags::empty()).map_err(|error| StartError::Kernel(error.into()))?;
-        folder.protect_code();
+        folder.protect_code().map_err(StartError::NoPrivatePlace)?;
     }
     let arena = Arena::create(&folder.spill_path()).map_err(StartError::Store)?;
     let (requests, phase) = (Requests::default(), Arc::<SharedPhase>::default());

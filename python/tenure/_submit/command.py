@@ -122,9 +122,8 @@ class Commands(NamedTuple):
             found = [it for it in named if it.id == max(named).id]
         if len(ids := sorted({it.id for it in found})) > 1:
             raise AgentError(f"several jobs have an id that starts with {job!r}: {', '.join(ids)}")
-        if len(places := {realpath(it.address): it.address for it in found}) > 1:
-            addresses = " and ".join(sorted(places.values()))
-            raise AgentError(f"job {ids[0]} has runs at {addresses}; say which with --run")
+        if len({realpath(it.address) for it in found}) > 1:
+            found = self._only_run(found, list(known))
         if found:
             return max(found, key=lambda it: it.node in known)
         if address := (absolute(run) if run is not None else self.runs and f"{self.runs}/{job}"):
@@ -138,6 +137,18 @@ class Commands(NamedTuple):
                 f"node {silent[0]:016x} is silent, and may be running the job. Otherwise {why}"
             )
         raise AgentError(why)
+
+    def _only_run(self, found: list[Found], nodes: list[int]) -> list[Found]:
+        """Agents also remember the copies of a run, such as a backup that was checked and then deleted."""
+        stored = {}
+        for address in sorted({it.address for it in found}):
+            request: Request = "check", {"address": address, "id": found[0].id}
+            if self.cluster.ask_all(nodes, request, agents.SLOW_S).by_node:
+                stored[realpath(address)] = address
+        if len(stored) != 1:
+            addresses = " and ".join(stored.values() or sorted({it.address for it in found}))
+            raise AgentError(f"job {found[0].id} has had runs at {addresses}; say which with --run")
+        return [it for it in found if realpath(it.address) in stored]
 
     def _await_outcome(self, found: Found, position: Position | None) -> Outcome:
         """With a position, it prints the output from there on. It outlasts the death of nodes and heads."""

@@ -6,6 +6,7 @@ import io
 import json
 import os
 import tarfile
+from collections.abc import Iterator
 from pathlib import Path
 
 from tenure._code import cache, local, parcels
@@ -31,6 +32,8 @@ def pack(script: str, run: str | None) -> bytes:
     if run is not None and run.startswith("/"):
         of_run.add(os.path.relpath(os.path.realpath(run), folder))
     files = {it: path for it, path in found.items() if of_run.isdisjoint(parcels.with_folders(it))}
+    inner = _links_within(folder, files, of_run)
+    files = {it: path for it, path in files.items() if inner.keys().isdisjoint(parcels.with_folders(it))}
     if parcels.exceeds(files := files | {name: script}, _LIMIT_BYTES):
         raise ValueError(
             f"{folder} takes more than {_LIMIT_BYTES >> 20} MiB, and its largest file is "
@@ -44,7 +47,34 @@ def pack(script: str, run: str | None) -> bytes:
             if os.path.isfile(path):
                 secrets.refuse_in(path, Path(path).read_bytes())
             archive.add(path, member, recursive=False)
+        for member, target in inner.items():
+            link = tarfile.TarInfo(member)
+            link.type, link.linkname = tarfile.SYMTYPE, target
+            archive.addfile(link)
     return data.getvalue()
+
+
+def _links_within(folder: str, files: dict[str, str], of_run: set[str]) -> dict[str, str]:
+    """The links that are second names for what is in the folder. What they bring is added under its first."""
+    inner = {}
+    for name in _links(folder, of_run):
+        if (target := Path(os.path.realpath(link := Path(folder, name)))).is_relative_to(folder):
+            inner[name] = os.path.relpath(target, link.parent)
+            if target.is_dir():
+                files[os.path.relpath(target, folder)] = str(target)
+    for name, path in list(files.items()):
+        for link_name in inner.keys() & parcels.with_folders(name):
+            first = os.path.join(os.path.dirname(link_name), inner[link_name] + name.removeprefix(link_name))
+            files.setdefault(os.path.normpath(first), path)
+    return inner
+
+
+def _links(folder: str, left_out: set[str]) -> Iterator[str]:
+    for parent, folders, others in os.walk(folder):
+        paths = {it: os.path.join(parent, it) for it in (*folders, *others)}
+        yield from (os.path.relpath(it, folder) for it in filter(os.path.islink, paths.values()))
+        kept = (it for it in folders if os.path.relpath(paths[it], folder) not in left_out)
+        folders[:] = [it for it in kept if local.may_have_data(paths[it])]
 
 
 def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
@@ -66,14 +96,7 @@ def _links_to_data(
     """A link that leads to code is always a copy, so that every launch runs what was submitted."""
     names = {it for name in files for it in parcels.with_folders(name)}
     # No file is sent for a link that leads nowhere, to an empty folder, or only to what is left out.
-    for parent, folders, others in os.walk(folder):
-        paths = {it: os.path.join(parent, it) for it in (*folders, *others)}
-        names.update(os.path.relpath(it, folder) for it in filter(os.path.islink, paths.values()))
-        folders[:] = [
-            it
-            for it in folders
-            if local.may_have_data(paths[it]) and os.path.relpath(paths[it], folder) not in of_run
-        ]
+    names.update(_links(folder, of_run))
     names -= {it for name in files if name.endswith(local.CODE_SUFFIXES) for it in parcels.with_folders(name)}
     targets = {
         it: Path(os.path.realpath(Path(folder, it))) for it in sorted(names) if Path(folder, it).is_symlink()

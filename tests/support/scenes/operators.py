@@ -140,6 +140,7 @@ def closed_home(private_machine):
     """An ordinary home, so that the node has a private place for code and gives no warning."""
     with tempfile.TemporaryDirectory(dir="/var/lib", prefix="tenure-test-") as folder:
         os.environ["HOME"] = folder
+        os.environ.pop("XDG_CACHE_HOME", None)
         yield
 
 
