@@ -1,6 +1,5 @@
 """Every test gets a home, a temporary folder and a secret of its own, and leaves no process behind."""
 
-import contextlib
 import inspect
 import itertools
 import os
@@ -11,7 +10,6 @@ import tempfile
 from pathlib import Path
 from unittest import mock
 
-import psutil
 import pytest
 from harness import sandbox
 
@@ -20,7 +18,7 @@ pytest.register_assert_rewrite("support")
 import tenure  # noqa: E402
 from support import MIB, privileges  # noqa: E402
 from support.clusters import Cluster  # noqa: E402
-from support.processes import MARK, Program, started_by_this_test  # noqa: E402
+from support.processes import MARK, Program, kill_those_of_this_test  # noqa: E402
 from support.projects import Project  # noqa: E402
 from support.sites import running_site  # noqa: E402
 from support.trace import Trace  # noqa: E402
@@ -75,9 +73,7 @@ def private_machine(tmp_path, request):
             yield
             tenure.shutdown()
         finally:
-            for process in started_by_this_test():
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.kill()
+            kill_those_of_this_test()
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
 import psutil
@@ -100,3 +101,13 @@ class Program:
     def press_ctrl_c(self) -> None:
         """A terminal signals the whole group."""
         os.killpg(self.process.pid, signal.SIGINT)
+
+
+def kill_those_of_this_test(patience_s: float = 0) -> None:
+    deadline = time.monotonic() + patience_s
+    while processes := started_by_this_test():
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        if time.monotonic() >= deadline:
+            return

@@ -18,7 +18,7 @@ import pytest
 from cluster import MIB, Machine, kill_all, program
 
 from support.clusters import free_port, own_loopback
-from support.processes import Program, command
+from support.processes import Program, command, kill_those_of_this_test
 from support.scenes.other_users import shared_folder
 from support.trace import eventually
 
@@ -137,11 +137,12 @@ def temporary(office):
 
 @pytest.fixture
 def closed_home(private_machine):
-    """An ordinary home, so that the node has a private place for code and gives no warning."""
+    """An ordinary home, so that the node has a private place for code."""
     with tempfile.TemporaryDirectory(dir="/var/lib", prefix="tenure-test-") as folder:
         os.environ["HOME"] = folder
         os.environ.pop("XDG_CACHE_HOME", None)
         yield
+        kill_those_of_this_test(patience_s=10)  # A node may still be writing there.
 
 
 class Index:
