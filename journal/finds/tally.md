@@ -34,6 +34,8 @@ The judge was written for this load, and caught each of seven forged records. It
 - A last try did not wait for a node that another job's actor filled. Each of eight ways to see a random value fixed it.
 - Small reads and the error for a dead owner were prompt while kept results filled a slow link.
 
+The fixes of tally-1, 2, 4, 6, 7 and 8 landed meanwhile. The programs that first showed those bugs were run once on them, and gave the right results.
+
 ## Runs that failed and are not finds
 
 - A first case of tally-4 passed, since a `wait` that is met at once asks about no further handles.
