@@ -24,7 +24,6 @@ def summarise(*_values):
     return bytes(2 * KIB)
 
 
-@pytest.mark.lengthy  # A busy machine can make a rebuild overdue, which ends its pacing.
 @pytest.mark.parametrize("first_item", ["block", "header"])
 def test_a_generators_rebuild_fits_its_store_whatever_its_first_item(cluster, first_item):
     options = {"cpus": 1, "store_bytes": 64 * MIB}
