@@ -69,7 +69,8 @@ def _download(url: str, algorithms: set[str], session: PipSession) -> dict[str, 
 def main() -> None:
     source, text, packages = json.load(sys.stdin)
     try:
-        with PipSession() as session:
+        # pip's own name for itself runs `rustc`, which may write to the home.
+        with mock.patch(f"{PipSession.__module__}.user_agent", lambda: "tenure"), PipSession() as session:
             listed = _listed(source, text, session)
             for package in packages:
                 if package["name"] in listed:
