@@ -144,6 +144,3 @@ def test_the_driver_names_a_variable_that_keeps_costing_workers(script, tmp_path
         """)
     program.succeed()
     assert program.stderr.count('tenure.local("rates._memo")') == 1
-
-
-OPEN_CASES = {"test_a_caught_timeout_leaves_no_half_filled_global_of_the_script": "known-35"}

@@ -89,6 +89,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note_native_library, module)?)?;
+    module.add_function(wrap_pyfunction!(disruption::has_cut_code_short, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::take_no_more_tasks, module)?)?;

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules, refusal
-from tenure._native import Signs, is_disrupted
+from tenure._native import Signs, has_cut_code_short
 from tenure._state.surroundings import moment, options, quantlib, seeds, variables
 
 _WARNING_COUNT = 32
@@ -166,7 +166,7 @@ def report(what: str, name: str) -> None:
 
 def end_task() -> None:
     """An error of the runtime may have left a local variable or a global of the script half filled."""
-    if is_disrupted():
+    if has_cut_code_short():
         refusal.spoil_if_replaceable()
     check()
 
