@@ -356,12 +356,3 @@ def test_a_method_reads_a_class_attribute_by_its_classs_name(script):
 
 def test_control_a_method_reads_a_class_attribute_by_self(script):
     script(LIMITED.replace("OWNER", "self")).succeed()
-
-
-OPEN_CASES = {
-    "test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects": "actors-27",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_class_with_an_abstract_base_travels_with_a_table_of_its_own_objects": "instantiate abstract class"
-}

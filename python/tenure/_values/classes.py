@@ -290,14 +290,17 @@ class FirstMethods:
 
 
 def _first_methods(cls: type, body: Attributes, members: dict[str, Attributes]) -> list[FirstMethods]:
-    """In two steps, since the methods that make an instance may themselves lead to such a dict."""
+    """In steps, since the methods that make an instance may themselves lead to such a dict."""
     making = ["__setstate__", "__dataclass_fields__"] if "__setstate__" in body else []
     if issubclass(cls, tuple) and "_fields" in body:
         making.append("__new__")
     hashing = ["__hash__", "__eq__"] if body.get("__hash__") is not None else []
     # A hash may call others without naming them, as through a function or `self[0]`.
     others = {name: it for name, it in body.items() if hashing and name[:5] != "__set" and _needs_no_data(it)}
-    steps = others | _with_helpers(hashing, body), _with_helpers(making, body)
+    # Until it has its methods, it would pass for as abstract as its base.
+    is_concrete = body.get("__abstractmethods__") == frozenset() and any(map(inspect.isabstract, cls.__mro__))
+    concrete = {"__abstractmethods__": frozenset[str]()} if is_concrete else {}
+    steps = concrete, others | _with_helpers(hashing, body), _with_helpers(making, body)
     return [FirstMethods(cls, it, members) for it in steps if it]
 
 
