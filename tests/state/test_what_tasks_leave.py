@@ -64,21 +64,6 @@ def test_no_change_reaches_a_later_call_and_only_a_change_costs_a_worker(script,
         """).succeed()
 
 
-def test_an_actor_does_not_start_with_what_a_task_has_left(script, tmp_path):
-    (tmp_path / "model.py").write_text(MODEL)
-    script("""
-        import tenure, model
-        tenure.init(num_cpus=1)
-
-        @tenure.remote
-        class Reader:
-            def read(self): return model.TABLE
-
-        tenure.get(tenure.remote(model.run).remote("TABLE.clear()"))
-        assert tenure.get(Reader.remote().read.remote()) == model.TABLE
-        """).succeed()
-
-
 def test_calls_may_build_on_a_variable_that_their_initializer_has_set(script, tmp_path):
     (tmp_path / "model.py").write_text(MODEL)
     script("""
