@@ -1,4 +1,4 @@
-# desk-34: Every batch of joblib starts a new worker (open)
+# desk-34: Every batch of joblib starts a new worker
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `_state/surroundings/leftovers.py` counts the variable that joblib's own import sets as a change by the task. That comes from the warning, and was not traced further.
 
-**Proposed fix.** Do not count what an installed package's import sets, also while a pool's call is loaded.
+**Fix.** The check compared which variables were known to be a library's, and joblib's import changed that. It now counts only a value that code has assigned outside an import.
 
 **Test.** `test_plain_calls_of_joblib_do_not_each_start_a_worker`.

@@ -2,8 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {"test_plain_calls_of_joblib_do_not_each_start_a_worker[False]": "desk-34"}
-
 
 @pytest.mark.parametrize("is_declared", [False, True])
 def test_plain_calls_of_joblib_do_not_each_start_a_worker(script, is_declared):

@@ -79,7 +79,7 @@ class _Baseline:
 def _settings() -> Iterator[tuple[str, object]]:
     now = moment.now()
     yield "sys.argv", now.command_line
-    for name, value in variables.apart_from_libraries(now.variables).items():
+    for name, value in variables.changed_outside_imports().items():
         yield f"os.environ.{os.fsdecode(name)}", value
     for library, values in options.without_defaults(now.options).items():
         yield "QuantLib.Settings" if library == "QuantLib" else f"{library}.options", values

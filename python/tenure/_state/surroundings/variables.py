@@ -78,6 +78,8 @@ _of_the_task: set[bytes] = set()
 """Those that the options of this worker's tasks have set, which outrank the caller's values."""
 _set_here: Values = {}
 """What code in this worker has last assigned, even if that has been undone."""
+_before_assignment: Values = {}
+"""For each that code in this worker has assigned outside an import, the value that it had until then."""
 _verified: set[bytes] = set()
 
 
@@ -94,13 +96,14 @@ def watch() -> None:
     assign, delete = kind.__setitem__, kind.__delitem__
 
     def assign_and_note(environment: Any, name: Any, value: Any) -> None:
-        was_absent = (key := environment.encodekey(name)) not in _data
+        before = _data.get(key := environment.encodekey(name))
         assign(environment, name, value)
-        _note(key, was_absent)
+        _note(key, before)
 
     def delete_and_note(environment: Any, name: Any) -> None:
+        before = _data.get(key := environment.encodekey(name))
         delete(environment, name)
-        _note(environment.encodekey(name), False)
+        _note(key, before)
 
     kind.__setitem__, kind.__delitem__ = assign_and_note, delete_and_note
 
@@ -143,13 +146,15 @@ def importing_module(frames: list[FrameType]) -> str | None:
     return None
 
 
-def _note(name: bytes, was_absent: bool) -> None:
+def _note(name: bytes, before: bytes | None) -> None:
     frames, value = stack(), _data.get(name)
     if _is_worker:
         _set_here[name] = value
         if not (was_imported := importing_module(frames)) or not modules.is_job(was_imported):
             _kept.discard(name)
-    if (last := _last_set.get(name)) is not None and last[0] == value and was_absent:
+        if not was_imported:
+            _before_assignment.setdefault(name, before)
+    if (last := _last_set.get(name)) is not None and last[0] == value and before is None:
         _record(name, *last[1:])  # `mock.patch.dict` ends by deleting each variable and setting it again.
     elif (module := importing_module(frames)) is None:
         _record(name, False, _setter_among(frames) or _library_that_has_set(name))
@@ -212,9 +217,10 @@ def note_start_of_driver(env_vars: Container[str]) -> None:
     version += 1
 
 
-def apart_from_libraries(values: Values) -> Values:
-    """The runtime is one too: it adds to `PYTHONPATH` each package that a worker fetches."""
-    return {name: it for name, it in values.items() if name not in _of_libraries and name != b"PYTHONPATH"}
+def changed_outside_imports() -> Values:
+    """What a task's code has assigned. The runtime adds to `PYTHONPATH` each package that it fetches."""
+    names = (name for name, it in _before_assignment.copy().items() if _data.get(name) != it)
+    return {it: _data.get(it) for it in names if it != b"PYTHONPATH"}
 
 
 # The caller's side
