@@ -1,4 +1,4 @@
-# callers-12: the order of a set that items share depends on the parts (open)
+# callers-12: the order of a set that items share depends on the parts
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 
@@ -12,11 +12,9 @@ Several items are one set of 40 floats. With `chunksize=1` they list it as plain
 
 `Copier` in `_batches/copies.py` pickles a shared item once more. Each such trip inserts a set's members in their present order, which can change the order of those that collide. This comes from reading the code.
 
-## Proposed fix
+## Fix
 
-Give each item its copy by loading the stored pickle again, or copy a set with its table as it is.
-
-Until then, sort the set in the task.
+If a copy of a shared item would reorder one of its sets, the item is taken from a fresh load of the stored part. That costs a load of the part for each such item, and a walk over the items of every part. `set.copy` was no remedy, since it may choose a table of another size.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# callers-15: a reduction succeeds or fails by the size of its parts (open)
+# callers-15: a reduction succeeds or fails by the size of its parts
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "other promise".
 
@@ -12,11 +12,9 @@ The items are lists, and the function turns its first operand into an array and 
 
 `_merge` in `_batches/reduction.py` gets a block that another task made as a read-only view, and one that it made itself as a writable array. This comes from reading the code.
 
-## Proposed fix
+## Fix
 
-Give the function writable copies of all its operands.
-
-Until then, return a new array.
+An operand that has a view of the store is copied into writable memory, so `operator.iadd` also works on arrays. That costs a copy of each such part and block. The case of the SciPy matrix is unchanged: its neighbours' arrays are writable, which nothing promises.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# callers-3: an item is not the object that its class and its methods' globals know (open)
+# callers-3: an item is not the object that its class and its methods' globals know
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 
@@ -12,11 +12,9 @@ A tester of the clients and connectors found it at e24b8baa. Its model-labelled 
 
 `Packer` in `_batches/columns.py` pickles the items apart from `Fixed.definitions`, so the class and its globals have other copies. `_call_with_copies` in `_batches/running.py` loads the fixed arguments again while the class keeps the first copies. The check of keys misses a table that only an item's method mentions. This comes from reading the code.
 
-## Proposed fix
+## Fix
 
-Have `check_apart` raise if an item is reachable from the classes and globals that travel with it. Refuse such a fixed argument when it has to be loaded again.
-
-Until then, use an enum, or give the class an `__eq__` and a `__hash__`.
+After the pickling, `together.does_code_know` asks whether the classes and functions in the manifest lead to one of the arguments' objects that equal only themselves. If so, each item is a task of its own, with its class and all its arguments from one pickle. To raise would have broken the programs that never compare the object. Such a batch is at least as slow as single calls. That cost was not timed.
 
 ## Test
 

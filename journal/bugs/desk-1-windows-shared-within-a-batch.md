@@ -1,4 +1,4 @@
-# desk-1: The calls of one batch write to each other's slices (open)
+# desk-1: The calls of one batch write to each other's slices
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `slices.dump` in `_values/slices.py`, with `only_of_variables`, joins the views among all the pickle's variables. Those include the closures and defaults of every call in the batch.
 
-**Proposed fix.** Join views only within one call's own variables, or pickle the calls apart once such views are found.
+**Fix.** If a task's pickle has arrays that share memory, its calls are pickled apart, and each keeps its own together. The same goes for their results. Such a batch then copies the script's globals for each call. That cost was not timed.
 
 **Test.** `test_a_call_does_not_write_to_the_window_in_anothers_closure`.

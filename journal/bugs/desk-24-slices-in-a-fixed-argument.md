@@ -1,4 +1,4 @@
-# desk-24: The slices in a fixed argument of `map` are parted (open)
+# desk-24: The slices in a fixed argument of `map` are parted
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `slices.among` in `_values/slices.py` looks for views with `reach.objects_in`, which does not look inside the `Harness` that holds the fixed arguments.
 
-**Proposed fix.** Give `slices.among` the harness's keywords as roots.
+**Fix.** The search for slices now enters the runtime's own records, and closures.
 
 **Test.** `test_a_fixed_arguments_slices_share_their_memory`.

@@ -1,4 +1,4 @@
-# desk-25: An item's closure is parted from the argument that it shares (open)
+# desk-25: An item's closure is parted from the argument that it shares
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `check_apart` in `_batches/columns.py` uses `reach.objects_in`, which does not look into closures.
 
-**Proposed fix.** Follow the closures and defaults of the functions that are pickled by value, on both sides.
+**Fix.** `_batches/together.py` follows closures and defaults, and also finds strided arrays over one memory. Each item is then a task of its own, with all its arguments from one pickle. To raise would have broken the programs that only read the shared object. Such a batch is at least as slow as single calls. That cost was not timed.
 
 **Test.** `test_an_item_that_shares_a_fixed_argument_is_right_or_refused`.

@@ -1,4 +1,4 @@
-# desk-29: joblib runs a book of several kinds of trade one call to a task (open)
+# desk-29: joblib runs a book of several kinds of trade one call to a task
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `_by_function` in `_connectors/joblib_backend.py` cuts a batch wherever its function changes, so that a worker can refuse a changed date of QuantLib's between tasks.
 
-**Proposed fix.** Check the settings between a batch's calls, and cut it only if they have changed.
+**Fix.** A batch is one task again. Where its function changes, the worker asks `leftovers` whether a call has left a module or a setting changed. Only then does it stop, and the caller submits the other calls, cut by function.
 
 **Test.** `test_a_batch_of_several_kinds_of_trade_is_one_task`.

@@ -45,7 +45,7 @@ def test_an_item_is_still_the_object_that_its_class_knows(script, call, question
         except tenure.exceptions.StateError:
             print("refused")
     """
-    assert script(source).succeed().strip() in ("[1, 1]", "refused")
+    assert script(source).succeed().strip() == "[1, 1]"
 
 
 def move_once(index, folder):
@@ -119,13 +119,6 @@ def test_an_executors_map_yields_the_values_before_a_slow_call(local, trace, ite
 
 
 OPEN_CASES = {
-    **{
-        f"test_an_item_is_still_the_object_that_its_class_knows[{call}-{question}]": "callers-3"
-        for call in ("items", "fixed_beside_a_changed_one")
-        for question in QUESTIONS
-    },
-    "test_a_set_that_items_share_has_one_order_whatever_the_parts[2]": "callers-12",
-    "test_a_reduction_that_adds_in_place_works_whatever_the_parts[2]": "callers-15",
     "test_an_item_that_cannot_be_loaded_fails_alone[3]": "callers-16",
     "test_an_executors_map_yields_the_values_before_a_slow_call[range]": "callers-17?",
 }

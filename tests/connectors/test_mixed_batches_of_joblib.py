@@ -2,8 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {"test_a_batch_of_several_kinds_of_trade_is_one_task[Bond]": "desk-29"}
-
 
 @pytest.mark.parametrize("other", ["Swap", "Bond"])
 def test_a_batch_of_several_kinds_of_trade_is_one_task(script, other):

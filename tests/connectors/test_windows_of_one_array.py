@@ -7,11 +7,6 @@ import pytest
 
 import tenure
 
-OPEN_CASES = {
-    "test_a_call_does_not_write_to_the_window_in_anothers_closure[joblib-10]": "desk-1",
-    "test_a_call_does_not_write_to_the_window_in_anothers_closure[executor-10]": "desk-1",
-}
-
 POOLS = {
     "joblib": 'joblib.Parallel(backend="tenure", n_jobs=2, batch_size=SIZE)((it, (), {}) for it in calls)',
     "executor": "list(tenure.Executor(2).map(operator.call, calls, chunksize=SIZE))",
@@ -74,3 +69,41 @@ def test_two_slices_of_a_column_travel_without_their_matrix(script, taken_as, pl
             print("too large")
     """
     assert script(source).succeed().strip() == "2"
+
+
+def test_each_call_has_its_own_slices_together(script):
+    source = """
+        import joblib, numpy, tenure
+
+        def bump(pair):
+            pair[1][:] += 1
+            return int(pair[0].sum())
+
+        def split(_):
+            return GRID, GRID[:, 0]
+
+        GRID, large = numpy.zeros((3, 4)), numpy.zeros((3, 50_000))
+        tenure.init(num_cpus=1)
+        pool = tenure.Executor(2)
+        for run in (
+            lambda f, items: joblib.Parallel(2, "tenure", batch_size=4)((f, [it], {}) for it in items),
+            lambda f, items: pool.map(f, items, chunksize=4),
+            pool.map,
+            lambda f, items: tenure.remote(f).map(items, chunksize=4).values(),
+        ):
+            print(*{*run(bump, [split(it) for it in range(8)])})
+            print(*{*run(bump, [(GRID[:, :2], GRID[:, 0])] * 8)})
+            print(*{*run(bump, [(large, large[:, 0])] * 8)})
+            print(*{*map(bump, run(split, range(8)))})
+    """
+    assert script(source).succeed().split() == ["3"] * 16
+
+
+def test_an_item_stays_a_view_of_a_fixed_argument(local):
+    def bump(size, column, matrix):
+        column += size
+        return matrix.sum()
+
+    matrix = numpy.zeros((3, 4))
+    sizes = [1, tenure.put(2), 3, 4]
+    assert tenure.get(tenure.remote(bump).map(sizes, list(matrix.T), matrix=matrix)) == [3, 6, 9, 12]

@@ -8,8 +8,6 @@ OPEN_CASES = {
     "test_a_stored_values_method_sees_a_change_under_another_name[joblib-EUR]": "desk-17",
     "test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache[executor]": "desk-18",
     "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
-    "test_a_fixed_arguments_slices_share_their_memory[map]": "desk-24",
-    "test_an_item_that_shares_a_fixed_argument_is_right_or_refused[closure]": "desk-25",
 }
 
 
@@ -175,4 +173,4 @@ def test_an_item_that_shares_a_fixed_argument_is_right_or_refused(script, pricer
         except tenure.exceptions.StateError:
             print("refused")
     """
-    assert script(source).succeed().strip() in ("[2, 2]", "refused")
+    assert script(source).succeed().strip() == ("[2, 2]" if pricer == "closure" else "refused")

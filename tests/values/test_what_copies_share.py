@@ -127,5 +127,4 @@ def test_a_task_has_the_setting_that_a_library_keeps_inside_itself(script):
 OPEN_CASES = {
     "test_a_fetched_value_that_is_in_a_changed_global_has_that_change": "values-24",
     "test_a_task_has_the_setting_that_a_library_keeps_inside_itself": "known-26",
-    "test_an_array_and_its_slice_stay_together_in_an_argument[executor]": "values-25",
 }

@@ -14,7 +14,6 @@ from tenure._batches import copies
 from tenure._batches.batch import Batch
 from tenure._batches.plan import Source
 from tenure._functions import loaded
-from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
@@ -111,22 +110,6 @@ def _pickled_with(dump: Callable[[Any], T], items: object, span: range) -> T:
     except (TypeError, AttributeError, ValueError) as error:
         error.add_note(f"It was raised while items {span.start} to {span[-1]} were pickled for map().")
         raise
-
-
-def check_apart(table: list[Column], keywords: dict[str, Any]) -> None:
-    """Each iterable is copied apart from the other arguments, so a shared object would become two."""
-    may_change, lists = copies.sharing().may_change, [it for it in table if type(it) is list]
-    fixed = reach.mutable_among(reach.objects_in(keywords.values())) if lists else {}
-    if not fixed and len(lists) < 2:
-        return
-    groups = [reach.mutable_among(reach.objects_in(filter(may_change, it))) for it in lists]
-    for one, other in itertools.combinations([*groups, fixed], 2):
-        for key in filter(other.__contains__, one):
-            raise StateError(
-                f"The items that were given to map() share a {type(one[key]).__name__} with another of its "
-                "arguments, and a call would get two copies of it. Put both inside each item, as in "
-                "f.map([(item, other) for item in items]), or pass a copy.deepcopy() of the other argument."
-            )
 
 
 def needed_cuts(column: Column) -> Iterable[int]:

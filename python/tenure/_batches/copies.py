@@ -9,12 +9,13 @@ import enum
 import io
 import pickle
 import sys
+from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
 from tenure._batches.parts import Failure
 from tenure._inspection import reach
-from tenure._native import Sharing, unpickle
+from tenure._native import Drain, Sharing, pickle_built_in, unpickle
 from tenure._script_globals import anchors
 from tenure._values import pickling, private_memory, slices
 from tenure._values.watch import _has_hooks, _shows_its_parts
@@ -28,6 +29,32 @@ def sharing() -> Sharing:
     """It remembers what each class is like, so it must not outlast a call or a task."""
     copier = Copier()
     return Sharing(_kind_of, lambda value: copier.load(copier.dump(value)))
+
+
+def would_reorder(value: object) -> bool:
+    """A pickle inserts a set's members in their present order, which may move those that collide."""
+    objects = reach.objects_in([value]).values()
+    kinds = {frozenset, set}.intersection(map(type, objects))
+    return bool(kinds) and any([*it] != [*set(iter(it))] for it in objects if type(it) in kinds)
+
+
+def keeping_orders(items: list[Any], span: range, load: Callable[[], list[Any]]) -> Iterator[object]:
+    """Yields private items. One that a copy would reorder is taken from the stored items instead."""
+    copier, taken, at = Copier(), list[object](), 0
+    own = Sharing(_kind_of, lambda it: load()[at] if would_reorder(it) else copier.load(copier.dump(it)))
+    for at in span:
+        own.run_for(0, taken.append, [(Drain(items, at, at + 1), True)], [], None)
+        yield taken.pop()
+
+
+def writable(value: Any) -> Any:
+    """The value itself, or a copy if it has a view of the store."""
+    if "numpy" not in sys.modules or pickle_built_in(value) is not None:
+        return value
+    if not (copier := Copier()).dump(value)[1]:
+        return value
+    copier.wants_private_memory = True
+    return copier.load(copier.dump(value))
 
 
 def _kind_of(cls: type) -> Kind:

@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 from tenure._api import session
 from tenure._api.options import Options, whole_number
 from tenure._api.remote import TaskFunction
-from tenure._batches import columns, completing, sizes
+from tenure._batches import columns, completing, sizes, together
 from tenure._batches.batch import Batch
 from tenure._batches.harness import Harness
 from tenure._batches.parts import Part
@@ -16,6 +16,7 @@ from tenure._batches.plan import Fixed, Source, Submitter
 from tenure._batches.running import run_part
 from tenure._functions import loaded
 from tenure._native import ObjectRef
+from tenure.exceptions import StateError
 
 _paces = WeakKeyDictionary[object, sizes.Pace]()
 
@@ -31,7 +32,8 @@ def submit_map(
     originals, length = columns.read(iterables, snapshots)
     table = snapshots.restored(originals)
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
-    columns.check_apart(originals, keywords)
+    lists = [it for it in originals if type(it) is list]
+    is_together = together.do_arguments_share(lists, keywords)
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
     name = f"{function._options.name or function._function.name}.map"
     function = function._with_options(name=name)
@@ -40,21 +42,29 @@ def submit_map(
     starts = _starts(table, length, chunksize, pace)
     spans = list(itertools.starmap(range, itertools.pairwise([*starts, length])))
 
-    client, lists = session.client(), [it for it in originals if type(it) is list]
+    client, given = session.client(), [*keywords.values(), *lists]
     # If the caller's state has changed while the items were pickled, the loop takes another turn.
-    for frozen in function._freeze(client, [*keywords.values(), *lists]):
-        packer = columns.Packer()
-        packed = frozen.manifest.filled_by(packer.arguments, table, spans)
-        frozen.manifest.handles += map(hash, packer.inputs)
-        code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
-        fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options)
-        harness = frozen.manifest.filled_by(client.put, Harness(run_part, fixed))
-    submitter = Submitter(client, frozen.template, harness, fixed.inputs())
+    for frozen in function._freeze(client, given):
+        packer, manifest = columns.Packer(), frozen.manifest
+        if not is_together:
+            packed = manifest.filled_by(packer.arguments, table, spans)
+            code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
+            fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options, {})
+            harnesses = [manifest.filled_by(client.put, Harness(run_part, fixed))] * len(spans)
+            is_together = together.does_code_know(manifest.definitions.values(), given)
+        if is_together and length:
+            _check_unchanged(table, originals)
+            starts, spans = [*range(length)], [range(it, it + 1) for it in range(length)]
+            fixed = Fixed(keywords, [], None, frozen.options, {})
+            harnesses, packed = manifest.filled_by(together.pack, packer, table, length, fixed)
+        manifest.handles += map(hash, packer.inputs)
 
     def submit_part(number: int) -> ObjectRef[Part]:
         own: list[tuple[Source, Any]] = packed[number]
         own = [(source, it() if type(source) is int else it) for source, it in own]
-        return submitter.submit(spans[number], own, None)
+        return Submitter(client, frozen.template, harnesses[number], fixed.inputs()).submit(
+            spans[number], own, None
+        )
 
     parts = completing.Parts(submit_part, starts, [it for it in table if isinstance(it, Batch)])
     batch = Batch[Any](name, starts, parts, length, frozen.options.verify)
@@ -63,6 +73,14 @@ def submit_map(
         note(batch, (function, originals, keywords))
     completing.submit_or_hold(batch, parts.inputs)
     return batch
+
+
+def _check_unchanged(table: list[columns.Column], originals: list[columns.Column]) -> None:
+    if any(it is not original for it, original in zip(table, originals, strict=True)):
+        raise StateError(
+            "An iterator that was given to map() changed an item after yielding it, and a copy of the item "
+            "would lose what it shares with its class or another argument. Yield a new object each time."
+        )
 
 
 def _checked_size(chunksize: int | None, options: Options) -> int | None:

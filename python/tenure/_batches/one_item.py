@@ -25,12 +25,14 @@ def arguments(
     start, _, first, sources = marshal.loads(order)
     at = start - first + offset
 
-    def item(source: Source, column: Any) -> object:
+    def item(position: int, source: Source, column: Any) -> object:
         if source == "one value":
             return column
+        if source == "in the harness":
+            return fixed.columns[position][column]
         if isinstance(source, int):
             return fetch(column, source + at)
         items = fetch(column, None) if type(column) is ObjectRef else column
         return (unpickle(items, None, []) if source == "pickled items" else items)[at]
 
-    return [*map(item, sources, columns)], fixed.keywords
+    return [*map(item, range(len(sources)), sources, columns)], fixed.keywords

@@ -12,9 +12,10 @@ from tenure._batches.harness import Harness
 from tenure._batches.parts import Part
 from tenure._native import Client, Code, ObjectRef, Template
 
-Source = Literal["items", "pickled items", "one value"] | int
-"""What one of the task's arguments is: a sequence, its pickle, a value that all the items share, or a part of
-another batch. For the last, this is the position in that part of the first item."""
+Source = Literal["items", "pickled items", "one value", "in the harness"] | int
+"""What one of the task's arguments is: a sequence, its pickle, a value that all the items share, the place of
+its only item in `Fixed.columns`, or a part of another batch. For the last, this is the position in that part
+of the first item."""
 
 
 class Fixed(NamedTuple):
@@ -27,6 +28,8 @@ class Fixed(NamedTuple):
     code: ObjectRef[Code] | None
     """The caller's own pickle of the function, for a part's children. `None` if no part may be split."""
     options: Options
+    columns: dict[int, list[Any]]
+    """By position, the items that had to be pickled with the keywords (`together`)."""
 
     def inputs(self) -> dict[str, ObjectRef[Any]]:
         return {key: it for key, it in self.keywords.items() if type(it) is ObjectRef}

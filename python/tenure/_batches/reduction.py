@@ -44,7 +44,7 @@ def submit_tree(
 
 
 def _reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
-    values, size, sharing = checked(part), 1, copies.sharing()
+    values, size, sharing = copies.writable(checked(part)), 1, copies.sharing()
     left: list[Block] = []
     right: list[Block] = []
     while values:
@@ -74,7 +74,7 @@ def _merge(combine: Combine, is_root: bool, *ranges: list[Block]) -> Any:
     for blocks in ranges:
         while blocks:
             start, size = blocks[0][:2]
-            values.append(blocks.pop(0)[2])
+            values.append(copies.writable(blocks.pop(0)[2]))
             while spans and spans[-1][1] == size and start // size % 2:
                 combine_last_two()
                 start, size = spans.pop()[0], 2 * size

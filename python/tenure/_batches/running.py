@@ -58,6 +58,9 @@ class _Run:
         # Its keys are positions and keywords.
         given: dict[Any, Any] = {**dict(enumerate(arguments)), **fixed.keywords, **inputs}
         given |= {at: unpickle(given[at], None, []) for at, it in enumerate(sources) if it == "pickled items"}
+        given |= {
+            at: [fixed.columns[at][given[at]]] for at, it in enumerate(sources) if it == "in the harness"
+        }
         self._built = _per_worker.build_among(given)
         self._given = given | {key: it.value for key, it in self._built.items()}
         self._has_failures = any(type(it) is int and given[at][1] for at, it in enumerate(sources))
@@ -67,6 +70,8 @@ class _Run:
         """How many of the items, from the first on, this task is to run itself."""
         self._children: list[ObjectRef[Part]] = []
         self._handles: Handles | None = None
+        self._has_sets: dict[int, bool] = {}
+        """By position, whether the items have a set whose copy would have another order."""
         self._has_raised, self._directory = False, directory.path()
 
     def one_item(self) -> Part:
@@ -87,10 +92,10 @@ class _Run:
             self._with_keywords(), has_moved if fixed is None else lambda: has_moved() or fixed.have_changed()
         )
         if fixed and fixed.were_written_unseen():
-            self._start_again(handles[1])
+            self._start_again()
         self._run(self._call_with_copies, None)
         if loaded.attempt.is_rebuild:
-            self._retry_failures(handles[1])
+            self._retry_failures()
         seconds = time.perf_counter() - began
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
@@ -98,7 +103,7 @@ class _Run:
             seconds += timing.seconds if timing else 0
         return self._result(seconds)
 
-    def _retry_failures(self, by_position: dict[int, ObjectRef[Any]]) -> None:
+    def _retry_failures(self) -> None:
         """A task's rebuild is tried again if it raises. An item's error would instead lose its whole part."""
 
         def call(earlier: list[Any], *row: object) -> object:
@@ -109,18 +114,19 @@ class _Run:
             if self._has_raised:
                 time.sleep(pause_s)
                 self._has_raised, earlier = False, self._values.copy()
-                self._start_again(by_position)
+                self._start_again()
                 self._run(functools.partial(call, earlier), None)
 
-    def _start_again(self, by_position: dict[int, ObjectRef[Any]]) -> None:
+    def _start_again(self) -> None:
         """Each call has been given its own item to keep, so the items are loaded again."""
         self._values.clear()
-        for at, source in enumerate(self._sources):
-            if source != "one value":
-                [fresh] = (
-                    self._client.get([by_position[at]], None) if at in by_position else [self._arguments[at]]
-                )
-                self._given[at] = unpickle(fresh, None, []) if source == "pickled items" else fresh
+        self._given |= {at: self._load(at) for at, it in enumerate(self._sources) if it != "one value"}
+
+    def _load(self, at: int) -> Any:
+        assert self._handles is not None
+        by_position = self._handles[1]
+        [fresh] = self._client.get([by_position[at]], None) if at in by_position else [self._arguments[at]]
+        return unpickle(fresh, None, []) if self._sources[at] == "pickled items" else fresh
 
     def _shared_keys(self) -> list[Any]:
         """Those of the arguments that all the items share, apart from per-worker objects."""
@@ -160,7 +166,25 @@ class _Run:
         """The positional arguments of the items that have no value yet."""
         skipped = self._items.start - self._first
         span = range(skipped + len(self._values), skipped + self._own)
-        return [_column(it, self._given[at], span) for at, it in enumerate(self._sources)]
+        return [self._column(at, it, span) for at, it in enumerate(self._sources)]
+
+    def _column(self, at: int, source: Source, span: range) -> tuple[Iterator[object], bool]:
+        """Also says whether its items may share objects that are not watched."""
+        if source == "one value":
+            return itertools.repeat(self._given[at], len(span)), False
+
+        def items_in(argument: Any) -> Any:
+            return argument[0] if isinstance(source, int) else argument
+
+        values, offset = items_in(self._given[at]), source if isinstance(source, int) else 0
+        start, stop = offset + span.start, offset + span.stop
+        if type(values) is not list:
+            return iter(values[start:stop]), False
+        if at not in self._has_sets:
+            self._has_sets[at] = self._handles is not None and copies.would_reorder(values[start:stop])
+        if self._has_sets[at]:
+            return copies.keeping_orders(values, range(start, stop), lambda: items_in(self._load(at))), False
+        return Drain(values, start, stop), True
 
     def _with_keywords(self) -> Callable[..., object]:
         keywords = {key: it for key, it in self._given.items() if type(key) is str}
@@ -190,17 +214,6 @@ class _Run:
         own, *others = sizes.pieces(self._items[len(self._values) : self._own], left_s)
         self._children[:0] = [submitter.submit(it, columns, self._first) for it in others]
         self._own = own.stop - self._items.start
-
-
-def _column(source: Source, argument: Any, span: range) -> tuple[Iterator[object], bool]:
-    """Also says whether its items may share objects that are not watched."""
-    if source == "one value":
-        return itertools.repeat(argument, len(span)), False
-    values, offset = (argument[0], source) if isinstance(source, int) else (argument, 0)
-    start, stop = offset + span.start, offset + span.stop
-    if type(values) is list:
-        return Drain(values, start, stop), True
-    return iter(values[start:stop]), False
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:

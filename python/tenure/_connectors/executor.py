@@ -26,7 +26,7 @@ from tenure._api import session
 from tenure._api.options import TaskOptions
 from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Call, Pool, as_raised, count_cpus, variants_of
+from tenure._connectors.pool import Call, Calls, Pool, as_raised, count_cpus, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._decorator import remote
 from tenure._native import ObjectRef, pickle_built_in
@@ -132,9 +132,9 @@ class Executor(concurrent.futures.Executor):
             if is_each_a_task or not self._client.is_open or not executor_map.can_group(iterables):
                 return super().map(fn, *iterables, **options)
             return executor_map.submit_all(self, fn, iterables, options.get("timeout"))
-        calls = zip(*iterables, strict=False)
-        chunks = iter(lambda: list(itertools.islice(calls, chunksize)), [])
-        return _flattened(super().map(functools.partial(_chunk, fn), chunks, **options))
+        calls = ((fn, args, dict[str, Any]()) for args in zip(*iterables, strict=False))
+        chunks = iter(lambda: Calls(itertools.islice(calls, chunksize)), [])
+        return _flattened(super().map(_chunk, chunks, **options))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """The session goes on. `tenure.shutdown()` ends that."""
@@ -371,8 +371,8 @@ def _flattened(chunks: Any) -> Iterator[Any]:
             yield from chunk
 
 
-def _chunk(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
-    return [function(*args) for args in calls]
+def _chunk(calls: Calls) -> pool_worker.Results:
+    return pool_worker.Results([function(*args) for function, args, _ in calls])
 
 
 def node_if_unfinished() -> int | None:

@@ -7,7 +7,7 @@ import itertools
 import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from typing import Any
 
@@ -20,10 +20,10 @@ from tenure._batches import sizes
 from tenure._connectors import pool_worker
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Apart, Call, Pool, count_cpus
+from tenure._connectors.pool import Call, Calls, Pool, count_cpus
 from tenure._inspection import callees
 from tenure._native import ObjectRef
-from tenure._values import classes
+from tenure._state.surroundings import leftovers
 from tenure._values.shared_memory import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
@@ -66,11 +66,18 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
     return get(array).copy(order="K")
 
 
-def _load_and_call(apart: list[Any]) -> object:
-    assert classes.running is not None
-    classes.running.settled.clear()  # Their methods are to have this call's globals.
-    function, args, kwargs = pool_worker.load_call(apart[0])
-    return function(*args, **kwargs)
+def _run_batch(batch: Any, lengths: list[int]) -> pool_worker.Results:
+    """It stops early, rather than let one function see what another has left in the worker."""
+
+    def calls(items: Iterator[object]) -> Iterator[object]:
+        for number, length in enumerate(lengths):
+            if number and (changed := leftovers.check()):
+                leftovers.report(changed[0], changed[0])
+                return
+            yield from itertools.islice(items, length)
+
+    batch.items = calls(iter(batch.items))
+    return pool_worker.Results(batch())
 
 
 class _Batches(Executor):
@@ -83,13 +90,32 @@ class _Batches(Executor):
         self.shared: _Shared = {}
 
     def _pack(self, call: functools.partial[Any], function: object) -> Call:
-        batch: Any = function
+        calls: Calls = call.args[0].items
         try:
-            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(batch) == 1))
+            return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, len(calls) == 1))
         except _SharedInBatchError:
-            batch = copy.copy(batch)
-            batch.items = [(_load_and_call, (Apart([item]),), {}) for item in batch.items]
-        return self._pool.pack(batch, functools.partial(_reduce_large_array, self.shared, True))
+            calls.separate()
+        return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, True))
+
+    def submit_batch(self, batch: Any) -> Future[Any]:
+        """If its task stops early, each later run of one function's calls is a task of its own."""
+        joined, runs = Future[Any](), _by_function(batch.items)
+
+        def submit(runs: list[list[Any]]) -> Future[Any]:
+            (own := copy.copy(batch)).items = Calls(itertools.chain(*runs))
+            return self.submit(_run_batch, own, [*map(len, runs)])
+
+        def go_on(first: Future[Any]) -> None:
+            try:
+                done = [*itertools.accumulate(map(len, runs))].index(len(first.result()))
+                rest = [submit([it]) for it in runs[done + 1 :]]
+            except BaseException as error:
+                joined.set_exception(error)
+            else:
+                _join(first.result(), rest, joined)
+
+        submit(runs).add_done_callback(go_on)
+        return joined
 
     def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
         super()._start(future, call, name)
@@ -120,36 +146,28 @@ class _Batches(Executor):
                 killer.start()
 
 
-def _by_function(batch: Any) -> list[Any]:
-    """The calls of one task see what each other leave, so those are all of one function."""
-    functions = {id(it): it for it, _, _ in batch.items}
+def _by_function(calls: list[Any]) -> list[list[Any]]:
+    functions = {id(it): it for it, _, _ in calls}
     keys = {number: callees.key_of(it) for number, it in functions.items()}
-    if len(set(keys.values())) == 1:
-        return [batch]
-    runs = []
-    for _, items in itertools.groupby(batch.items, lambda it: keys[id(it[0])]):
-        runs.append(run := copy.copy(batch))
-        run.items = list(items)
-        run._size = len(run.items)
-    return runs
+    return [list(run) for _, run in itertools.groupby(calls, lambda it: keys[id(it[0])])]
 
 
-def _joined(futures: list[Future[Any]]) -> Future[Any]:
-    """It has all their lists in one, or the first error."""
-    joined = Future[Any]()
+def _join(values: list[Any], futures: list[Future[Any]], joined: Future[Any]) -> None:
+    """Gives `joined` the values and then those of the futures, or the first error."""
+    if not futures:
+        joined.set_result(values)
 
     def note(done: Future[Any]) -> None:
         with contextlib.suppress(InvalidStateError):  # Another has settled it.
             try:
                 done.result()
                 if all(it.done() for it in futures):
-                    joined.set_result([value for it in futures for value in it.result()])
+                    joined.set_result(values + [value for it in futures for value in it.result()])
             except BaseException as error:
                 joined.set_exception(error)
 
     for future in futures:
         future.add_done_callback(note)
-    return joined
 
 
 def _cancel(handles: list[ObjectRef[Any]], force: bool) -> None:
@@ -215,8 +233,7 @@ class TenureBackend(ParallelBackendBase):  # type: ignore[misc]
 
     def submit(self, func: Callable[[], object], callback: Callable[[Future[Any]], None]) -> Future[Any]:
         assert self._batches is not None
-        futures = [self._batches.submit(it) for it in _by_function(func)]
-        future = futures[0] if len(futures) == 1 else _joined(futures)
+        future = self._batches.submit_batch(func)
         future.add_done_callback(callback)
         return future
 

@@ -29,7 +29,7 @@ from tenure._api.cluster import cluster_resources
 from tenure._api.options import Options
 from tenure._api.results import put
 from tenure._connectors import backlog, callers_state
-from tenure._connectors.pool_worker import ExitError, Inheritance, Start, enter_given
+from tenure._connectors.pool_worker import ExitError, Inheritance, Start, enter_given, load_and_call
 from tenure._connectors.script.caller import Script
 from tenure._connectors.script.parcels import State
 from tenure._connectors.script.picklers import ArgumentPickler, Mentions
@@ -57,6 +57,14 @@ class Apart(NamedTuple):
     """Parts of a call that share no object with each other or the rest. Each arrives as for `loader`."""
 
     values: list[Any]
+
+
+class Calls(list[tuple[Any, tuple[Any, ...], dict[str, Any]]]):
+    """Those of one task. Each is a function with its arguments, and they arrive as a list."""
+
+    def separate(self) -> None:
+        if len(self) > 1:
+            self[:] = [it if it[0] is load_and_call else (load_and_call, (Apart([it]),), {}) for it in self]
 
 
 class _PicklerWithGlobals(CallPickler):
@@ -231,11 +239,15 @@ class Pool:
 
     def _pickle(self, value: object, reducer: Reducer | None = None) -> tuple[State | None, Deferred]:
         """Also returns what the value can reach of the script's state."""
+        several = list[Calls]()
 
         def reduce(obj: Any) -> Any:
+            if type(obj) is Calls:
+                several[:] = [obj]
+                return list, (list(obj),)
             if type(obj) is Apart:
                 return list, (
-                    [Deferred.of_parts(it).plainest() for it in pickling.dump_each(obj.values, pickler)],
+                    [Deferred.of_parts(it).plainest() for it in slices.dump_each(obj.values, pickler)],
                 )
             return reducer and reducer(obj)
 
@@ -246,11 +258,12 @@ class Pool:
             pickler = functools.partial(ArgumentPickler, script, mentions, reducer=reduce)
         try:
             packed = Deferred.of_parts(
-                slices.dump(value, pickler, pickling.dump_value, only_of_variables=True)
+                slices.dump(value, pickler, pickling.dump_value, lambda: [*map(Calls.separate, several)])
             )
             return None if script is None else script.describe(mentions), packed
         finally:
             mentions.by_identity.clear()  # `reduce` is in a cycle, which must not keep the arguments alive.
+            several.clear()
 
     def _pack_first(self, pickle_call: Callable[[], _Pickled]) -> tuple[_Started, State | None, Deferred]:
         now, initializer = callers_state.current(self._kind, None), None

@@ -23,7 +23,7 @@ from tenure._functions.loaded import at_end
 from tenure._inspection import modules, reach, refusal
 from tenure._script_globals import arguments, namespaces, puts
 from tenure._state.surroundings import Kind, Surroundings, generators, imports, leftovers, seeds
-from tenure._values import classes
+from tenure._values import classes, outlines, pickling, slices
 from tenure._values.writable import GuardingPickler, Writable, WritablePickler, loader
 
 _T = TypeVar("_T")
@@ -109,6 +109,14 @@ def load_call(load: Callable[[], _T] | bytes) -> _T:
         script.is_loading_arguments = False
         at_end.append(_leave_script)
     return call
+
+
+def load_and_call(apart: list[Any]) -> object:
+    """Runs a call that was pickled apart from the others of its task."""
+    assert classes.running is not None
+    classes.running.settled.clear()  # Their methods are to have this call's globals.
+    function, args, kwargs = load_call(apart[0])
+    return function(*args, **kwargs)
 
 
 def _leave_script() -> None:
@@ -254,10 +262,23 @@ def is_only_worker() -> bool:
     return _start is not None and _start.kind == "fork of one"
 
 
+class Results(list[object]):
+    """Those of several calls."""
+
+
 def pack_result(value: object) -> Writable:
     """loky returns copies of functions, and the standard pool returns their names."""
     assert _start is not None
-    return Writable(value, _BatchPickler if _start.kind == "spawn" else _ReturnPickler)
+    several = list(value) if type(value) is Results else []
+    value = several if type(value) is Results else value
+
+    def separate() -> None:
+        several[:] = map(pack_result, several)
+
+    pickler = _BatchPickler if _start.kind == "spawn" else _ReturnPickler
+    return Writable.of_parts(
+        outlines.dump_built_in(value) or slices.dump(value, pickler, pickling.dump_value, separate)
+    )
 
 
 class _ResultPickler(WritablePickler):

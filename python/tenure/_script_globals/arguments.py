@@ -123,7 +123,7 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     """
     by_definition: dict[Any, list[object]] = {}
     make = functools.partial(_first_pickler, by_definition, undated is None)
-    pickled = slices.dump(value, make, outlines.dump, only_of_variables=undated is not None)
+    pickled = slices.dump(value, make, outlines.dump)
     if pickled[2] and (written := manifest.current.get()) is not None:
         written.handles += map(hash, pickled[2])
     elif pickled[2]:
@@ -136,7 +136,7 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
         return pickled
     pickler = functools.partial(_SecondPickler, levels, keeps_nans, undated is None)
-    data, buffers, handles = slices.dump(value, pickler, dump_value, only_of_variables=undated is not None)
+    data, buffers, handles = slices.dump(value, pickler, dump_value)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))
         data = dump_value(call)[0] + private_memory.MARK * data.endswith(private_memory.MARK)

@@ -3,14 +3,15 @@
 import itertools
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
-from tenure._inspection import digests
+from tenure._inspection import digests, reach
 from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.mapped_files import bounds_of
-from tenure._inspection.reach import objects_in
+from tenure._values import pickling
 from tenure._values.pickling import MakePickler, Pickled, ValuePickler
+from tenure._values.stand_ins import Loads
 
 _WRITEABLE = 0x400
 """To read that flag by its name warns, for a view from `broadcast_arrays`."""
@@ -22,10 +23,13 @@ Slices = dict[int, tuple[Any, ...]]
 """By a view's `id`, what makes it again over a copy of the memory."""
 
 
-def dump(value: object, make: MakePickler, dump_with: Dump, *, only_of_variables: bool = False) -> Pickled:
+def dump(
+    value: object, make: MakePickler, dump_with: Dump, separate: Callable[[], object] | None = None
+) -> Pickled:
     """A value with such arrays is pickled again, and arrives in writable memory.
 
-    `only_of_variables` is for the arguments of several calls, which must not see each other's writes.
+    `separate` is for a pool, and is called before that, since the calls in one value must share none.
+    A pool's pickle also has the function's globals, of which its arguments are copies.
     """
     arrays, variables, views = list[Any](), list[object](), Slices()
 
@@ -38,17 +42,49 @@ def dump(value: object, make: MakePickler, dump_with: Dump, *, only_of_variables
     try:
         pickled = dump_with(value, make_with_views)
         if len(arrays) > 1:
-            roots = variables if only_of_variables else [value, *variables]
-            views |= among(roots, [*{id(it): it for it in arrays}.values()])
+            arrays[:] = {id(it): it for it in arrays}.values()
+            if separate is None:
+                views |= among([value, *variables], arrays)
+            else:
+                views |= among([value], arrays, is_apart=True) | among(variables, arrays)
+        if views and separate is not None:
+            separate()
         return dump_with(value, make_with_views) if views else pickled
     finally:  # A pickler may be in a cycle, which must not keep them alive.
         for each in arrays, variables, views:
             each.clear()
 
 
-def among(values: Iterable[object], arrays: list[Any]) -> Slices:
-    """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count."""
-    return _of(objects_in(values).values(), arrays, _overlap) if _have_one_owner(arrays) else {}
+def dump_each(values: Sequence[object], make: MakePickler) -> Iterator[Pickled]:
+    """As `dump` for each, but with one pickler for those that have no such arrays."""
+    arrays = list[Any]()
+
+    def make_noting(*args: Any, **kwargs: Any) -> ValuePickler:
+        (pickler := make(*args, **kwargs)).arrays = arrays
+        return pickler
+
+    for value, pickled in zip(values, pickling.dump_each(values, make_noting), strict=True):
+        may_share = len(arrays) > 1 and _have_one_owner(arrays)
+        arrays.clear()
+        yield dump(value, make, pickling.dump_value) if may_share else pickled
+
+
+def among(values: Iterable[object], arrays: list[Any], *, is_apart: bool = False) -> Slices:
+    """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count.
+
+    With `is_apart`, none becomes a view of an array that only the rest of the pickle has, such as a global.
+    """
+    if not _have_one_owner(arrays):
+        return {}
+    objects = reach.with_closures(reach.objects_in(values, (), _WithWrappers()).values())
+    arrays = [it for it in arrays if not is_apart or id(it) in objects]
+    return _of(objects.values(), arrays, _overlap) if arrays else {}
+
+
+class _WithWrappers(reach.OpenClasses):
+    def __missing__(self, kind: type) -> bool:
+        """The runtime puts arguments into records of its own."""
+        return self.setdefault(kind, issubclass(kind, list | tuple | Loads) or super().__missing__(kind))
 
 
 def in_a_sent_value(value: object, arrays: list[Any]) -> Slices:

@@ -59,7 +59,11 @@ class CallPickler(GuardingPickler):
         self._reducer = reducer
 
     def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self.slices and obj.flags.writeable:
+            return self.slices[id(obj)]
         if self._reducer is not None and (reduced := self._reducer(obj)) is not None:
+            if self.arrays is not None and type(obj).__name__ == "ndarray":
+                self.arrays.append(obj)
             return reduced
         if issubclass(type(obj), getattr(sys.modules.get("multiprocessing.managers"), "BaseProxy", ())):
             return _reduce_proxy(obj)

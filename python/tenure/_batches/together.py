@@ -1,0 +1,105 @@
+"""The plain path of `map`, for arguments that would mean something else if they were pickled apart.
+
+**Each item is then a task of its own, and has all its arguments from one pickle**, as with `f.remote`.
+"""
+
+import itertools
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+from tenure._api import session
+from tenure._batches import copies
+from tenure._batches.columns import Column, Packer
+from tenure._batches.harness import Harness
+from tenure._batches.plan import Fixed, Source
+from tenure._batches.running import run_part
+from tenure._inspection import reach
+from tenure._native import ObjectRef
+from tenure._script_globals import arguments, keys
+from tenure.exceptions import StateError
+
+_MOST_ITEMS_IN_A_PICKLE = 1024
+
+
+def do_arguments_share(lists: list[list[Any]], keywords: dict[str, Any]) -> bool:
+    """Whether two of them share an array's memory, or an object through a closure.
+
+    It raises if they plainly share an object.
+    """
+    if len(lists) + bool(keywords) < 2:
+        return False
+    fixed, may_change = [*keywords.values()], copies.sharing().may_change
+    if len(lists) < 2 and not _with_closures(fixed):
+        return False
+    groups = [*([*filter(may_change, it)] for it in lists), fixed]
+    pairs = [*itertools.combinations(map(_with_closures, groups), 2)]
+    if all(one.keys().isdisjoint(other) for one, other in pairs):
+        return any(itertools.starmap(_share_memory, pairs))
+    for one, other in itertools.combinations((reach.mutable_among(reach.objects_in(it)) for it in groups), 2):
+        for key in filter(other.__contains__, one):
+            raise StateError(
+                f"The items that were given to map() share a {type(one[key]).__name__} with another of its "
+                "arguments, and a call would get two copies of it. Put both inside each item, as in "
+                "f.map([(item, other) for item in items]), or pass a copy.deepcopy() of the other argument."
+            )
+    return True
+
+
+def _with_closures(values: Iterable[object]) -> reach.Objects:
+    """The mutable objects, apart from the cells and dicts that functions are made of."""
+    found = reach.Objects()
+    while new := {key: it for key, it in reach.objects_in(values, found).items() if key not in found}:
+        found |= new
+        values = [part for it in reach.functions_among(new) for part in reach.kept_by(it)]
+    return reach.mutable_among(found)
+
+
+def _share_memory(*groups: reach.Objects) -> bool:
+    """Dense arrays arrive read-only, so no write to those can be missed."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    one, other = ([it for it in group.values() if type(it) is array] for group in groups)
+
+    def owners(arrays: Iterable[Any]) -> set[int]:
+        return {id(it if it.base is None else it.base) for it in arrays}
+
+    return bool(owners(one) & owners(other) & owners(it for it in one + other if not it.flags.forc))
+
+
+def does_code_know(definitions: Iterable[Any], values: list[object]) -> bool:
+    """Whether the classes and functions that travel with the values know one of their objects by identity."""
+    sent = [*filter(reach.is_pickled_by_value, definitions)]
+    if not (kinds := {it for it in sent if isinstance(it, type) and keys.is_found_only_by_identity(it)}):
+        return False
+    objects = reach.mentioned_by(*sent, *(part for it in sent for part in reach.kept_by(it)))
+    known = {key for key, it in objects.items() if type(it) in kinds}
+    return bool(known) and not known.isdisjoint(reach.with_closures(values))
+
+
+def pack(
+    packer: Packer, table: list[Column], length: int, fixed: Fixed
+) -> tuple[list[ObjectRef[Harness]], list[list[tuple[Source, object]]]]:
+    """Each item's harness and arguments. Neighbours share a harness, so large keywords are seldom stored."""
+    lists = {
+        at: [None if type(it) is ObjectRef else it for it in column[:length]]
+        for at, column in enumerate(table)
+        if type(column) is list
+    }
+    size = length
+    if lists:
+        size = min(1 + length * _size_of(fixed.keywords) // _size_of(lists), _MOST_ITEMS_IN_A_PICKLE)
+    groups = ({at: it[start : start + size] for at, it in lists.items()} for start in range(0, length, size))
+    stored = [session.client().put(Harness(run_part, fixed._replace(columns=it))) for it in groups]
+
+    def argument(at: int, index: int) -> tuple[Source, object]:
+        if at in lists and type(table[at][index]) is not ObjectRef:
+            return "in the harness", index % size
+        return packer.argument(table[at], range(index, index + 1))
+
+    rows = [[argument(at, index) for at in range(len(table))] for index in range(length)]
+    return [stored[index // size] for index in range(length)], rows
+
+
+def _size_of(value: object) -> int:
+    data, buffers, _ = arguments.dump(value, undated=[])
+    return len(data) + sum(map(len, buffers))
