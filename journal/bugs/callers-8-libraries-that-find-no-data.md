@@ -1,4 +1,4 @@
-# callers-8: pandas, Arrow, Polars and SQLite take the driver's unsent data for none (open)
+# callers-8: pandas, Arrow, Polars and SQLite take the driver's unsent data for none
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "wrong answer".
 
@@ -12,11 +12,9 @@ A tester of the clients and connectors found it at e24b8baa. Its model-labelled 
 
 `_on_audit_event` in `_code/unsent/__init__.py` does not call `note_if_missed` for `sqlite3.connect`. It checks a listing only if the job's own Python code makes it. This comes from reading the code.
 
-## Proposed fix
+## Fix
 
-Note a missed file at `sqlite3.connect`. For native listings, watch the node's folders that stand for the driver's, or wrap the readers of Arrow and Polars.
-
-Until then, send the data with `working_dir`.
+`sqlite3.connect` counts as looking for its file. On a node that lacks the driver's folders, `_code/unsent/libraries.py` wraps the readers of Arrow and Polars, and checks a folder or a pattern as it would the job's own listing. That costs a question to the driver for each such read. A lazy frame that was made in the driver is not checked, and nor is another library's native listing.
 
 ## Test
 

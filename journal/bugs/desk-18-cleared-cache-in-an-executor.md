@@ -1,4 +1,4 @@
-# desk-18: An Executor's worker keeps the numbers that the driver has cleared from a cache (open)
+# desk-18: An Executor's worker keeps the numbers that the driver has cleared from a cache
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** From reading, `Script.results_of` in `_connectors/script/caller.py` tells a worker only of the cached results that are changeable objects. Clearings are counted only for the functions of modules.
 
-**Proposed fix.** Count the clearings of the script's cached functions too, and send that count with the digests.
+**Fix.** The number of clearings is one more variable of each cached function of the script. A worker empties its copy's cache when that changes. No cost is expected.
 
 **Test.** `test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache`.

@@ -1,4 +1,4 @@
-# desk-27: Three more of Dask's writers leave the caller's folder empty (open)
+# desk-27: Three more of Dask's writers leave the caller's folder empty
 
 Found by a tester of the clients and connectors. Its kind is lost data (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is lost data (model-la
 
 **Cause.** `_folder_written_by` in `_connectors/dask_operations.py` knows only fsspec's `OpenFile` and the wrapper of `to_parquet`, each with fsspec's local file system.
 
-**Proposed fix.** Add the tasks of those two writers, and unwrap Arrow's file system.
+**Fix.** The caller also finds the folders of the tasks of `to_orc`, `to_npy_stack` and `to_hdf`, and unwraps Arrow's file system. `to_hdf` has no test, for lack of PyTables. The target of `store` may be anything, so its worker notes the files that Python code writes, and checks their folders. That covers `to_zarr`, and costs a question to the driver for each folder. A target's native writes are not seen.
 
 **Test.** `test_each_writer_of_dask_fills_the_callers_folder_or_raises`.

@@ -80,11 +80,3 @@ def test_a_library_does_not_take_the_drivers_data_for_none(site, library):
         report([count(), run(count, timeout=80)])
     """)
     assert driver.read() in ([1, 1], [1, "error"])
-
-
-OPEN_CASES = {
-    **{
-        f"test_a_library_does_not_take_the_drivers_data_for_none[{it}]": "callers-8"
-        for it in ("pandas", "arrow", "polars", "sqlite")
-    },
-}

@@ -4,17 +4,13 @@ import pytest
 
 pytestmark = pytest.mark.privileged
 
-OPEN_CASES = {
-    "test_each_writer_of_dask_fills_the_callers_folder_or_raises[arrow]": "desk-27",
-    "test_each_writer_of_dask_fills_the_callers_folder_or_raises[orc]": "desk-27",
-    "test_each_writer_of_dask_fills_the_callers_folder_or_raises[npy]": "desk-27",
-}
 
 WRITES = {
     "parquet": "frame.to_parquet(folder)",
     "arrow": "frame.to_parquet(folder, filesystem=pyarrow.fs.LocalFileSystem())",
     "orc": "frame.to_orc(folder)",
     "npy": "dask.array.to_npy_stack(folder, dask.array.arange(4, chunks=2))",
+    "store": "dask.array.arange(4, chunks=2).store(Files(), lock=False)",
 }
 
 
@@ -26,6 +22,12 @@ def test_each_writer_of_dask_fills_the_callers_folder_or_raises(site, writer):
         import dask.array, dask.dataframe, pyarrow.fs, tenure.dask
         dask.config.set(scheduler=tenure.dask.get)
         os.mkdir(folder := "{site.root}/home/results")
+
+        class Files:
+            def __setitem__(self, place, cells):
+                with open(os.path.join(folder, str(place[0].start)), "wb") as file:
+                    file.write(cells)
+
         frame = dask.dataframe.from_dict(dict(loss=[1, 2, 3, 4]), 2)
         try:
             {WRITES[writer]}

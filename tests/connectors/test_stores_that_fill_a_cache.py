@@ -2,8 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {"test_an_array_on_a_disk_may_have_a_part_that_caches[functools.cached_property]": "desk-9"}
-
 
 @pytest.mark.parametrize("decorator", ["functools.cached_property", "property"])
 def test_an_array_on_a_disk_may_have_a_part_that_caches(script, tmp_path, decorator):

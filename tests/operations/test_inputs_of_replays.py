@@ -92,9 +92,6 @@ def test_control_replay_loads_a_handle_among_small_arguments(answer):
 
 OPEN_CASES = {
     "test_replay_loads_a_handle_among_large_arguments": "clients-20",
-    "test_replay_runs_the_item_in_which_a_failure_began[default_parts]": "clients-19",
-    "test_replay_runs_the_item_in_which_a_failure_began[following_batch]": "clients-19",
-    "test_replay_runs_the_item_in_which_a_failure_began[reduction]": "clients-19",
 }
 
 EXPECTED_ERRORS = {

@@ -6,7 +6,6 @@ OPEN_CASES = {
     "test_an_arguments_method_sees_a_write_through_a_global_slice[LONG_END]": "desk-16",
     "test_a_stored_values_method_sees_a_change_under_another_name[result-EUR]": "desk-17",
     "test_a_stored_values_method_sees_a_change_under_another_name[joblib-EUR]": "desk-17",
-    "test_a_call_has_no_number_that_the_driver_has_cleared_from_a_cache[executor]": "desk-18",
     "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
 }
 

@@ -11,6 +11,10 @@ Fetch = Callable[[ObjectRef[Any], int | None], Any]
 """Gives a handle's value, or the item at an offset in a part."""
 
 
+def count(order: bytes) -> int:
+    return len(range(*marshal.loads(order)[:2]))
+
+
 def arguments(
     offset: int,
     fetch: Fetch,

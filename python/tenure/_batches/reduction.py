@@ -34,7 +34,7 @@ def submit_tree(
     def submit(*args: object) -> Any:
         return client.submit(frozen.template, args, {}, lambda: True)
 
-    leaf = client.put(Harness(_reduce_part, None))
+    leaf = client.put(Harness(reduce_part, None))
     level = [submit(leaf, start, part) for start, part in zip(starts, parts, strict=True)]
     while len(level) > _FAN_IN:
         groups = (level[at : at + _FAN_IN] for at in range(0, len(level), _FAN_IN))
@@ -43,7 +43,7 @@ def submit_tree(
     return root
 
 
-def _reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
+def reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
     values, size, sharing = copies.writable(checked(part)), 1, copies.sharing()
     left: list[Block] = []
     right: list[Block] = []

@@ -9,20 +9,15 @@ import functools
 import os
 import random
 import sys
-import tempfile
 from collections.abc import Iterator
-from types import FunctionType
+from types import FunctionType, MethodType
 from typing import Any
 
 from dask._task_spec import DataNode, GraphNode, Task
 from dask.utils import SerializableLock
 
-from tenure._code import folders, questions
-from tenure._code.unsent import places
-from tenure._inspection import reach
-from tenure._values import derived
-from tenure._values.checksums import checksum_of
-from tenure._values.shared_memory import writes_to_shared_memory
+from tenure._code import folders
+from tenure._connectors import dask_targets
 
 _LOCKED_WRITERS = {"load_store_chunk", "_pd_to_hdf"}
 """The tasks of `dask.array.store` and of `to_hdf`."""
@@ -82,33 +77,29 @@ def let_bags_group_by_keys() -> None:
     core.groupby_tasks = groupby_tasks
 
 
-@functools.cache
-def check_shared(folder: str, callers_identity: str | None) -> None:
-    """Dask makes a missing folder, so the files would silently land on this node's own disk."""
-    if not folders.is_same(folder, callers_identity) and not _shows_files_to_the_driver(folder):
-        raise FileNotFoundError(
-            f"This graph writes to {folder}, and {os.uname().nodename} does not share it with the caller. "
-            "Write to a shared file system or a bucket, or `persist()` and write with scheduler='threads'."
-        )
-
-
-def _shows_files_to_the_driver(folder: str) -> bool:
-    """Only some shared file systems give a folder one identity on all machines."""
-    with contextlib.suppress(OSError), tempfile.NamedTemporaryFile(prefix=".tenure-", dir=folder) as file:
-        return places.driver is not None and bool(questions.ask(places.driver, "has_data", file.name))
-    return False
-
-
 def _folder_written_by(part: Any) -> str | None:
-    name = type(part).__name__
-    if (
-        name not in ("OpenFile", "ToParquetFunctionWrapper")
-        or type(getattr(part, "fs", None)).__name__ != "LocalFileSystem"
-    ):
-        return None
-    if name == "OpenFile":
+    if (name := type(part).__name__) == "OpenFile" and _is_local(getattr(part, "fs", None)):
         return None if "r" in part.mode else str(os.path.dirname(part.path))
-    return str(part.path)
+    if name == "ToParquetFunctionWrapper" and _is_local(part.fs):
+        return os.path.abspath(str(part.path))
+    if not isinstance(part, Task):
+        return None
+    is_npy = part.func is getattr(sys.modules.get("numpy"), "save", None)
+    if not is_npy and _name_in_dask(part.func) not in ("_pd_to_hdf", "apply"):
+        return None
+    arguments = _arguments_of(part)
+    arguments += [it for each in arguments if isinstance(each, Task) for it in _arguments_of(each)]
+    paths = (os.path.abspath(it) for it in arguments if isinstance(it, str))
+    if is_npy or part.func.__name__ == "_pd_to_hdf":
+        return next(map(os.path.dirname, paths), None)
+    is_orc = arguments and type(arguments[0]) is MethodType and arguments[0].__name__ == "write_partition"
+    return next(paths, None) if is_orc and any(map(_is_local, arguments)) else None
+
+
+def _is_local(file_system: Any) -> bool:
+    """fsspec and Arrow each have a class of this name."""
+    inner = file_system.fs if type(file_system).__name__ == "ArrowFSWrapper" else file_system
+    return type(inner).__name__ == "LocalFileSystem"
 
 
 class Reducer:
@@ -128,7 +119,7 @@ class Reducer:
         if _name_in_dask(part) is not None and part.__module__ == "dask.bag.random":
             self.seed = os.urandom(16)
         if _name_in_dask(part) == "load_store_chunk":
-            return getattr, (sys.modules[__name__], "_store_chunk")
+            return getattr, (dask_targets, "store_chunk")
         if (numpy := sys.modules.get("numpy")) is not None and part is numpy.empty_like:
             return getattr, (sys.modules[__name__], "_empty_like")
         return None
@@ -153,44 +144,6 @@ def _empty_like(*args: Any, **kwargs: Any) -> Any:
 
     array = numpy.empty_like(*args, **kwargs)
     return array if array.dtype.hasobject else numpy.zeros_like(array)
-
-
-def _store_chunk(
-    x: Any, out: Any, index: Any, region: Any, lock: Any, return_stored: bool, *rest: Any, **options: Any
-) -> Any:
-    """A write that changes this task's copy of the target would be lost with that copy."""
-    from dask.array.core import load_store_chunk
-
-    before = _private_contents(out)
-    stored = load_store_chunk(x, out, index, region, lock, return_stored, *rest, **options)
-    if before is not None and _private_contents(out) not in (before, None):
-        raise ValueError(
-            "This graph stores into an array in memory, of which each task has only a copy. "
-            "Assign the result of `compute` to it instead."
-        )
-    return stored
-
-
-def _private_contents(target: object) -> int | None:
-    """A checksum, or `None` if it has opened a file or the like, and so cannot be pickled."""
-    import numpy
-
-    arrays = [it for it in reach.objects_in([target]).values() if isinstance(it, numpy.ndarray)]
-    with contextlib.suppress(Exception):
-        return None if any(map(writes_to_shared_memory, arrays)) else checksum_of(_stores_of(target))
-    return None
-
-
-def _stores_of(target: object) -> object:
-    """A counter, a name or a path is no place for an array's cells."""
-    kind = type(target)
-    if not kind.__dictoffset__ or not all(map(reach.is_jobs, kind.__mro__[:-1])):
-        return target
-    return {
-        name: it
-        for name, it in derived.attributes_of(target).items()
-        if type(it) is bytes or not reach.is_constant(type(it))
-    }
 
 
 def _refuse_locked_writes(part: object) -> None:

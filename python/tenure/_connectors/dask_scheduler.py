@@ -20,7 +20,7 @@ from dask.utils import key_split
 
 from tenure._api import results, session
 from tenure._api.options import TaskOptions
-from tenure._connectors import dask_operations, executor, pool_worker
+from tenure._connectors import dask_operations, dask_targets, executor, pool_worker
 from tenure._connectors.pool import Pool, Variants, as_raised, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._decorator import remote
@@ -105,7 +105,7 @@ def _run(
             dask_operations.seeded(seed),
         ):
             for folder, identity in folders.items():
-                dask_operations.check_shared(folder, identity)
+                dask_targets.check_shared(folder, identity)
             value = node(dict(zip(keys, values, strict=True)))
         return guarded(value), (executor.node_if_unfinished(), pool_worker.has_job_modules())
     finally:

@@ -4,12 +4,12 @@ import functools
 import itertools
 from collections.abc import Callable, Iterable
 from types import GeneratorType
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, NoReturn, cast
 
 from tenure._api import session
 from tenure._api.remote import submitted_functions
 from tenure._api.results import get
-from tenure._batches import copies, one_item, parts, running
+from tenure._batches import copies, one_item, parts, reduction, running
 from tenure._batches.harness import Harness
 from tenure._native import ObjectRef
 from tenure._per_worker.recipe import Recipe
@@ -88,6 +88,13 @@ class Inputs:
             return self._call(args[1], harness.settings)
         if harness and harness.caller is parts.cut and item is not None:
             return self._call(args[1], harness.settings.start + item)
+        if harness and harness.caller is reduction.reduce_part:
+            kinds = [*map(type, self._fetch(args[2])[0])]
+            if parts.Failure in kinds:
+                return self._call(args[2], kinds.index(parts.Failure))
+        if harness and harness.caller is running.run_part and item is None:  # The whole part has failed.
+            calls = [self._call(handle, it) for it in range(one_item.count(args[1]))]
+            return calls[0] if len(calls) == 1 else Call(_run_all, [calls], {}, None)
         if (own := submitted_functions.get(function)) is None:
             raise LookupError(
                 f"Cannot replay: an actor makes {handle!r}, or a function that this process no longer has."
@@ -122,7 +129,15 @@ class Inputs:
             value = get(handle)
         except ObjectFreedError:
             raise _FreedError(handle, item) from None
-        return value if item is None else parts.pick(_same, item, value)
+        if item is not None and type(value[0][item]) is parts.Failure:
+            raise _FreedError(handle, item)
+        return value if item is None else value[0][item]
+
+
+def _run_all(calls: list[Call]) -> NoReturn:
+    for call in calls:
+        call.run()
+    raise LookupError("Cannot replay: this item's whole part failed, and none of its items raises here.")
 
 
 def _same(value: object) -> object:

@@ -8,6 +8,7 @@ from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import FrameType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
+from tenure._code.unsent import libraries
 from tenure._inspection import history, modules, refusal
 from tenure._inspection.modules import Place
 from tenure._native import NativeFiles
@@ -146,6 +147,7 @@ def _load(spec: ModuleSpec) -> Any:
             _thread.times.pop()
     if isinstance(spec.loader, ExtensionFileLoader):
         NativeFiles.note_new_library()
+    libraries.note_import(name)
     if modules.is_job(name):
         history.note_end(name)
     if time is not None and _thread.times:

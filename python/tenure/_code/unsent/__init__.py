@@ -21,7 +21,7 @@ from typing import Any
 
 from tenure._code import commands, folders, pins
 from tenure._code.stand_ins import StandIn
-from tenure._code.unsent import callers, missing, native_reads, old_checkouts, placeholders, places
+from tenure._code.unsent import callers, libraries, missing, native_reads, old_checkouts, placeholders, places
 from tenure._code.unsent.places import UnsentDataError
 from tenure._native import Client
 
@@ -105,6 +105,7 @@ def _hook() -> None:
     if not _is_hooked:
         _is_hooked = True
         sys.addaudithook(_on_audit_event)
+        libraries.watch()
         for name in ("access", "lstat", "stat"):
             setattr(os, name, _Lookup(getattr(os, name)))
         vars(pkgutil)["get_importer"] = functools.partial(_get_importer, pkgutil.get_importer)
@@ -175,7 +176,10 @@ def _on_audit_event(event: str, args: tuple[Any, ...]) -> None:
     if event == "open" and (path := places.text_of(args[0])):
         _on_open(path, args[2], sys._getframe(), is_of_os_open=args[1] is None)
     elif event == "sqlite3.connect" and (path := places.text_of(args[0])):
+        path = path.removeprefix("file:").partition("?")[0] if path.startswith("file:") else path
         missing.check_version(path, os.O_RDWR, sys._getframe())
+        if path != ":memory:":
+            missing.note_if_missed(path, _past_wrappers(sys._getframe().f_back))
         old_checkouts.check_reading(path)
         native_reads.opened_by_python.add(os.path.basename(path))
     elif event in commands.EVENTS:
@@ -225,8 +229,8 @@ def _refuse_if_left_behind(what: str) -> None:
 
 
 def _past_wrappers(frame: FrameType | None) -> FrameType | None:
-    """`os.scandir` may be wrapped."""
-    while frame is not None and frame.f_code is _Scan.__call__.__code__:
+    """`os.scandir` and `sqlite3.connect` may be wrapped."""
+    while frame is not None and frame.f_code.co_qualname in ("_Scan.__call__", "_Connect.__call__"):
         frame = frame.f_back
     return frame
 

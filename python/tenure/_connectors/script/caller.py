@@ -12,10 +12,11 @@ from weakref import WeakValueDictionary
 
 from tenure import _state
 from tenure._api.results import put
-from tenure._connectors.script.parcels import ModulesObject, ModulesPart, Parcel, State, name_of
+from tenure._connectors.script.parcels import CLEARINGS, ModulesObject, ModulesPart, Parcel, State, name_of
 from tenure._connectors.script.picklers import CONSTANTS, Mentions, PiecePickler, Recipe
 from tenure._connectors.script.variables import may_read, variables_of
 from tenure._inspection import declarations, digests, modules, reach
+from tenure._inspection.digests import caches
 from tenure._inspection.reach import ATOMS
 from tenure._interpreter import singletons
 from tenure._interpreter.bytecode import names_in
@@ -340,6 +341,7 @@ class _Walk:
                 self.visit_variable(*variable)
             if type(holder) is reach.Cached:
                 self.visit_variable(holder, cached_results.VARIABLE, self._script.results_of(holder))
+                self.visit_variable(holder, CLEARINGS, caches.count_clearings(holder))
 
     def visit_variable(self, holder: object, name: str, value: object) -> None:
         if (id(holder), name) not in self._seen:

@@ -7,6 +7,9 @@ from tenure._native import ObjectRef
 from tenure._state.held_functions import Held
 from tenure._state.parts import Part
 
+CLEARINGS = "cache clearings"
+"""The variable that counts how often the caller has cleared a function's cache."""
+
 
 class Parcel(NamedTuple):
     """What a worker needs to load a piece."""

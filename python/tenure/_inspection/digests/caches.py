@@ -89,6 +89,11 @@ def watch_clearings(cached: Any) -> None:
         vars(cached)["cache_clear"] = _Clear(cached)
 
 
+def count_clearings(cached: Any) -> int:
+    watch_clearings(cached)
+    return clearings.get(_name_of(cached), 0)
+
+
 def repeat_clearings(callers: dict[Name, int]) -> None:
     global is_in_a_worker
     is_in_a_worker = True
