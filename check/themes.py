@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 import psutil
 from cluster import wait_until
+from command_load import drain, operators
 from disks import DAMAGES, OUTAGES
 from faults import DEATHS, DRIVERS, ETCDS, HERE, NODES, SILENCES, Stage, cue
 from record import inspect, is_whole, load, log, scratch
@@ -285,10 +286,20 @@ def feature_mix(s: Stage) -> None:
     s.begin("cut", s.random.sample([*s.hosts], 4), s.random.choice([12, 28]))
 
 
+def commands(s: Stage) -> None:
+    """Operators' commands run while nodes and the head fail. Then nodes drain, and one dies meanwhile."""
+    with operators(s):
+        s.rage([*SILENCES, *DEATHS, "term"], [*NODES, "head"], [1, 5, 12], 4, seconds=70)
+        s.finish(6)
+        for kills_it in s.random.sample([False, False, True], 3):
+            drain(s, kills_it)
+            sleep(3)
+
+
 # With their lanes in more_load.py, or in feature_load.py.
 MORE_THEMES = {programs: "programs", stalled_programs: "programs", sizes: "sizes"}
 MORE_THEMES |= dict.fromkeys([disks, owners_disks, heads_disk], "spilling")
-FEATURE_THEMES = [feature_nodes, feature_leases, feature_drivers, feature_mix]
+FEATURE_THEMES = [feature_nodes, feature_leases, feature_drivers, feature_mix, commands]
 MORE_THEMES |= dict.fromkeys(FEATURE_THEMES, "features")
 STANDBY_THEMES = [takeovers, etcd_outages]
 PLAIN_THEMES = [nodes, head, stalls, absences, owners, sick, partitions, flapping, majority, singles, drains]
