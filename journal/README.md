@@ -36,6 +36,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [items-apart](items-apart.md) | Reference counts prove that an item of a batch is private, or it is copied. |
 | [quick-pickles](quick-pickles.md) | Native pickles of plain data, classes that are pickled once, and workers that outlast a Dask graph. |
 | [per-worker-objects](per-worker-objects.md) | A cache in each worker, and a queue for each object at the submitter. |
+| [what-a-builder-leaves](what-a-builder-leaves.md) | A worker takes back the changes of builders whose objects a task lacks. |
 | [output-files](output-files.md) | `tenure.output`, for files that appear whole. |
 | [state-and-copies-on-machines](state-and-copies-on-machines.md) | The rule for state, second copies and output files on real machines under faults. |
 | [features-on-machines](features-on-machines.md) | Leases, checkpoints, history, accounts and batches on real machines under faults. |

@@ -1,4 +1,4 @@
-# desk-2: A builder's rows are counted twice (open)
+# desk-2: A builder's rows are counted twice
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** Since the fix of arrival-7, `_objects_for` in `_per_worker/cache.py` drops the objects that `_built_apart` names. Their builders then run on the function's own globals, which still have their first changes.
 
-**Proposed fix.** Do not build again for a variable that the function itself brings, since both builders have written to that one copy.
+**Fix.** A builder's changes are taken back before a task that lacks its object, and before it runs again. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_what_a_builder_appends_is_there_once`.

@@ -1,4 +1,4 @@
-# desk-26: A builder's rows are counted twice after its object was dropped for room (open)
+# desk-26: A builder's rows are counted twice after its object was dropped for room
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_surplus` in `_per_worker/cache.py` drops an object, but what its builder has changed stays in the function's globals. desk-2 reaches the same state in another way.
 
-**Proposed fix.** Do not drop an object whose builder has changed its function's globals, or load that function afresh when one goes.
+**Fix.** A builder's changes are taken back before it runs again, even if its object has been dropped. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_what_a_builder_appends_is_there_once_after_its_object_was_dropped`.

@@ -1,4 +1,4 @@
-# desk-3: Objects whose class counts them are built again for nearly every task (open)
+# desk-3: Objects whose class counts them are built again for nearly every task
 
 Found by a tester of the clients and connectors. Its kind is other promise (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is other promise (mode
 
 **Cause.** `_objects_for` in `_per_worker/cache.py` replaces `use.beside` with the last task's recipes. So `_built_apart` takes each other pair for one that was built apart, and drops both.
 
-**Proposed fix.** Keep one saved copy of the changed definitions for each function, which every build adds to, and build nothing again.
+**Fix.** An object is kept for each series of earlier builders, and its changes are made again with no build. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_objects_whose_class_counts_them_are_built_once`.

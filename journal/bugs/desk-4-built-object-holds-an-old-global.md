@@ -1,4 +1,4 @@
-# desk-4: A built object holds another function's copy of a global (open)
+# desk-4: A built object holds another function's copy of a global
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_objects_for` in `_per_worker/cache.py` gives an object to any loaded function whose globals are equal. The object still refers to the first function's copies.
 
-**Proposed fix.** Make `is_for_any_function` false if the object reaches a changeable object, or a function, of its function's globals.
+**Fix.** An object that holds a function's copy of a global, or code that reads it, is only for that function. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_a_built_object_holds_the_tasks_own_global`.

@@ -1,4 +1,4 @@
-# desk-5: A base market has a stressed one's fixing if both made as many writes (open)
+# desk-5: A base market has a stressed one's fixing if both made as many writes
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `Worker._note_additions` in `_state/surroundings/quantlib.py` takes a build that changes nothing for a repeat of the worker's only addition, if it made the same number of writes.
 
-**Proposed fix.** Compare which entries were written, and not how many.
+**Fix.** A build counts as a repeat only if its writes have the same indexes, dates and values, and not merely the same number. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes`.

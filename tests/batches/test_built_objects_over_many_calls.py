@@ -2,15 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_what_a_builder_appends_is_there_once[apart]": "desk-2",
-    "test_objects_whose_class_counts_them_are_built_once[Model]": "desk-3",
-    "test_a_built_object_holds_the_tasks_own_global[self.shifts]": "desk-4",
-    "test_a_function_in_a_built_object_has_the_tasks_globals[pricer]": "desk-4",
-    "test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes[1]": "desk-5",
-    "test_what_a_builder_appends_is_there_once_after_its_object_was_dropped[20]": "desk-26",
-}
-
 
 @pytest.mark.parametrize("first", ["apart", "together"])
 def test_what_a_builder_appends_is_there_once(script, first):

@@ -245,6 +245,14 @@ def own_value_of(variable: str | type) -> tuple[object, ...]:
     return (script.namespace.get(variable),) if script is not None and variable in script.names else ()
 
 
+def variables_of_running_task() -> tuple[set[str | type], set[str | type]]:
+    """The script's globals and classes that its function has brought, and those that its arguments have."""
+    assert _entered is not None and classes.running is not None
+    names, others = (script.names, script._times) if (script := _entered._script) else ((), ())
+    own: set[str | type] = {*names, *_entered._in_use}
+    return own, {*others, *classes.running.settled} - own
+
+
 def definitions() -> Iterator[type | FunctionType]:
     """The functions and classes that the running task has loaded."""
     if (loaded := _entered) is not None and (task := classes.running) is not None:

@@ -1,271 +1,321 @@
-"""The objects that this worker has built.
+"""The objects that this worker has built, and which of them a task is given.
 
-**A task is given a cached object only if building it now would start from the same state**: the same set-ups,
-sent values, settings and environment, and the same values of the script's globals that the build mentions.
-Otherwise a result would depend on which worker ran its task.
+**A task starts as it would in a fresh worker**, which builds its objects in the order of its arguments. So
+it is given a cached object only if building that now would start from the same state, and it finds the
+changes of its own objects' builders and of no others.
 """
 
-import contextlib
 import dataclasses
 import gc
-import os
-import time
+import itertools
+import threading
+import weakref
 from collections.abc import Callable, Mapping
-from typing import Any, TypeVar
-from weakref import WeakKeyDictionary
+from typing import Any, NamedTuple, TypeVar
 
 from tenure._api import session
 from tenure._functions import loaded
-from tenure._inspection import declarations, digests, reach, refusal
-from tenure._native import ObjectRef
-from tenure._per_worker.definitions import Definitions, Premises, digest_of
-from tenure._per_worker.recipe import Call, Recipe
-from tenure._state.surroundings import leftovers, options, quantlib, seeds
-from tenure._values import copied_generators, streams
+from tenure._inspection import refusal
+from tenure._per_worker import process
+from tenure._per_worker.building import Built, Plan, apply, by_place
+from tenure._per_worker.definitions import Definitions, Variable
+from tenure._per_worker.recipe import Recipe
+from tenure._per_worker.ties import Changes, name_of
+from tenure._script_globals import arguments, namespaces
+from tenure._state.surroundings import leftovers, quantlib
+from tenure._values import classes
 
 K = TypeVar("K")
 
 _MOST_OBJECTS = 16
 _MOST_BYTES = 1 << 30
 """Before a build, the least recently used objects go until the rest are within both limits."""
-_GENERATORS = frozenset(
-    {
-        "random.Random",
-        "numpy.random.BitGenerator",
-        "numpy.random.Generator",
-        "numpy.random.RandomState",
-        "numpy.random.SeedSequence",
-    }
-)
-"""A draw is no reason to build again, which would only repeat it."""
-
-_Key = tuple[bytes, object]
-"""The name of the result that has the builder, and the state that the builder starts with."""
 
 
-@dataclasses.dataclass(eq=False)
-class Built:
-    key: _Key
-    premises: Premises
-    value: object
-    seconds: float
-    resident_bytes: int
-    """By how much the process grew while it was built."""
-    additions: quantlib.Additions
-    """What it, and the objects that it was built from, have added to QuantLib's tables."""
-    inner: list["Built"]
-    """All that it was built from. A task may be given one of those too, and must get the same object."""
-    is_for_any_function: bool
-    """Not if the builder has changed its function's globals or classes, since another's would lack that."""
-    builder: str
-    watched: digests.WatchedValue | None = None
+class _Place(NamedTuple):
+    """A recipe, and all that a task's earlier objects mean for its build."""
 
-    def watch(self) -> None:
-        if not declarations.is_local(self.builder):
-            scope = declarations.scope(declarations.in_force, ())
-            scope = scope._replace(local=scope.local | _GENERATORS, names_the_script=True, is_for_calls=False)
-            self.watched = digests.WatchedValue(self.value, scope)
+    name: bytes
+    after: tuple[Built, ...]
+    process_changes: int
+    own_classes: frozenset[type]
 
 
 @dataclasses.dataclass
-class _Use:
-    """A recipe as one loaded function sees it. A caller sends a function again whenever its state changes."""
+class _Function:
+    """What is kept for one loaded function. A caller sends a function again whenever its state changes."""
 
-    key: _Key
-    definitions: Definitions
-    built: Built | None
-    beside: frozenset[bytes] = frozenset()
-    """The recipes whose builders had made their changes when the definitions were saved."""
+    script: arguments.Script
+    uses: dict[_Place, tuple[Built, Definitions]] = dataclasses.field(default_factory=dict)
+    changes: list[Changes] = dataclasses.field(default_factory=list)
+    """Those that its variables have now, in the order in which they were made."""
+    changed_at: int = 0
 
 
 _objects: dict[Built, None] = {}
-"""The least recently used is first. It holds no recipe's handle, or that could never be freed."""
+"""The least recently used is first. None holds its own recipe's handle, or that could never be freed."""
 
-_uses = WeakKeyDictionary[object, dict[bytes, _Use]]()
-"""For each loaded function, by the recipe's name."""
-
-_changers = set[_Key]()
-"""Those whose builders have changed a module or the environment."""
-
-_of_the_task: list[Built] = []
+_functions = weakref.WeakKeyDictionary[object, _Function]()
 
 _lent: set[Built] = set()
 """Those that a task may have changed."""
 
+_times = itertools.count(1)
+
+_lock = threading.RLock()
+"""An actor's calls may run on several threads."""
+
+
+class _Loan:
+    """Gives one task its objects, one after another."""
+
+    def __init__(self, names: set[bytes]) -> None:
+        self._loaded, self._state = loaded.running_function()
+        self._own, self._of_arguments = loaded.variables_of_running_task()
+        if self._loaded not in _functions:
+            _functions[self._loaded] = _Function(arguments.current or _script_for_builders())
+        self._function, self._names = _functions[self._loaded], names
+        self._own |= self._function.script.names
+        self._taken: dict[bytes, Built] = {}
+        self._tied: list[Built] = []
+        self._change_count = self._process_changes = 0
+
+    def take_all(self, recipes: dict[K, Recipe]) -> dict[K, Built]:
+        self._function.script.put_back({})  # If it is only the builders', it forgets the last task's values.
+        outer, arguments.current = arguments.current, self._function.script
+        try:
+            found = self._take(recipes)
+        finally:
+            arguments.current = outer
+        if self._process_changes < process.change_count():
+            process.refuse()
+        self._take_back_others()
+        for built in self._tied:  # What builders have changed in it is no task's doing.
+            if built.watched_at < self._function.changed_at:
+                built.watched_at = self._function.changed_at
+                built.watch()
+        return found
+
+    def _take(self, recipes: dict[K, Recipe]) -> dict[K, Built]:
+        for recipe in recipes.values():
+            if (name := recipe._call.binary()) not in self._taken:
+                built = self._taken[name] = self._object_for(recipe, name)
+                _objects[built] = _objects.pop(built, None)
+        return {place: self._taken[it._call.binary()] for place, it in recipes.items()}
+
+    def _object_for(self, recipe: Recipe, name: bytes) -> Built:
+        plan, recipes = None, next((it.recipes for it in _objects if it.name == name), None)
+        if recipes is None:
+            recipes = (plan := self._plan(recipe)).recipes()
+        if inner := self._take(recipes):
+            plan = None  # Their builders may have changed what this one starts with.
+        own_classes = frozenset(it for it in self._own if isinstance(it, type))
+        place = _Place(name, (*self._tied, *inner.values()), self._process_changes, own_classes)
+        built, definitions = self._function.uses.get(place, (None, None))
+        if built and definitions and not built.ties.variables & self._of_arguments and self._repeat(built):
+            definitions.put_back()
+        else:
+            if self._take_back_others() or plan is None:
+                plan = self._plan(recipe)
+            built = self._find(name, plan, inner) or self._build(plan, inner)
+            self._reserve_for(built)
+            self._function.uses[place] = built, plan.definitions
+        built.premises.put_back()
+        if built.ties.variables:
+            built.ties.impose(self._function.script)
+            self._tied.append(built)
+        self._change_count += built.ties.changes is not None
+        self._process_changes = built.process_changes.stop
+        return built
+
+    def _plan(self, recipe: Recipe) -> Plan:
+        return Plan(recipe, self._state, self._function.script)
+
+    def _find(self, name: bytes, plan: Plan, inner: dict[Any, Built]) -> Built | None:
+        taken = set[Variable]().union(*(it.ties.variables for it in self._tied))
+        for it in _objects:
+            if (
+                (it.name, it.start, it.inner) == (name, plan.start, inner)
+                and it.process_changes.start == self._process_changes
+                and (it.only_for is None or it.only_for() is self._loaded)
+                and it.premises.hold(self._changes_so_far())
+                and it.ties.fit(self._function.script, self._own, taken)
+                and self._repeat(it)
+            ):
+                return it
+        return None
+
+    def _changes_so_far(self) -> dict[object, set[Variable]]:
+        return {it: it.variables for it in self._function.changes[: self._change_count]}
+
+    def _build(self, plan: Plan, inner: dict[Any, Built]) -> Built:
+        latest = {it.name: it for it in _objects if it.name in self._names}
+        _drop(_surplus([*latest.values(), *self._taken.values()]))
+        built = plan.build(inner, self._function.script, self._own, self._process_changes)
+        built.premises.note_changes(self._changes_so_far())
+        if built.ties.changes is not None:
+            self._function.changes.append(built.ties.changes)
+            self._function.changed_at = next(_times)
+        if built.ties.changes or built.ties.own:
+            built.only_for = weakref.ref(self._loaded)
+        if built.ties.changes or built.process_changes:
+            loaded.around_calls = _call_without_others_changes
+        built.watched_at = self._function.changed_at
+        for each in built.with_parts():  # The builder may have added itself to those, as an observer does.
+            each.watch()
+        return built
+
+    def _reserve_for(self, built: Built) -> None:
+        """Earlier objects that hold what its builder has changed would show that to other functions."""
+        changed = built.ties.changes.variables if built.ties.changes else set()
+        for holder in (it for it in self._tied if it.only_for is None and it.ties.variables & changed):
+            if holder.ties.has_other_globals_than(self._function.script):
+                refusal.refuse("A per-worker object has the globals of another task's function.")
+            holder.only_for = weakref.ref(self._loaded)
+            _forget_uses({holder})
+
+    def _repeat(self, built: Built) -> bool:
+        """Gives the variables its builder's changes. That fails if a task has written to the same places."""
+        changes = built.ties.changes
+        if changes is None or self._function.changes[self._change_count :][:1] == [changes]:
+            return True
+        self._take_back_others()
+        if is_made := changes.flip(self._own):
+            self._function.changes.append(changes)
+            self._function.changed_at = next(_times)
+        return is_made
+
+    def _take_back_others(self) -> bool:
+        """Leaves only the changes that belong to the objects so far. Returns whether there were others."""
+        others = self._function.changes[self._change_count :]
+        for changes in reversed(others):
+            if not changes.flip(self._own):
+                name = min(map(name_of, changes.variables))
+                leftovers.report(name, name)
+                refusal.refuse(f"The builder of another per-worker object has changed {name}.", [name])
+            self._function.changes.pop()
+            self._function.changed_at = next(_times)
+        return bool(others)
+
+
+class _ActorsLoan(_Loan):
+    """An actor is one process, so what a builder changes there stays, and that builder runs only once."""
+
+    def take_all(self, recipes: dict[K, Recipe]) -> dict[K, Built]:
+        self._names |= {it.name for it in _objects if _must_not_run_again(it)}
+        return self._take(recipes)
+
+    def _object_for(self, recipe: Recipe, name: bytes) -> Built:
+        for built, definitions in self._function.uses.values():
+            if built.name == name:
+                definitions.put_back()
+                built.premises.put_back()
+                return built
+        plan = self._plan(recipe)
+        inner, self._process_changes = self._take(plan.recipes()), process.change_count()
+        built = self._build(plan, inner)
+        self._function.changes.clear()
+        self._function.uses[_Place(name, (), 0, frozenset())] = built, plan.definitions
+        return built
+
+
+def _script_for_builders() -> arguments.Script:
+    """For a function that mentions only code, and so shares no globals with its other arguments."""
+    namespace = namespaces.of_the_running_task or {"__name__": "__main__"}
+    return arguments.Script(namespace, {it for it in namespace if not it.startswith("__")}, [])
+
+
+def _is_an_actor() -> bool:
+    return classes.running is not None and classes.running.is_serving
+
+
+def _must_not_run_again(built: Built) -> bool:
+    return _is_an_actor() and bool(built.ties.changes or built.process_changes)
+
+
+_prepared: weakref.ref[classes.Task] | None = None
+"""The last task that was given its objects."""
+
 
 def call(function: Callable[..., object], args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> object:
     """Native code calls this for a task that has a recipe among its arguments."""
-    given = _by_place(args, kwargs or {})
-    return _apply(function, given | {place: it.value for place, it in build_among(given).items()})
+    given = by_place(args, kwargs or {})
+    return apply(function, given | {place: it.value for place, it in build_among(given).items()})
 
 
-def build_among(arguments: Mapping[K, object]) -> dict[K, Built]:
+def build_among(given: Mapping[K, object]) -> dict[K, Built]:
     """The objects for those of the running task's arguments that are recipes."""
-    _drop_changed()
-    found = _objects_for(arguments, set())
-    _lent.update(each for it in found.values() for each in (it, *it.inner))
-    if found and loaded.around_calls is not None:
-        _of_the_task.extend(found.values())
-        loaded.at_end.append(_of_the_task.clear)
+    global _prepared
+    recipes = {place: it for place, it in given.items() if type(it) is Recipe}
+    if not recipes and loaded.around_calls is None:
+        return {}
+    assert classes.running is not None
+    with _lock:
+        _drop_changed()
+        loan = (_ActorsLoan if _is_an_actor() else _Loan)({it._call.binary() for it in recipes.values()})
+        found, _prepared = loan.take_all(recipes), weakref.ref(classes.running)
+        _lent.update(*(it.with_parts() for it in found.values()))
     return found
 
 
+def _call_without_others_changes(
+    function: Callable[..., object], /, *args: object, **kwargs: object
+) -> object:
+    """A task with no objects must not find any builder's changes either."""
+    if _prepared is None or _prepared() is not classes.running:
+        build_among({})
+    return function(*args, **kwargs)
+
+
 def _drop_changed() -> None:
-    changed = [it for it in _lent if it.watched is not None and it.watched.has_changed()]
+    changed = [it for it in _lent if it.watched and not _must_not_run_again(it) and it.watched.has_changed()]
     builders = [it.builder for it in changed]
-    if changed:
-        _drop(changed)
+    _drop(changed)
     _lent.clear()
     for name in builders:
         leftovers.report(f"the per-worker object of {name}", name)
 
 
-def _call_unless_changed(function: Callable[..., object], /, *args: object, **kwargs: object) -> object:
-    """What a builder has changed in this worker is only for the tasks that are given its object."""
-    quantlib.worker.check_additions(frozenset[int]().union(*(it.additions for it in _of_the_task)))
-    if not _changers <= {each.key for it in _of_the_task for each in (it, *it.inner)}:
-        refusal.refuse("The builder of another task's per-worker object has changed this worker's modules.")
-    return function(*args, **kwargs)
-
-
 def drop_freed() -> None:
     """Native code calls this between tasks, every few seconds, for as long as there are any objects."""
-    client = session.client()
-    if freed := set(filter(client.is_freed, {it.key[0] for it in _objects})):
-        _drop([it for it in _objects if it.key[0] in freed])
+    freed = set(filter(session.client().is_freed, {it.name for it in _objects}))
+    _drop([it for it in _objects if it.name in freed or _is_orphaned(it)])
+    if freed and _is_an_actor():  # A function and its globals are a cycle, and those may have handles.
+        gc.collect()
 
 
-def _objects_for(arguments: Mapping[K, object], in_use: set[_Key]) -> dict[K, Built]:
-    uses = _uses.setdefault(loaded.running_function()[0], {})
-    given = {place: it for place, it in arguments.items() if type(it) is Recipe}
-    names = [it._call.binary() for it in given.values()]
-    if len(names) > 1 and (apart := _built_apart([uses[it] for it in names if it in uses])):
-        _drop(apart)
-    known = [*map(uses.get, names)]
-    for use in filter(None, known):  # Loading another recipe first would undo what their builders have set.
-        use.definitions.put_back()
-    recipes = {place: (it, _use_of(it)) for place, it in given.items()}
-    in_use = in_use | {use.key for _, use in recipes.values()}
-    found = {}
-    for place, (recipe, use) in recipes.items():
-        if (built := use.built) is None:
-            alike = (it for it in _objects if it.key == use.key and it.is_for_any_function)
-            built = next((it for it in alike if it.premises.hold()), None)
-            built = use.built = built or _build(recipe, use, in_use)
-            use.definitions.save()
-            uses[use.key[0]] = use
-        built.premises.put_back()
-        for each in built, *built.inner:
-            _objects[each] = _objects.pop(each, None)
-        found[place] = built
-    for _, use in () if all(known) else recipes.values():  # A builder may have added to another's classes.
-        use.definitions.save()
-        use.beside = frozenset(names)
-    return found
+def _is_orphaned(built: Built) -> bool:
+    return built.only_for is not None and built.only_for() is None
 
 
-def _built_apart(uses: list[_Use]) -> list[Built]:
-    """The objects whose builders must run again, since another's definitions lack what they have changed."""
-    changers = {it.built: it for it in uses if it.built and not it.built.is_for_any_function}
-    pairs = ((one, other) for one in changers.values() for other in uses if one.key[0] not in other.beside)
-    is_any_lost = any(one.definitions.variables & other.definitions.variables for one, other in pairs)
-    return [*changers] if is_any_lost else []
-
-
-def _use_of(recipe: Recipe) -> _Use:
-    (function, state), name = loaded.running_function(), recipe._call.binary()
-    if (known := _uses.get(function, {}).get(name)) is not None:
-        return known
-    with (definitions := Definitions()).noting_loads():
-        call = _load(recipe)
-    # The builder shares this task's globals, so its pickle shows their values.
-    return _Use((name, (state, digest_of(call))), definitions, None)
-
-
-def _load(recipe: Recipe) -> Call:
-    return session.client().get([recipe._call], None)[0]
-
-
-def _build(recipe: Recipe, use: _Use, in_use: set[_Key]) -> Built:
-    builder, args, kwargs = _load(recipe)
-    given = _by_place(args, kwargs)
-    with (premises := Premises(use.definitions.variables)).noting_loads():
-        if handles := {place: it for place, it in given.items() if type(it) is ObjectRef}:
-            given |= zip(handles, session.client().get(list(handles.values()), None), strict=True)
-        inner = _objects_for(given, in_use)
-        given |= {place: it.value for place, it in inner.items()}
-        _drop(_surplus(in_use))
-        with leftovers.accepting() as changed, quantlib.worker.building() as added:
-            digest = use.definitions.digest()
-            settings, size_before, began = options.read(), _resident_bytes(), time.perf_counter()
-            with seeds.building(int.from_bytes(use.key[0])):
-                value = _apply(builder, given)
-            seconds, size = time.perf_counter() - began, max(_resident_bytes() - size_before, 0)
-            if options.without_defaults(options.read()) != options.without_defaults(settings):
-                refusal.refuse(
-                    f"{recipe._name}, given to tenure.per_worker, has changed a library's settings, such as "
-                    "QuantLib's evaluation date. A task that found the object already built would run under "
-                    "other settings. Change them in the caller, or restore them before the builder returns."
-                )
-    premises.save()
-    if any(not it.startswith("QuantLib.") for it in changed):
-        _changers.add(use.key)
-    if changed:
-        loaded.around_calls = _call_unless_changed
-    additions = frozenset(added).union(*(it.additions for it in inner.values()))
-    parts = [*dict.fromkeys(each for it in inner.values() for each in (it, *it.inner))]
-    named = builder if hasattr(builder, "__qualname__") else getattr(builder, "func", type(builder))
-    name = f"{getattr(named, '__module__', None)}.{getattr(named, '__name__', '').strip('<>')}"
-    is_for_any = use.definitions.digest() == digest
-    built = Built(use.key, premises, value, seconds, size, additions, parts, is_for_any, name)
-    generators = copied_generators.among(reach.with_closures([value]).values())
-    copied_generators.receive(
-        (it, f"{use.key} {streams.state_of(it)}") for it in generators if not seeds.is_watched(it)
-    )
-    for each in built, *parts:  # The builder may have added itself to those, as an observer does.
-        each.watch()
-    return built
-
-
-def _surplus(in_use: set[_Key]) -> list[Built]:
+def _surplus(in_use: list[Built]) -> list[Built]:
+    kept = set[Built]().union(*(it.with_parts() for it in in_use))
     count, size, evicted = len(_objects), sum(it.resident_bytes for it in _objects), []
-    in_use = in_use | {each.key for it in _objects if it.key in in_use for each in it.inner}
     for built in _objects:
-        if built.key not in in_use and (count >= _MOST_OBJECTS or size > _MOST_BYTES):
+        if _is_orphaned(built) or (built not in kept and (count >= _MOST_OBJECTS or size > _MOST_BYTES)):
             count, size = count - 1, size - built.resident_bytes
             evicted.append(built)
     return evicted
 
 
+def _forget_uses(objects: set[Built]) -> None:
+    for function in _functions.values():
+        uses = function.uses.items()
+        function.uses = {place: it for place, it in uses if objects.isdisjoint((it[0], *place.after))}
+
+
 def _drop(dropped: list[Built]) -> None:
     """It empties that list, so that the objects are freed here."""
-    dropped += [it for it in _objects if it not in dropped and any(each in dropped for each in it.inner)]
+    if not dropped:
+        return
+    dropped[:] = [it for it in _objects if not it.with_parts().isdisjoint(dropped)]
     size = sum(it.resident_bytes for it in dropped)
-    for known in _uses.values():
-        for name in [name for name, use in known.items() if use.built in dropped]:
-            del known[name]
+    _forget_uses(set(dropped))
     _lent.difference_update(dropped)
     while dropped:
         del _objects[dropped.pop()]
     if size > _MOST_BYTES // 64:  # A large object may be part of a cycle.
         gc.collect()
-
-
-def _by_place(args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[Any, Any]:
-    return {**dict(enumerate(args)), **kwargs}
-
-
-def _apply(function: Callable[..., object], given: dict[Any, Any]) -> object:
-    args = [it for place, it in given.items() if type(place) is int]
-    return function(*args, **{place: it for place, it in given.items() if type(place) is not int})
-
-
-def _resident_bytes() -> int:
-    """Without shared memory, which the store accounts for."""
-    with contextlib.suppress(OSError), open("/proc/self/statm", "rb") as file:
-        _, resident, shared, *_ = map(int, file.read().split())
-        return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
-    return 0
 
 
 # A late import is repeated with the evaluation date of its own time. A curve that lived through that would be

@@ -6,7 +6,7 @@ replace them meanwhile. So they are noted as they arrive, and put back for each 
 
 import contextlib
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tenure._functions import loaded
 from tenure._native import checksum, digest_pickle, hash_pieces
@@ -17,6 +17,18 @@ Variable = str | type
 """A global of the script, or one of its classes."""
 
 
+@contextlib.contextmanager
+def listening(note: Callable[[Variable], None]) -> Iterator[None]:
+    """`note` is told of each that the block's loads bring or mention."""
+    task = classes.running
+    assert task is not None
+    outer, task.listeners = task.listeners, (*task.listeners, note)
+    try:
+        yield
+    finally:
+        task.listeners = outer
+
+
 class Definitions:
     def __init__(self) -> None:
         self.variables = set[Variable]()
@@ -24,23 +36,8 @@ class Definitions:
         self._globals: dict[str, object] = {}
         self._classes: dict[type, classes.Saved] = {}
 
-    @contextlib.contextmanager
-    def noting_loads(self) -> Iterator[None]:
-        task = classes.running
-        assert task is not None
-        outer, task.listeners = task.listeners, (*task.listeners, self.note)
-        try:
-            yield
-        finally:
-            task.listeners = outer
-
     def note(self, variable: Variable) -> None:
         self.variables.add(variable)
-
-    def digest(self) -> object:
-        """Of the values that they have now."""
-        namespace = {} if arguments.current is None else arguments.current.namespace
-        return digest_of([namespace.get(it) if isinstance(it, str) else it for it in self.variables])
 
     def save(self) -> None:
         own = (it for it in self.variables if isinstance(it, type) and not classes.is_of_a_module(it))
@@ -69,14 +66,24 @@ class Premises(Definitions):
         super().__init__()
         self.variables |= known
         self._digests: dict[Variable, object] = {}
+        self._changes: list[object] = []
 
     def note(self, variable: Variable) -> None:
         if variable not in self.variables:
             self._digests[variable] = digest_of(loaded.own_value_of(variable))
         super().note(variable)
 
-    def hold(self) -> bool:
+    def note_changes(self, changes: dict[object, set[Variable]]) -> None:
+        """Those of the task's earlier builders, each with its variables."""
+        self._changes = self._relevant(changes)
+
+    def _relevant(self, changes: dict[object, set[Variable]]) -> list[object]:
+        return [it for it, variables in changes.items() if not variables.isdisjoint(self._digests)]
+
+    def hold(self, changes: dict[object, set[Variable]]) -> bool:
         """Whether the running task would give that code the same values."""
+        if self._relevant(changes) != self._changes:
+            return False
         return all(digest_of(loaded.own_value_of(it)) == digest for it, digest in self._digests.items())
 
 

@@ -6,17 +6,14 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 
 import contextlib
 import functools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
-from tenure._inspection import declarations, refusal
+from tenure._inspection import declarations
 from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
 """For each kind of table, a checksum by index, calendar or pair of currencies. Empty ones are left out."""
-
-Additions = frozenset[int]
-"""The numbers of some changes that the builders of per-worker objects have made to the tables."""
 
 _FLAGS = {
     "includeReferenceDateEvents": False,
@@ -42,6 +39,7 @@ version = 0
 before_writing: list[Callable[[], None]] = []
 """They are called before the runtime changes the settings, which live objects observe."""
 _exchange_rates: dict[str, list[object]] = {}
+_writes: list[object] | None = None
 _read: tuple[int, Tables] = -1, {}
 
 
@@ -87,6 +85,8 @@ def _counting(write: Callable[..., object]) -> Callable[..., object]:
             result = write(*args, **kwargs)
             if write.__name__.startswith("ExchangeRateManager"):
                 _note_exchange_rate(*args[1:], *kwargs.values())
+            if _writes is not None:
+                _writes.append(_described([write.__name__, *args, *kwargs.items()]))
             return result
         finally:
             version += 1
@@ -169,14 +169,12 @@ def _differences(callers: Tables, *, may_have_more: bool) -> Iterator[tuple[str,
 
 
 class Worker:
-    """Compares the tables with the caller's, and counts what builders have added to them."""
+    """Compares the tables with the caller's."""
 
     def __init__(self) -> None:
         self._compared: int | None = None
         """The version of the tables that were last compared."""
         self._is_due = True
-        self._additions: list[int] = []
-        """For each build that has changed the tables, how many writes it made."""
 
     def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
         """It looks after imports, until a task writes to the tables. What tasks add is their own."""
@@ -189,25 +187,31 @@ class Worker:
     def note_repeated_import(self) -> None:
         self._is_due |= self._compared == version
 
-    @contextlib.contextmanager
-    def building(self) -> Iterator[list[int]]:
-        """The additions of a per-worker object end up in the list."""
-        added, before, first_version = list[int](), shared_tables(), version
-        try:
-            yield added
-        finally:
-            added += self._note_additions(before, version - first_version)
 
-    def _note_additions(self, before: Tables, write_count: int) -> list[int]:
-        if shared_tables() != before:
-            self._additions.append(write_count)
-            return [len(self._additions) - 1]
-        return [0] if self._additions == [write_count] else []  # It has written the same entries again.
+@contextlib.contextmanager
+def noting_writes() -> Iterator[list[object]]:
+    """Two blocks have equal lists only if they have made the same writes to the tables."""
+    global _writes
+    _writes = []
+    try:
+        yield _writes
+    finally:
+        _writes = None
 
-    def check_additions(self, of_the_task: Additions) -> None:
-        """All objects share the tables, so a base market would have the fixings of a stressed one."""
-        if len(of_the_task) < len(self._additions):
-            refusal.refuse("Another task's per-worker object has changed QuantLib's fixings or holidays.")
+
+def _described(argument: Any) -> object:
+    """An argument of a write. One of an unknown kind equals no other."""
+    if isinstance(argument, int | float | str):
+        return argument
+    if isinstance(argument, library.Date):
+        return argument.serialNumber()
+    if isinstance(argument, library.Index | library.Calendar):
+        return argument.name()
+    if isinstance(argument, library.ExchangeRate):
+        return argument.source().code(), argument.target().code(), argument.rate()
+    if isinstance(argument, library.IndexManager | library.ExchangeRateManager):
+        return None
+    return [*map(_described, argument)] if isinstance(argument, Collection) else object()
 
 
 def shared_tables() -> Tables:

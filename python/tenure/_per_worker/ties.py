@@ -1,0 +1,234 @@
+"""What ties a built object to one copy of the script's variables: it holds them, or its builder changed them.
+
+An equal copy will do for an object with no ties. A task that is given any other must have the very same one.
+"""
+
+import dataclasses
+import gc
+from collections.abc import Container, Iterable
+from types import FunctionType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from tenure._inspection import declarations, modules, reach
+from tenure._per_worker import edits
+from tenure._per_worker.definitions import Variable, digest_of
+from tenure._script_globals.arguments import Script
+from tenure._script_globals.namespaces import Namespace, is_code
+from tenure._values import classes
+
+Bindings = dict[str, object]
+"""A class's attributes, or a global's name and value."""
+
+
+@dataclasses.dataclass(eq=False)
+class Changes:
+    """Those that one builder has made."""
+
+    variables: set[Variable]
+    own: set[Variable]
+    steps: list[edits.Edit] | None
+    """`None` if they cannot be taken back."""
+
+    def flip(self, own: set[Variable]) -> bool:
+        """Takes them all back or makes them all again, or else returns `False` and changes nothing."""
+        if self.steps is None or not self.own <= own:
+            return False
+        for count, step in enumerate(self.steps):
+            if not step.flip():
+                for done in self.steps[:count]:
+                    done.flip()
+                return False
+        return True
+
+
+@dataclasses.dataclass
+class Ties:
+    variables: set[Variable]
+    own: set[Variable]
+    """Those that the task's function has brought. They last from task to task."""
+    before: dict[Variable, Bindings]
+    after: dict[Variable, Bindings]
+    """The others, around the build. A task has those only if it is given them."""
+    namespace: Namespace | None
+    """The globals of the functions in the object, if they read any of the variables."""
+    changes: Changes | None
+
+    def fit(self, script: Script, own: set[Variable], taken: set[Variable]) -> bool:
+        """Whether a task with equal values can have these copies. Its earlier objects are tied to `taken`."""
+        if self.variables & own != self.own:
+            return False
+        names = (it for it in self.variables if isinstance(it, str))
+        if self.has_other_globals_than(script) and any(map(script.for_results.assigns, names)):
+            return False
+        pairs = ((self.before[it], _bindings(it, script.namespace)) for it in taken & self.before.keys())
+        return not any(any(edits.between(None, *it)) for it in pairs)
+
+    def has_other_globals_than(self, script: Script) -> bool:
+        return self.namespace is not None and self.namespace is not script.namespace
+
+    def impose(self, script: Script) -> None:
+        for variable, bindings in self.after.items():
+            if isinstance(variable, type):
+                classes.restore(variable, bindings)
+                continue
+            for namespace in script.namespace, self.namespace or {}:
+                namespace.update(bindings) if bindings else namespace.pop(variable, None)
+
+
+class _Reading:
+    """One variable, as it is before a build."""
+
+    def __init__(self, variable: Variable, namespace: Namespace) -> None:
+        self._variable, self._namespace = variable, namespace
+        self._digest = self._read_digest()
+        self.bindings = _bindings(variable, namespace)
+        self._holders = edits.holders_among(self.objects())
+        self._contents = {key: edits.contents_of(it) for key, it in self._holders.items()}
+
+    def _data(self) -> list[object]:
+        return _data_behind(_bindings(self._variable, self._namespace).values(), self._namespace)
+
+    def _read_digest(self) -> object:
+        return digest_of(self._data())
+
+    def objects(self) -> reach.Objects:
+        return _objects_behind(self._data(), self._namespace)
+
+    def is_as_before(self) -> bool:
+        return self._read_digest() == self._digest
+
+    def changes(self) -> dict[object, list[edits.Edit]] | None:
+        """By their holders, which variables may share. `None` if it has not changed."""
+        variable, namespace = self._variable, self._namespace
+        holder = variable if isinstance(variable, type) else namespace
+        found: dict[object, list[edits.Edit]] = {
+            key: list(edits.between(it, self._contents[key], edits.contents_of(it)))
+            for key, it in self._holders.items()
+        }
+        found[variable] = list(edits.between(holder, self.bindings, _bindings(variable, namespace)))
+        has_no_pickle = type(self._digest) is object
+        has_changed = any(found.values()) if has_no_pickle else found[variable] or not self.is_as_before()
+        return found if has_changed else None
+
+
+class Observer:
+    """Reads the variables before a build, and finds the object's ties after it."""
+
+    def __init__(self, script: Script, own: set[Variable], variables: Iterable[Variable]) -> None:
+        self._namespace, self._own = script.namespace, own
+        self._readings: dict[Variable, _Reading] = {}
+        for variable in variables:
+            self._read(variable)
+
+    def note(self, variable: Variable) -> None:
+        """The builder is loading code that mentions it."""
+        if variable in self._own and variable not in self._readings:
+            self._read(variable)
+
+    def _read(self, variable: Variable) -> None:
+        if isinstance(variable, type):
+            is_a_modules = classes.is_of_a_module(variable)
+        else:
+            is_a_modules = is_of_a_module(self._namespace.get(variable))
+        if not is_a_modules and not declarations.is_local(name_of(variable)):
+            self._readings[variable] = _Reading(variable, self._namespace)
+
+    def ties_of(self, value: object) -> Ties:
+        changes, namespace = self._changes(), self._namespace
+        objects = _objects_behind([value], namespace, self._readings)
+        names = _globals_read_by(reach.functions_among(objects), namespace) & self._readings.keys()
+        tied = set[Variable](names) | (changes.variables if changes else set())
+        parts = {name: reach.mutable_among(it.objects()).keys() for name, it in self._readings.items()}
+        held = set(objects).union(*(parts[it] for it in tied))
+        while more := [name for name, it in parts.items() if name not in tied and not held.isdisjoint(it)]:
+            tied.update(more)
+            held.update(*(parts[it] for it in more))
+        before = {it: self._readings[it].bindings for it in tied - self._own}
+        after = {it: _bindings(it, namespace) for it in before}
+        return Ties(tied, tied & self._own, before, after, namespace if names else None, changes)
+
+    def _changes(self) -> Changes | None:
+        found = {name: each for name, it in self._readings.items() if (each := it.changes()) is not None}
+        if not found:
+            return None
+        by_holder = {holder: it for each in found.values() for holder, it in each.items()}
+        steps = [it for each in by_holder.values() for it in each]
+        changes = Changes(set(found), self._own & found.keys(), steps)
+        # The steps are complete only if taking them back gives the earlier pickles.
+        is_complete = changes.flip(self._own)
+        if is_complete:
+            is_complete = all(self._readings[it].is_as_before() for it in found)
+            changes.flip(self._own)
+        # Each task is given the other variables' bindings anew, by a load or by `Ties.impose`.
+        others = found.keys() - self._own
+        steps = [it for holder, each in by_holder.items() if holder not in others for it in each]
+        changes.steps = steps if is_complete else None
+        return changes
+
+    def take_back(self) -> bool:
+        """For a builder that has raised. Returns whether the variables are as they were."""
+        return (changes := self._changes()) is None or changes.flip(self._own)
+
+
+def is_of_a_module(value: object) -> bool:
+    """A change to such an object is the whole process's, whatever name the script has for it."""
+    if not reach.mutable_among({id(value): value}):
+        return False
+    return any(id(value) in map(id, vars(it).copy().values()) for it in modules.job_modules().values())
+
+
+def name_of(variable: Variable) -> str:
+    return f"__main__.{variable if isinstance(variable, str) else variable.__qualname__}"
+
+
+def _bindings(variable: Variable, namespace: Namespace) -> Bindings:
+    if isinstance(variable, type):
+        return dict(edits.contents_of(variable))
+    return {variable: namespace[variable]} if variable in namespace else {}
+
+
+def _data_behind(values: Iterable[object], namespace: Namespace) -> list[object]:
+    """It puts what each function keeps in its place, apart from the globals that it has in `namespace`."""
+    data, seen, waiting = [], set[int](), list[Any](values)
+    for value in waiting:
+        kind = type(value)
+        if kind in (classmethod, staticmethod, property):
+            waiting += (it for it in gc.get_referents(value) if type(it) is FunctionType)
+        elif kind is FunctionType and id(value) not in seen and reach.is_pickled_by_value(value):
+            seen.add(id(value))
+            waiting += reach.kept_by(value)
+            if (own := value.__globals__) is not namespace and own.get("__name__") == "__main__":
+                waiting += map(own.get, cloudpickle._extract_code_globals(value.__code__))
+        elif not is_code(value) and (not hasattr(kind, "__get__") or reach.is_jobs(kind) or callable(value)):
+            data.append(value)
+    return data
+
+
+def _objects_behind(
+    values: list[object], namespace: Namespace, sent: Container[Variable] | None = None
+) -> reach.Objects:
+    """With `sent`, it also enters any other class of the script, which the builder must have made."""
+    found = reach.Objects()
+    while new := {key: it for key, it in reach.objects_in(values, found).items() if key not in found}:
+        found |= new
+        kinds = set(map(type, new.values()))
+        arrays = {it for it in kinds if reach.package_of(it) == "numpy" and hasattr(it, "strides")}
+        values = _data_behind(reach.functions_among(new), namespace)
+        values += (it.base for it in new.values() if type(it) in arrays)
+        if sent is not None:
+            kinds.update(it for it in new.values() if issubclass(type(it), type))
+            made = (it for it in kinds if it not in sent and reach.is_pickled_by_value(it))
+            values += (attribute for it in made for attribute in vars(it).values())
+    return found
+
+
+def _globals_read_by(functions: list[FunctionType], namespace: Namespace) -> set[str]:
+    """Also through the functions that they call. Those that hold only code are left out."""
+    reached = reach.functions_among(
+        reach.mentioned_by(*(it for it in functions if it.__globals__ is namespace))
+    )
+    codes = (it.__code__ for it in reached if it.__globals__ is namespace)
+    names = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
+    return {it for it in names if it in namespace and not is_code(namespace[it])}
