@@ -24,7 +24,8 @@ A resumed job repeated its saved scenarios unless they came from a generator of 
 
 ## What is left
 
-An entry of version 1 has no record of changes, so a run that is upgraded halfway can still repeat the draws of a `SeedSequence`.
+An entry of version 1 has no record of changes. So a run that is upgraded halfway may raise once, and then compute its old names again (cron-34).
+A variable that is `local` and cannot be read, such as a generator expression, is not restored.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# cron-28: A driver that is killed while it is paused can still close its run (open)
+# cron-28: A driver that is killed while it is paused can still close its run
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "lost data" (model-labelled). 0.2.0 has it too. It is what the fix of tools-3 left.
 
@@ -13,8 +13,6 @@ same, after `tenure wait` had given 137.
 
 It is a race, which the driver won in most tries.
 
-**A way round it.** End a paused driver's process too.
+**The fix.** `finish_run` asks the head whether it has killed the job. That costs one request, or up to 5 s if no head answers. The run is then closed all the same, since a job must be able to end without a head.
 
-**A proposed fix.** Have `finish_run` hear from a head first if the driver has been silent, and read a submitted job's outcome.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k killed_while_it_is_paused`.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k killed_while_it_is_paused`.

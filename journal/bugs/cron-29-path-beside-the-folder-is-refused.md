@@ -1,4 +1,4 @@
-# cron-29: A path beside a submitted folder has the second launch refused (open)
+# cron-29: A path beside a submitted folder has the second launch refused
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "other promise" (model-labelled). 0.2.0 has it too.
 
@@ -10,8 +10,6 @@ A tester of the operator's tools found it at 652fb6c0. Its kind is "other promis
 
 **The cause**, from reading the code. Each launch has another folder, and `Digester` leaves out only the root that is the script's own folder.
 
-**A way round it.** Declare the variable `local`.
+**The fix.** A path in the folders that a launch has above its script's counts as relative to those. It costs nothing.
 
-**A proposed fix.** Give the two folders above a submitted script's own the same treatment.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_deliveries_of_scripts.py -k takes_a_path_beside_its_folder`.
+**The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k takes_a_path_beside_its_folder`.

@@ -1,4 +1,4 @@
-# cron-33: A name that is computed again rewrites its file, and returns only a count (open)
+# cron-33: A name that is computed again rewrites its file, and returns only a count
 
 A tester of the operator's tools found it at 652fb6c0. Its kind is "wrong answer" (model-labelled). It is a regression: 0.2.0 has one draw. It is what
 the fix of relaunch-13 left, whose page counts it under the limit on files.
@@ -13,8 +13,8 @@ resumed half-way.
 **The cause**, from reading the code. `Reads.source_of` in `_resume/reads.py` takes a value with only numbers to show that the call changed nothing
 else.
 
-**A way round it.** Pass the checkpoint's handle, or return the path.
+**The fix.** A number counts too if its call can reach a path: among its inputs, in a string of its code, or by `open`, `Path` or the environment.
+Making no exception for numbers was not chosen. One early name that asks an actor for a number would then have the rest of the job computed again in every launch, as in a sample of version 1.
+A call that writes through an actor or a connection, and returns a number, stays under the limit on files and databases.
 
-**A proposed fix.** Make no exception for numbers.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_hidden_sources.py -k returns_a_count`.
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k returns_a_count`.

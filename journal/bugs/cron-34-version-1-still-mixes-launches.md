@@ -1,4 +1,4 @@
-# cron-34: A half-saved run of 0.2.0 still mixes two dates or two draws (open)
+# cron-34: A half-saved run of 0.2.0 still mixes two dates or two draws
 
 A tester of the operator's tools found it at 2076587a. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too. It is what the fixes of cron-14
 and cron-32 left.
@@ -13,8 +13,7 @@ generator, or take seeds from a counter.
 **The cause**, from reading the code. Version 1 records neither what a call imported nor what it changed, and its entries are loaded as if there was
 nothing.
 
-**A way round it.** Start such a run afresh after the upgrade.
+**The fix.** An entry of version 1 is computed again if its code would import a module of the job, has a cache, or seems to change a variable.
+That guess decides no value: if a real call changes a variable that a skipped one could reach, the launch raises, and the next launch computes those entries again.
 
-**A proposed fix.** Call the function of an entry of version 1 if its code can import a module that is not loaded, or change a variable.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_old_and_copied_runs.py -k format_1_gives_all_desks_one_input`.
+**The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k format_1_gives_all_desks_one_input`.

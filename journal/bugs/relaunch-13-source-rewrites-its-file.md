@@ -15,7 +15,7 @@ A name that takes its source by value is loaded if that value is equal, though t
 `reads.py` notes each name whose value this launch or an earlier one has replaced. Once the script has waited for any result after that, every saved name that comes up is computed again, unless it was saved before the old value.
 Any wait counts, since a later task may hand the path on.
 
-A value that has only numbers and dates is left out, because it can name no file. A function that reads a file at a fixed path, and is given nothing that leads there, stays under the stated limit.
+A value that has only numbers and dates is left out, because it can name no file. cron-33 has since narrowed that.
 A value of version 1 counts only if it has a text that looks like a path. Without that, one batch of the names of desks had the rest of a sample of version 1 computed again.
 A value that cannot be saved is computed in every launch. It counts if it has an address, or the path of a file that was written after its launch began.
 

@@ -16,11 +16,6 @@ from support.scenes.operators import office as office
 from support.scenes.other_users import shared_folder
 from support.trace import eventually
 
-OPEN_CASES = {
-    "test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[paused]": "cron-28?",
-    "test_a_second_launch_takes_a_path_beside_its_folder[beside]": "cron-29",
-}
-
 PRELUDE = """
 import os, pathlib, sys, time
 root = pathlib.Path(sys.argv[1])

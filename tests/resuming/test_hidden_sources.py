@@ -9,10 +9,6 @@ import pytest
 
 from support.processes import Program
 
-OPEN_CASES = {
-    "test_a_name_follows_a_source_that_rewrites_a_file_and_returns_a_count[count]": "cron-33",
-}
-
 START = """
         import random
         rng = random.Random()

@@ -10,11 +10,6 @@ import pytest
 from support.processes import Program, command
 from support.scenes.operators import office as office
 
-OPEN_CASES = {
-    "test_a_half_saved_run_of_format_1_gives_all_desks_one_input[day]": "cron-34",
-    "test_a_half_saved_run_of_format_1_gives_all_desks_one_input[shock]": "cron-34",
-}
-
 
 @pytest.mark.parametrize("kind", ["day", "shock", "control"])
 def test_a_half_saved_run_of_format_1_gives_all_desks_one_input(tmp_path, kind):
@@ -39,3 +34,11 @@ def test_a_job_keeps_its_status_after_its_backup_has_been_checked(office, backup
         command("wait", job, f"--run={copy}").check_returncode()
     shutil.rmtree(copy)
     assert (done := command("wait", job)).returncode == 0, done.stderr
+
+
+def test_a_run_of_format_1_takes_no_seed_twice(tmp_path):
+    copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1-seeds", tmp_path / "copy")
+    argv = [sys.executable, copy / "script.txt"]
+    first = Program(argv, tmp_path / "first", NAMES="abc")
+    assert first.exit_code() == 1 and "Launch the script again" in first.stderr
+    assert Program(argv, tmp_path / "second", NAMES="abc").succeed() == "[1, 2, 3]\n"

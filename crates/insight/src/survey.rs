@@ -20,6 +20,7 @@ use tenure_link::{Credentials, DialError, HeadError, Heads, Interview};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+use crate::history::{Record, State};
 use crate::{Past, Status, words};
 
 /// The most sessions of one submitted job that are looked for in the history.
@@ -27,6 +28,7 @@ const LAUNCHES: u32 = 100;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A driver that is cut off waits this long for the head as it ends, and as long for the nodes.
 const END_PATIENCE: Duration = Duration::from_secs(2);
+const KILL_PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) const AT_ONCE: usize = 128;
 /// How many rows an answer keeps of all that the nodes report.
 pub(crate) const ROWS: usize = 1 << 15;
@@ -116,6 +118,17 @@ impl Cluster {
             }
         };
         let _ = runtime().map(|runtime| runtime.block_on(tell));
+    }
+
+    /// Whether the head has recorded a kill of the job. It is false if no head answers in time.
+    pub fn has_killed(&self, job: JobId) -> bool {
+        let ask = async {
+            let asking = tenure_link::ask_ledger(ToLedger::Recent, &self.heads, &self.credentials);
+            serde_json::from_str::<Vec<(JobId, Record)>>(&timeout(KILL_PATIENCE, asking).await.ok()?.ok()?)
+                .ok()
+        };
+        let records = runtime().ok().and_then(|runtime| runtime.block_on(ask)).unwrap_or_default();
+        records.iter().any(|(id, record)| *id == job && matches!(record.state, State::Killed))
     }
 
     pub fn survey(&self) -> Result<Survey, Error> {

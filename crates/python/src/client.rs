@@ -183,6 +183,12 @@ impl Client {
         matches!(&self.role, Role::Driver(embedded) if embedded.was_killed())
     }
 
+    /// A driver that was paused or cut off may not have heard of its kill yet.
+    fn has_head_killed(&self, py: Python<'_>) -> bool {
+        let job = self.session.job.id;
+        self.cluster(py).is_ok_and(|cluster| py.detach(|| cluster.has_killed(job)))
+    }
+
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let mut waited = Ok(());
         if let Role::Driver(embedded) = &self.role {

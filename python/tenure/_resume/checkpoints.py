@@ -9,7 +9,7 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import changes, draws, handles
+from tenure._resume import changes, draws, format_1, handles
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
@@ -93,6 +93,10 @@ class Checkpoints:
         )
         follows_a_change = functools.partial(self._stems.follows_a_replaced_value, stamp)
         agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
+        if stamp.is_format_1:
+            reached = self._tallies.read_among(format_1.mutable_variables(reach))
+            for it in reached or format_1.likely_changes(reach, self._comparer.is_unimported):
+                raise OutdatedError(f"the release that saved it has no record of what its call did to {it}")
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
         drawn = {name: it for name, it in (entry.draws or {}).items() if name not in reach.self_seeded}
@@ -103,7 +107,7 @@ class Checkpoints:
             is_in_step = change[0] == changes.ANYTHING or self._sequences.are_in_step({name: change}, states)
             if is_made_already or not is_in_step:
                 raise OutdatedError(f"it changes {name}, which is not as it was. {remedy(name)}")
-        may_show_order = entry.kind != "record" or reach.variables.runs_in_the_driver
+        may_show_order = entry.kind != "record" or reach.variables.in_the_driver
         if agreement.reordered and entry.items is None and may_show_order:
             raise OutdatedError(
                 f"{agreement.reordered} has a set whose order differs in each process. Use a sorted list, or "
@@ -140,8 +144,10 @@ class Checkpoints:
             return self._repeat(request, saved, reach, agreed)
         draws.repeat(entry.draws or {}, reach.generators, states, reach.self_seeded)
         self._tallies.note_call(entry.tallies, reach, is_skipped=True)
+        if saved[0].stamp.is_format_1:
+            self._tallies.unrecorded.update(format_1.mutable_variables(reach))
         self._comparer.note_skipped(entry.name, agreed)
-        return self._load(saved, agreed)
+        return self._load(saved, reach, agreed)
 
     def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
         """Returns the variables if it cannot. A local one that has another state is left alone."""
@@ -170,16 +176,16 @@ class Checkpoints:
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
             and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
         ):
-            return self._load(saved, agreed)
+            return self._load(saved, reach, agreed)
         return self._keep(request.name, called, sets_aside=True)
 
-    def _load(self, saved: list[Found], agreed: Agreement) -> Handle:
+    def _load(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
         if (entry := saved[0].entry).items is None:
             result: Handle = handles.after(agreed.verdict, self._loader.handle(saved[0]))
         else:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
-        self.reads.note_name(entry.name, sets_aside=False)
+        self.reads.note_name(entry.name, reach, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
 
@@ -239,6 +245,7 @@ class Checkpoints:
             inputs = inputs.with_those_of_imports(after.inputs) if imports else inputs
             if changed := changes.between(reach, after, imports, self._comparer.despite):
                 self._reader.note_call(changed=changed.variables)
+                self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
         tallies = [name for name, it in sizes_of(reach).items() if it != sizes.get(name)]
         self._tallies.note_call(tallies, reach, is_skipped=False)
@@ -285,7 +292,7 @@ class Checkpoints:
         old = self._index.latest(name) if sets_aside and None in results else []
         is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
         self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
-        self.reads.note_call(name, sets_aside)
+        self.reads.note_call(name, called.reach, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

@@ -134,10 +134,12 @@ class Comparer:
             if digest.unread and input_ not in (ITEMS, AFTERWARDS) and not self.is_exempt(input_):
                 self._unread.warn(name, _cannot_compare(input_, digest.unread))
 
+    def is_unimported(self, module: str) -> bool:
+        """Only one of the job's counts, whose files the manifest has compared."""
+        return module not in sys.modules and self._manifest.has_compared(module.partition(".")[0])
+
     def _of_unimported_modules(self, then: Digests) -> Digests:
-        """Those whose files the manifest has compared."""
-        absent = (it for it in self._index.imports if it not in sys.modules)
-        prefixes = tuple(f"{it}." for it in absent if self._manifest.has_compared(it.partition(".")[0]))
+        prefixes = tuple(f"{it}." for it in self._index.imports if self.is_unimported(it))
         return {name: it for name, it in then.items() if name.startswith(prefixes) and not it.unread}
 
     def unlike_once_imported(self, then: Digests, reach: Reach) -> list[str]:

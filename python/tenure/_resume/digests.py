@@ -11,6 +11,7 @@ import copyreg
 import functools
 import io
 import marshal
+import os
 import pickle
 import random
 import sys
@@ -22,6 +23,7 @@ from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleTy
 from typing import Any, NamedTuple
 
 from tenure._actors.classes import ActorClass
+from tenure._api import job_notes
 from tenure._api.remote import TaskFunction
 from tenure._api.results import get
 from tenure._batches.batch import Batch
@@ -85,7 +87,18 @@ _LOCKS = type(threading.Lock()), type(threading.RLock())
 _READ_BY_TEXT = {("QuantLib.QuantLib", "Date"), ("QuantLib.QuantLib", "Period"), ("itertools", "count")}
 """These may have no pickle, and their `repr` shows all of them. Another's may be rounded or cut."""
 _VIEWS = tuple(map(type, ({}.keys(), {}.values(), {}.items())))
+_BELOW = "/./"
 _PIECE_BYTES = 1 << 20
+
+
+def root_of(script: str) -> str:
+    """Its folder. Each launch of a submitted script has its own folders above that too, which are marked."""
+    folder, top = os.path.dirname(script), os.path.dirname(os.environ.get(job_notes.VARIABLE, ""))
+    return top + _BELOW + os.path.relpath(folder, top) if top and folder.startswith(f"{top}/") else folder
+
+
+def without_root(text: str, root: str) -> str:
+    return text.replace(root.replace(_BELOW, "/"), "\0").replace(root.partition(_BELOW)[0], "\1")
 
 
 def is_own(module: object) -> bool:
@@ -148,6 +161,7 @@ class Digester:
         """In the order in which it has met them. A text says which ones it met again at that point."""
         self._meetings = 0
         self._root, self._reads_generators = root, reads_generators
+        self._top = root.partition(_BELOW)[0].encode(errors="surrogatepass")
         self._known: dict[int, tuple[object, object]] = {}
         self._meetings_in: dict[int, range] = {}
         """By `id`, for each value that has handles, the numbers of its meetings with those."""
@@ -155,7 +169,7 @@ class Digester:
         """By name, the code of each function that it has met. Lambdas share a name."""
         self._orders: list[str] = []
         self._unread = ""
-        self._is_unstable = self._has_frames = False
+        self._is_unstable = self._has_frames = self.has_a_cached_property = False
         self._joins_blocks = joins_blocks
 
     def digest(self, value: object) -> Digest:
@@ -178,9 +192,9 @@ class Digester:
     def _hash(self, parts: Iterable[object]) -> str:
         tokens = [it if type(type(it)) is type and type(it) in ATOMS else self._token(it) for it in parts]
         data = marshal.dumps(tokens, 2)  # Later versions also record which objects are shared.
-        if self._root.encode(errors="surrogatepass") in data and len(self._root) > 1:
+        if self._top in data and len(self._top) > 1:
             data = marshal.dumps(
-                [it.replace(self._root, "\0") if type(it) is str else it for it in tokens], 2
+                [without_root(it, self._root) if type(it) is str else it for it in tokens], 2
             )
         return checksum(data)[:16]
 
@@ -300,8 +314,8 @@ class Digester:
             orders = self._orders.copy()
             self._hash([getattr(value, "__pydantic_fields_set__", None)])
             self._orders = orders
-        if id(kind) not in self._known:
-            self._is_unstable |= _has_cached_property(kind)
+        if id(kind) not in self._known and _has_cached_property(kind):
+            self._is_unstable = self.has_a_cached_property = True
         with contextlib.suppress(Exception):
             reduced = (copyreg.dispatch_table.get(kind) or (lambda it: it.__reduce_ex__(5)))(value)
             if isinstance(reduced, str):

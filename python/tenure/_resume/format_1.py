@@ -3,11 +3,14 @@
 import functools
 import inspect
 from collections import Counter
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
 
+from tenure._interpreter.bytecode import globals_changed_by
 from tenure._resume.digests import Digest, Digests
 from tenure._resume.index import Entry
 from tenure._resume.inputs import CODE, GENERATOR, Reach
+from tenure._resume.uses import uses_in
 
 
 def implied_inputs(entry: Entry, reach: Reach) -> Digests:
@@ -16,6 +19,24 @@ def implied_inputs(entry: Entry, reach: Reach) -> Digests:
     implied = {name: it for name, it in states.items() if name in reach.inputs.own}
     code = {name: Digest("") for name in reach.inputs.common if name.endswith(CODE)}
     return implied | (code if all(map(_is_told_by_its_name, reach.functions)) else {})
+
+
+def likely_changes(reach: Reach, is_unimported: Callable[[str], bool]) -> Iterator[str]:
+    """The variables that the call seems to change, and the modules that it would import.
+
+    It is a guess that spares an error. `tallies` raises if a real call shows a change that it has missed.
+    """
+    for function in reach.variables.in_the_driver:
+        code, namespace = function.__code__, function.__globals__
+        yield from filter(is_unimported, uses_in(code).modules_imported_from(namespace.get("__package__")))
+        changed = (f"{namespace.get('__name__')}.{it}" for it in sorted(globals_changed_by(code)))
+        yield from (it for it in changed if it in reach.variables.digests and it in mutable_variables(reach))
+        yield from (name for name, it in reach.readings.items() if it.has_a_cache)
+
+
+def mutable_variables(reach: Reach) -> list[str]:
+    """Those that the call could change."""
+    return list(filter(reach.may_have_changed, reach.readings)) if reach.variables.in_the_driver else []
 
 
 def _is_told_by_its_name(function: FunctionType) -> bool:

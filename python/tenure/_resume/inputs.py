@@ -79,7 +79,7 @@ class Reach(NamedTuple):
     def may_have_changed(self, variable: str) -> bool:
         """Since its module was imported."""
         is_assigned = variable in self.settings or variable.rpartition(".")[2] in self.variables.assigned
-        return is_assigned or bool(self.readings[variable].mutable_objects())
+        return is_assigned or self.readings[variable].is_mutable
 
     @property
     def functions(self) -> list[FunctionType]:

@@ -12,6 +12,7 @@ from tenure._native import Client
 from tenure._resume import handles, manifest, mounts, sharing, values
 from tenure._resume.checkpoints import Checkpoints
 from tenure._resume.comparison import Comparer
+from tenure._resume.digests import root_of
 from tenure._resume.index import Index, Segment
 from tenure._resume.inputs import InputReader
 from tenure._resume.lease import LeaseKeeper
@@ -46,7 +47,7 @@ class Launch:
         folder = values.Folder(
             self._run.storage.address, self._claim.number, self._claim.folder, self._claim.time
         )
-        marks = handles.Marks(root := os.path.dirname(manifest.script_path()))
+        marks = handles.Marks(root := root_of(manifest.script_path()))
         self._reader = InputReader(root, marks.of, self._index.has_format_1, self._despite)
         self._comparer = comparer = Comparer(client, self._run, self._index, self._despite, self._manifest)
         self._lease = LeaseKeeper(
@@ -134,7 +135,7 @@ class Launch:
     def finish(self) -> None:
         self._check_not_stopped()
         job_notes.refuse_if_killed()
-        if self._client.was_killed:
+        if self._client.has_head_killed() or self._client.was_killed:
             raise JobKilledError("The job has been killed, so its run stays open.")
         self._manifest.note_sent_modules()
         with self._run.explaining_errors("close"):

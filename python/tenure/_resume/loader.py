@@ -16,7 +16,7 @@ from typing import Any, cast
 from tenure._api.results import put
 from tenure._decorator import remote
 from tenure._native import ObjectRef
-from tenure._resume import values
+from tenure._resume import paths, values
 from tenure._resume.index import Entry, File, Found
 from tenure._resume.saver import script_class
 from tenure.exceptions import ResumeError
@@ -56,7 +56,7 @@ class Loader:
     def has_paths(self, found: Found) -> bool:
         """A value that the driver cannot look at may have anything."""
         if (known := found.entry.has_paths) is None and (data := self._pickle_of(found)) is not None:
-            known = values.has_paths(data, _INSPECTED_OPCODES)
+            known = paths.are_in_pickle(data, _INSPECTED_OPCODES)
         return known is not False
 
     def has_only_numbers(self, found: Found) -> bool:

@@ -18,6 +18,7 @@ from tenure._code.runtime_env import RuntimeEnv
 from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum, file_checksum
 from tenure._resume import task_imports
+from tenure._resume.digests import root_of, without_root
 from tenure._resume.run import Run
 from tenure.exceptions import ResumeError
 
@@ -169,8 +170,8 @@ class Manifest:
 
 def _checksums_of(text: str) -> str:
     """The second is without the script's folder, since each launch of a submitted job has its own."""
-    root = os.path.dirname(script_path())
-    texts = text, text.replace(root, "\0") if len(root) > 1 else text
+    root = root_of(script_path())
+    texts = text, without_root(text, root) if len(root) > 1 else text
     return " or ".join(checksum(os.fsencode(it)) for it in dict.fromkeys(texts))
 
 

@@ -1,6 +1,7 @@
 """The digest of each variable's value, which is kept until a watch finds that the value has changed."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Container
 from typing import Any
@@ -29,6 +30,9 @@ class Reading:
         """By `id`, a shallow copy of each long list and dict."""
         self.chunks: Chunks = {}
         self.is_basic = isinstance(digester, LiveDigester) and digester.is_basic
+        self.has_a_cache = isinstance(digester, LiveDigester) and (
+            bool(digester.caches) or digester.has_a_cached_property
+        )
         self._watch: Watch | None = None
         if isinstance(digester, LiveDigester):
             self.objects, self.chunks = digester.objects_of(value), digester.chunks
@@ -55,6 +59,10 @@ class Reading:
 
     def has_changed(self) -> bool:
         return self._watch is not None and self._watch.has_changed()
+
+    @functools.cached_property
+    def is_mutable(self) -> bool:
+        return bool(self.mutable_objects())
 
     def mutable_objects(self) -> reach.Objects:
         objects = {key: it for key, (it, _) in self.objects.items()}
@@ -102,7 +110,7 @@ class LiveReadings(Readings):
         if name in self._despite:
             reading.stop_watching()
         now = id(value), hash((reading.digest.value, *reading.handles))
-        if (then := self._contents.get(name, now)) != now and then[0] == now[0] and reading.mutable_objects():
+        if (then := self._contents.get(name, now)) != now and then[0] == now[0] and reading.is_mutable:
             self.changing.add(name)
         self._contents[name] = now
         self._latest[name] = reading, _KEPT_S + _KEPT_FOR_EACH_S * (time.monotonic() - start)

@@ -6,7 +6,7 @@ checkpoint reads one. From then on, the run does not skip the calls that add to 
 
 from collections.abc import Callable, Iterable, Sized
 
-from tenure._resume.index import Segment
+from tenure._resume.index import Changes, Segment
 from tenure._resume.inputs import Reach
 from tenure._resume.variables import Place
 from tenure.exceptions import ResumeError
@@ -28,6 +28,8 @@ class Tallies:
         self._read, self._append, self._is_exempt = read, append, is_exempt
         self._added_to: dict[str, Place] = {}
         self._incomplete = set[str]()
+        self.unrecorded = set[str]()
+        """The variables that skipped calls of format 1 could have changed."""
 
     def read_among(self, names: Iterable[str]) -> list[str]:
         return [it for it in names if it in self._read and not self._is_exempt(it)]
@@ -40,13 +42,21 @@ class Tallies:
     def check(self, checkpoint: str, reach: Reach) -> None:
         """Raises if the checkpoint reads one that lacks what a skipped call had added."""
         read = {name for name, it in self._added_to.copy().items() if _is_read(name, it.read(), reach)}
+        self._note_reads(checkpoint, read, read & self._incomplete)
+
+    def check_changes(self, checkpoint: str, changes: Changes) -> None:
+        """Raises if skipped calls of format 1 may have changed a variable as this real one has."""
+        read = {name for name, (before, _) in changes.variables.items() if before} & self.unrecorded
+        self._note_reads(checkpoint, read, read)
+
+    def _note_reads(self, checkpoint: str, read: set[str], incomplete: set[str]) -> None:
         if new := read - self._read:
             self._read |= new
             self._append(Segment(read_tallies=sorted(new)))
-        for name in self.read_among(sorted(read & self._incomplete)):
+        for name in self.read_among(sorted(incomplete)):
             raise ResumeError(
-                f"The checkpoint {checkpoint!r} reads {name}, to which calls that this launch skipped had "
-                "added. Launch the script again, and it will make those calls. If no value depends on that, "
+                f"The checkpoint {checkpoint!r} reads {name}, which lacks the changes of skipped calls. "
+                "Launch the script again, and it will make those calls. If no value depends on that, "
                 f'pass resume_despite=["{name}"] to init().'
             )
 

@@ -4,24 +4,19 @@ A saved value is a standard pickle that names nothing of tenure's, so that any l
 runtime's own pickler keeps more of some objects, so a value is saved only if its pickle loads as its equal.
 """
 
-import contextlib
 import io
-import itertools
 import os
 import pickle
 import pickletools
 import pkgutil
-import re
-import sys
 import time
-from collections.abc import Iterable
 from types import FunctionType
 from typing import Any, NamedTuple, cast
 
 from tenure import _native
 from tenure._batches.parts import Part
-from tenure._resume import handles, manifest
-from tenure._resume.digests import Digest, Digester
+from tenure._resume import handles, manifest, paths
+from tenure._resume.digests import Digest
 from tenure._resume.run import claim_path
 from tenure._storage import Storage, open_address
 from tenure._values import references
@@ -38,7 +33,6 @@ _SEQUENCES = frozenset({"APPENDS", "TUPLE", "BYTEARRAY8", "BINBYTES", "BINBYTES8
 """The opcodes with which pickle writes a list, a long tuple or a buffer."""
 
 _QUICKLY_READ_OPCODES = 1000
-_FILE_NAME = re.compile(r"\.[^\W\d]\w*$")
 
 Place = tuple[int, int, str]
 """Where a value starts in its file, its size, and its checksum."""
@@ -102,7 +96,7 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
         except Exception as error:
             reason = str(error) or type(error).__name__
         if data is None:
-            names_a_file = _Texts(root).has_file_written_since(folder.began, items)
+            names_a_file = any(paths.was_written_since(folder.began, it) for it in paths.among(items))
             outcome = (
                 handles.NAMES_A_FILE if names_a_file else handles.outcome_of(root, is_part, value, deadline)
             )
@@ -110,7 +104,7 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
             continue
         saved.plain.update([position] if is_plain else [])
         saved.records.update([position] if _is_record(data) else [])
-        saved.has_paths[position] = has_paths(data, _QUICKLY_READ_OPCODES)
+        saved.has_paths[position] = paths.are_in_pickle(data, _QUICKLY_READ_OPCODES)
         pickles.append(data)
         saved.places.append((start, len(data), _checksum(data)))
         saved.classes.update({position: classes} if classes else {})
@@ -169,16 +163,6 @@ def _read(storage: Storage, path: str, places: list[Place]) -> list[bytes] | Non
         return None
 
 
-def has_paths(data: bytes, most_opcodes: int) -> bool | None:
-    """Whether a pickle has a text that looks like a path. `None` if it is too long to tell."""
-    opcodes = pickletools.genops(data)
-    for text in {it for _, it, _ in itertools.islice(opcodes, most_opcodes) if type(it) is str}:
-        is_file_name = _FILE_NAME.search(text) and text.partition(".")[0] not in sys.modules
-        if is_file_name or "/" in text or text.startswith("pathlib"):
-            return True
-    return None if next(opcodes, None) else False
-
-
 def _is_record(data: bytes) -> bool:
     if len(data) > 4096 or b"_frombuffer" in data or b"ndarray" in data:
         return False
@@ -194,23 +178,6 @@ def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
     ):
         raise pickle.PicklingError("pickle does not keep all of it")
     return data, pickler.classes, pickler.is_plain
-
-
-class _Texts(Digester):
-    def has_file_written_since(self, began: float, value: object) -> bool:
-        self._texts = set[str]()
-        self.digest([value])
-        for text in self._texts:
-            with contextlib.suppress(OSError, ValueError):
-                files = [it.path for it in os.scandir(text)] if os.path.isdir(text) else [text]
-                if any(os.path.isfile(it) and os.path.getmtime(it) >= began for it in files):
-                    return True
-        return any("://" in it for it in self._texts)  # Nothing shows when that was written.
-
-    def _parts(self, value: Any) -> Iterable[object]:
-        parts = super()._parts(value)
-        self._texts.update(it for it in parts if type(it) is str and it[1:] and ("/" in it or "." in it))
-        return parts
 
 
 class Pickler(pickle.Pickler):

@@ -106,8 +106,8 @@ class Variables:
         self.uses = defaultdict[str, Use](lambda: Use(0))
         self.assigned = set[str]()
         """The last words of the variables and attributes that this code may assign."""
-        self.runs_in_the_driver = False
-        """Whether any of the job's own code does."""
+        self.in_the_driver: list[FunctionType] = []
+        """Those of the functions that may run there."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
         self._is_in_workers, self._apart_from = False, apart_from
         self._sizes: list[tuple[Sized, int]] = []
@@ -198,7 +198,7 @@ class Variables:
         namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
         module = namespace.get("__name__")
         self.functions.append(function)
-        self.runs_in_the_driver |= not self._is_in_workers
+        self.in_the_driver += [] if self._is_in_workers else [function]
         self._attributes |= names_in(function.__code__)
         self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
