@@ -6,6 +6,6 @@
 
 **Cause.** A last try was kept for any untried node that was large enough, whatever held its CPUs.
 
-**Fix.** A runner tells its submitters how much CPU its actors hold, and a node with too little left is not waited for. A named resource that an actor holds is still waited for.
+**Fix.** A runner tells its submitters how much CPU its actors hold, and a node with too little left is not waited for. Nor does a task with a named resource wait for a node whose actors hold any.
 
 **Test.** `test_a_last_try_ends_though_an_actor_fills_the_other_node`.

@@ -10,7 +10,7 @@ The error became the item's value, so the confined attempt seemed to have succee
 
 ## Fix
 
-In a confined attempt, an item's error is the task's own, which the runtime ignores. The same holds for `Executor.map`. An item's error in the first attempt still counts, even if a confined one has overlapped it.
+In a confined attempt, an item's error is the task's own, which the runtime ignores. The same holds for `Executor.map`. A first attempt says that it has items' errors (`HasItemErrors`), and does not count if a confined one was sent meanwhile. Its whole part then runs again.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# desk-30: An exit handler that saves through another module is not run (open)
+# desk-30: An exit handler that saves through another module is not run
 
 Found by a tester of the clients and connectors. Its kind is lost data (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is lost data (model-la
 
 **Cause.** `_StatePickler.reducer_override` in `_worker/exit_handlers.py` takes only lists, dicts, sets and numbers from the modules and classes that a handler names.
 
-**Proposed fix.** Follow every member that the code names in the job's modules and classes.
+**Fix.** The digest covers every attribute that the handler names in one of the job's modules or classes, and follows functions. No cost was measured.
 
 **Test.** `test_a_handler_saves_the_tasks_rows_however_it_reaches_them`.

@@ -1,4 +1,4 @@
-# desk-31: Each worker writes the job's last line (open)
+# desk-31: Each worker writes the job's last line
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** Since the fix of user-3, `_Handler.is_due` in `_worker/exit_handlers.py` runs the whole handler if a file's offset has moved, or if anything that it names cannot be pickled.
 
-**Proposed fix.** Do not count a plain file, which is flushed anyway. Warn when a worker's run of an import's handler appends to an existing file.
+**Fix.** A file that is open to append to has no state in the digest, and an SQLite connection has only whether a transaction is open. An object that cannot be pickled makes a handler due only if the handler is a library's own method. A handler that does have rows of tasks still runs whole.
 
 **Test.** `test_a_jobs_last_line_is_written_once`.

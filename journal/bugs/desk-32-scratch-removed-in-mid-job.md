@@ -1,4 +1,4 @@
-# desk-32: A retired worker removes files that the job still needs (open)
+# desk-32: A retired worker removes files that the job still needs
 
 Found by a tester of the clients and connectors. Its kind is lost data (model-labelled). The release was right.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is lost data (model-la
 
 **Cause.** `exit_handlers.run` in `_worker/exit_handlers.py` runs a task's handlers whenever its worker exits, and does not guard them.
 
-**Proposed fix.** While the job runs, guard a task's handler against removing files, or keep the worker until the job ends.
+**Fix.** Before the job's end, a handler is stopped as it is about to remove a file or a folder. So a retired worker's scratch folder stays for good, as it did in the release.
 
 **Test.** `test_a_tasks_file_stays_until_the_job_ends`.

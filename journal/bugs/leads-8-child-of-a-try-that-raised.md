@@ -14,4 +14,6 @@
 | Wait without a limit | Not built. An old child may be endless or wait for the retry, as in two existing tests. |
 | Kill them | Not built. A retry that skips a file which is there would keep half of it, in a program that is right today. |
 
+No choice is right for every program. Until it writes, a child that is merely slow looks like one that never ends, or that waits for the retry. Any limit on the wait is too short for some slow child, and a wait without one hangs the others. Stopping the child at its write would break the promise that a submitted task runs, since the retry may never submit it again.
+
 **Test.** `test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task`. Its case with a child of 24 s is expected to fail.

@@ -18,6 +18,6 @@ Neither can tell a lost attempt's process from a finished task's daemon, which i
 handler that does not restart calls. A node that is not root sets `no_new_privs` on its workers, so `sudo` fails in tasks unless `TENURE_ALLOW_SETUID=1` is set.
 A task cannot install a seccomp listener of its own. A worker that leaves a daemon also leaves one idle process, which answers that daemon's calls.
 
-**What is left.** A server that a finished task started outside the group is a daemon, even if a lost attempt has given it work. A process that `sudo` runs as another user cannot be killed.
+**What is left.** A server that a finished task started outside the group is a daemon, even if a lost attempt has given it work. No fix exists for that: it is like a database on another machine, and to kill it would lose the work that other tasks have given it. A process that `sudo` runs as another user cannot be killed.
 
 **Test.** `test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file`, `test_subprocesses_in_sessions_of_their_own_run_no_more`, and `tests/attempts/test_daemons_and_lost_attempts.py`.

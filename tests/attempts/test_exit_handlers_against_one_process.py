@@ -2,13 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_handler_saves_the_tasks_rows_however_it_reaches_them[deque]": "desk-30",
-    "test_a_jobs_last_line_is_written_once[DATABASE.close()]": "desk-31",
-    "test_a_jobs_last_line_is_written_once[LOG.close()]": "desk-31",
-    "test_a_tasks_file_stays_until_the_job_ends[1]": "desk-32",
-}
-
 JOB = """
     import tenure, desk
 
@@ -44,7 +37,8 @@ def lines_after(script, folder, module):
 @pytest.mark.parametrize("handler", HANDLERS)
 def test_a_handler_saves_the_tasks_rows_however_it_reaches_them(script, tmp_path, handler):
     note = "def note(row): rows.ROWS.append(row), rows.RECENT.append(row)"
-    assert lines_after(script, tmp_path, f"atexit.register({HANDLERS[handler]})\n{note}") == ["a", "b"]
+    rows = lines_after(script, tmp_path, f"atexit.register({HANDLERS[handler]})\n{note}")
+    assert sorted(rows) == ["a", "b"]  # Each may be in a worker of its own.
 
 
 @pytest.mark.parametrize("closing", ["None", "DATABASE.close()", "LOG.close()"])

@@ -110,6 +110,13 @@ def test_an_imports_exit_handler_does_not_replace_the_drivers_file(script, tmp_p
     assert 'tenure.local("book.__import__")' in program.stderr
 
 
+def test_a_tasks_exit_handler_removes_its_scratch_folder_at_the_jobs_end(local, tmp_path):
+    (scratch := tmp_path / "scratch").mkdir()
+    get(tenure.remote(lambda: bool(atexit.register(shutil.rmtree, scratch))).remote())
+    tenure.shutdown()
+    assert not scratch.exists()
+
+
 def test_what_c_has_buffered_is_there_when_its_task_returns(local, tmp_path):
     def write():
         libc = ctypes.CDLL(None)

@@ -52,3 +52,24 @@ def test_an_items_exception_does_not_count_beside_a_paused_attempt(cluster, trac
     tenure.wait(batch, timeout=5)  # It can be ready only with the second attempt's exception.
     trace.open("gate")
     assert outcome(lambda: tenure.get(batch)) == [0, 1, 2, 3]
+
+
+def refuse_company(index, trace):
+    if index == 2 and (number := trace.note("attempt")) < 3:
+        trace.stop_at("gate") if number == 1 else trace.note("refused")
+        raise RuntimeError("Another attempt is at work.")
+    return index
+
+
+@pytest.mark.parametrize("chunksize", [1, 4])
+def test_an_items_exception_does_not_count_after_a_confined_attempt_has_overlapped_it(
+    cluster, trace, chunksize
+):
+    nodes = {it.name: it for it in cluster.start(2)}
+    batch = tenure.remote(refuse_company).map(range(4), trace=trace, chunksize=chunksize)
+    node = nodes[trace.wait_for("gate").node]
+    node.pause()
+    trace.wait_for("refused")
+    node.resume()
+    trace.open("gate")
+    assert outcome(lambda: tenure.get(batch)) == [0, 1, 2, 3]

@@ -56,3 +56,14 @@ def test_a_last_try_ends_though_an_actor_fills_the_other_node(cluster, trace):
 
 def test_control_a_last_try_ends_if_the_other_node_has_room(cluster, trace):
     lose_one_worker(cluster, trace, actors_cpus=1)
+
+
+def test_a_last_try_ends_though_an_actor_has_the_other_nodes_licence(cluster, trace):
+    cluster.start(2, resources={"licence": 1})
+    server = Server.options(num_cpus=0, resources={"licence": 1}).remote()
+    get(server.where.remote())
+    handle = tenure.remote(max_retries=1, resources={"licence": 1})(first_or_instant).remote(
+        trace, "try", 100
+    )
+    os.kill(trace.wait_for("try").pid, signal.SIGKILL)
+    assert tenure.get(handle, timeout=45) == "done"

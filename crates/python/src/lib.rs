@@ -92,6 +92,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(disruption::has_cut_code_short, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::is_disrupted, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::note_disrupted_task, module)?)?;
+    module.add_function(wrap_pyfunction!(disruption::note_item_error, module)?)?;
     module.add_function(wrap_pyfunction!(disruption::take_no_more_tasks, module)?)?;
     module.add_function(wrap_pyfunction!(files::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(files::file_checksum, module)?)?;

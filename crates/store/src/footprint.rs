@@ -25,6 +25,7 @@ struct Record {
     began_micros: AtomicU64,
     grace_ms: AtomicU64,
     must_wind_up: AtomicBool,
+    is_job_ending: AtomicBool,
     drafts_len: AtomicUsize,
     /// Paths, each of which ends with a zero.
     drafts: [AtomicU8; 1 << 20],
@@ -73,6 +74,14 @@ impl Footprint {
     /// Whether the node has sent `WindUp`. A worker thus sees that ahead of the tasks that it was sent earlier.
     pub fn must_wind_up(&self) -> bool {
         self.record().must_wind_up.load(Acquire)
+    }
+
+    pub fn is_job_ending(&self) -> bool {
+        self.record().is_job_ending.load(Acquire)
+    }
+
+    pub fn note_end_of_job(&self) {
+        self.record().is_job_ending.store(true, Release);
     }
 
     pub fn order_wind_up(&self) {

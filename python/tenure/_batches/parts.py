@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tenure._api import session
+from tenure._native import note_item_error
 from tenure._values import task_errors
 from tenure._values.digests import Uncompared
 from tenure.exceptions import GetTimeoutError, ObjectStoreFullError, OwnerLostError, StateError, TaskError
@@ -40,6 +41,7 @@ class Failure:
         client = session.client()
         running = client.running_task()
         assert running is not None
+        note_item_error()
         summary, report = task_errors.pack(error)
         return cls((report or summary, running[1], running[0], f"{client.session_key[0]:016x}"))
 

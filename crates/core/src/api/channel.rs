@@ -146,6 +146,8 @@ pub enum Request {
     Stream(crate::StreamRequest),
     Actor(crate::ActorRequest),
     ExitWork(ExitWork),
+    /// Comes just before `Done`, if the task returns an item's error as a value. That counts only if no other attempt overlapped it.
+    ItemRaised,
 }
 
 /// What finished tasks have left for a worker to do before it ends: threads to wait for, handlers to run, and files to close.

@@ -45,7 +45,7 @@ pub(super) struct Demand {
     pub classes: Classes,
     backfill: u64,
     crowding: u8,
-    of_actors: u64,
+    of_actors: (u64, bool),
     closed: Option<Closed>,
     changed: BTreeSet<NodeId>,
     /// Those who were last told that others want something.
@@ -76,7 +76,7 @@ impl Demand {
             classes: Classes::default(),
             backfill: 0,
             crowding: 0,
-            of_actors: 0,
+            of_actors: (0, false),
             closed: None,
             changed,
             warned,
@@ -121,8 +121,13 @@ impl Demand {
     }
 
     /// See [`Load::of_actors`].
-    pub fn set_held_by_actors(&mut self, cpu: u64) {
-        if std::mem::replace(&mut self.of_actors, cpu) != cpu {
+    pub fn set_held_by_actors(&mut self, held: &Resources, all_submitters: impl Iterator<Item = NodeId>) {
+        let held = (held.cpu, !held.named.is_empty());
+        if held.1 && !self.of_actors.1 {
+            // The creator of an actor with no CPU has no demand here.
+            self.changed.extend(all_submitters);
+        }
+        if std::mem::replace(&mut self.of_actors, held) != held {
             self.changed.extend(self.submitters.keys());
         }
     }
@@ -198,7 +203,8 @@ impl Demand {
                 backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
                 crowding: self.crowding,
-                of_actors: self.of_actors.min(others + submitter.active),
+                of_actors: self.of_actors.0.min(others + submitter.active),
+                actors_have_named: self.of_actors.1,
             };
             // A dead submitter gets no message, so if it rejoins it must not count as told.
             let load = if cx.roster.is_dead(node) { Load::default() } else { load };

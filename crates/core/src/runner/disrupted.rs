@@ -36,6 +36,12 @@ impl Runner {
         }
     }
 
+    pub fn on_item_raised(&self, process: ProcessId, cx: &mut Context) {
+        if let Some((id, _)) = self.running_attempt(process).filter(|&(id, _)| self.has_submitter(id)) {
+            cx.send(id.submitter, crate::Message::HasItemErrors(id.attempt));
+        }
+    }
+
     /// The worker will claim nothing more, so its line goes to others.
     pub fn on_declined(&mut self, process: ProcessId, is_after_fault: bool, cx: &mut Context) {
         let worker = self.pool.worker(process);

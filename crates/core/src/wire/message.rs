@@ -264,6 +264,9 @@ pub enum Message {
     /// The sender's driver is about to leave, so that work is due now. Answered by `WoundUp`.
     WindUp,
     WoundUp,
+
+    /// Comes before the attempt's `Ended`, if its outputs contain the errors of some of its items.
+    HasItemErrors(AttemptId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -342,6 +345,8 @@ pub struct Load {
     pub crowding: u8,
     /// How much is held by actors, which may never give it back.
     pub of_actors: u64,
+    /// Whether they hold a named resource too.
+    pub actors_have_named: bool,
 }
 
 /// Why an owner's node will not list a holder or locate a result.
@@ -419,6 +424,8 @@ pub struct Terms {
     pub lag_ms: u32,
     /// See [`Confinement`](crate::Confinement).
     pub is_confined: bool,
+    /// It repeats a finished task only because a download is slow.
+    pub is_hedge: bool,
 }
 
 /// What a task passes on to the tasks that it submits. A task that runs again submits new ones, which would otherwise

@@ -77,6 +77,11 @@ impl Exiting {
     }
 
     #[staticmethod]
+    fn is_job_ending() -> bool {
+        footprint::own().is_job_ending()
+    }
+
+    #[staticmethod]
     fn has_running_calls() -> bool {
         RUNNING_CALLS.load(Relaxed) > 0
     }

@@ -96,6 +96,16 @@ fn a_very_slow_link_does_not_set_the_finish_time() {
 }
 
 #[test]
+fn a_value_that_is_only_slow_to_fetch_is_made_again_without_appending() {
+    let task = Task { backup: BackupRule::IfStuck, ..anywhere(0.1, MIB) };
+    let script = Script::new(NODES, rounds(12, 2, &task)).at(0.5, slow(1, Part::Link, 10_000));
+    let story = tenure_sim::replay(&script.0).story;
+    let is_hedge = |line: &String| line.contains("confinement: Some") && line.contains("is_rebuild: true");
+    let hedges: Vec<_> = story.all().map(|it| it.to_string()).filter(is_hedge).collect();
+    assert!(!hedges.is_empty() && hedges.iter().all(|it| it.contains("may_write: false")), "{hedges:#?}");
+}
+
+#[test]
 fn the_values_that_it_has_stranded_are_made_again_together() {
     let script = Script::new(NODES, rounds(12, 2, &anywhere(0.1, MIB)));
     script.at(0.5, slow(1, Part::Link, 10_000)).check(|report| saw(report, "task: run again", 1..=17));

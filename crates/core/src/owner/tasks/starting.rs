@@ -589,7 +589,11 @@ fn send(
         inputs,
         id,
         task: name,
-        terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
+        terms: Terms {
+            is_confined,
+            is_hedge: task.is_hedged,
+            ..services.placement.terms(name, node, &services.leases, &services.cx)
+        },
         ancestors: services.leases.ancestors_of(name),
         template: task.template.id,
         args: task.args.clone(),

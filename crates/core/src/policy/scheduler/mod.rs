@@ -343,6 +343,7 @@ impl Scheduler {
             is_untried(runner.node, &runner.profile)
                 && !constraints.rules_out(runner)
                 && template.needs.cpu <= runner.profile.resources.cpu.saturating_sub(runner.load.of_actors)
+                && (template.needs.named.is_empty() || !runner.load.actors_have_named)
         };
         let is_awaited = |(node, profile): (NodeId, &Profile)| {
             is_untried(node, profile)
