@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -100,6 +101,18 @@ def test_a_finished_tasks_daemon_outlives_a_lost_attempt_and_its_node_and_can_be
     with open(tmp_path / "orders", "r+b", buffering=0) as orders:
         orders.write(b"go\n")
         eventually((tmp_path / "served").exists, "the daemon's new session", 20)
+
+
+def test_a_finished_tasks_daemon_outlives_a_worker_that_is_slow_to_die():
+    def start():
+        threading.Thread(target=lambda _held: time.sleep(100), args=[b"x" * (1 << 30)], daemon=True).start()
+        return subprocess.Popen(["sleep", "100"], start_new_session=True).pid
+
+    tenure.init(num_cpus=1)
+    daemon = get(tenure.remote(start).remote())
+    tenure.shutdown()
+    assert is_running(daemon)
+    os.kill(daemon, signal.SIGKILL)
 
 
 def test_the_groups_that_an_attempt_has_finished_with_use_up_no_descriptors(pair):

@@ -97,7 +97,12 @@ fn find(all: &[Remains]) -> Vec<Process> {
     let mut doomed: Vec<_> = all.iter().flat_map(|it| it.select(&tagged)).collect();
     if !doomed.is_empty() {
         // The workers of a cluster that the attempt has started have tags of their own.
-        let mut others = usage::all_pids().filter_map(Process::read).collect();
+        // The rest have been judged already. A daemon is still its worker's child until that has exited.
+        let is_judged =
+            |tag: WorkerTag| all.iter().any(|it| tag.has_same_worker(WorkerTag(it.footprint.tag())));
+        let judged: Vec<_> = tagged.iter().filter(|(_, tag)| is_judged(*tag)).map(|&(pid, _)| pid).collect();
+        let mut others =
+            usage::all_pids().filter(|it| !judged.contains(it)).filter_map(Process::read).collect();
         take_related(&mut doomed, &mut others, |parent, it| it.parent() == parent.pid());
     }
     doomed
