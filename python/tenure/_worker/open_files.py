@@ -230,7 +230,8 @@ def _layers(file: Any, inner: dict[Any, str]) -> list[Any]:
             name = name or next(
                 key for key, it in vars(file).items() if isinstance(it, io.BufferedIOBase | io.FileIO)
             )
-            if any(it is getattr(file, name) for it in layers):
+            is_inside_gzip = type(file).__name__ == "_WriteBufferStream"  # Since Python 3.12.
+            if is_inside_gzip or any(it is getattr(file, name) for it in layers):
                 return []
             layers.append(file := getattr(file, name))
         if any(descriptor == file.fileno() for descriptor, _ in _known):
