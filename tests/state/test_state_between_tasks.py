@@ -70,8 +70,11 @@ def test_a_module_that_reads_a_result_as_it_is_imported_ends(script, tmp_path):
     assert program.succeed() == "1\n"
 
 
-OPEN_CASES = {
-    "test_a_module_that_reads_a_result_as_it_is_imported_ends": "known-54",
-}
-
-EXPECTED_ERRORS = {"test_a_module_that_reads_a_result_as_it_is_imported_ends": "timed out after"}
+def test_a_module_can_fill_a_table_with_its_own_tasks_as_it_is_imported(script, tmp_path):
+    (tmp_path / "curves.py").write_text(
+        "import tenure\nSHIFT = 3\ndef shifted(x): return x + SHIFT\n@tenure.remote\ndef fit(x): return shifted(x)\n"
+        "RATES = tenure.get([fit.remote(it) for it in range(2)])\n"
+        "@tenure.remote\ndef rates(): return [*RATES, tenure.get(fit.remote(5))]"
+    )
+    source = "import tenure\ntenure.init(num_cpus=2)\nimport curves\nprint(tenure.get(curves.rates.remote()))"
+    assert script(source).succeed() == "[3, 4, 8]\n"

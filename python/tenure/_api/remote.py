@@ -36,6 +36,7 @@ from tenure._native import Client, Code, ObjectRef, Template
 from tenure._script_globals import anchors, puts
 from tenure._script_globals.manifest import Manifest
 from tenure._state import caller
+from tenure._state.surroundings import imports
 from tenure._values import classes, references
 from tenure._values.digests import Uncompared
 from tenure._values.watch import Watch
@@ -106,7 +107,8 @@ class _Function:
         # What an earlier session pickled may contain its handles.
         if self._pickled_in != (session := client.session_key):
             self._pickled_in, self._pickled = session, None
-        code, sending, templates = self._pickle_if_needed(call)
+        with imports.sending_repeats_by_value():
+            code, sending, templates = self._pickle_if_needed(call)
         if (template := templates.get(options)) is not None:
             return template, sending
         if len(templates) >= _TEMPLATES_PER_FUNCTION:

@@ -14,6 +14,8 @@ import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from cloudpickle import cloudpickle
+
 from tenure._code.unsent import places
 from tenure._inspection import declarations, modules, refusal
 from tenure._native import add_audit_hook
@@ -217,6 +219,17 @@ def findings() -> Iterator[tuple[str, str]]:
 
 def is_within_a_repeat() -> bool:
     return bool(_thread.repeats)
+
+
+@contextlib.contextmanager
+def sending_repeats_by_value() -> Iterator[None]:
+    """If a task of a repeated import needed that module, its worker would submit it again, and so on."""
+    with contextlib.ExitStack() as stack:
+        for name in {*_thread.repeats} - cloudpickle.list_registry_pickle_by_value():
+            if name in sys.modules and modules.is_job(name):
+                cloudpickle.register_pickle_by_value(sys.modules[name])
+                stack.callback(cloudpickle.unregister_pickle_by_value, sys.modules[name])
+        yield
 
 
 @contextlib.contextmanager
