@@ -120,5 +120,4 @@ OPEN_CASES = {
     "test_a_task_lends_its_licence_through_an_actor[earlier_call]": "tally-17",
     "test_a_calls_lost_input_is_rebuilt_with_its_actors_licence[argument]": "tally-14?",
     "test_a_dead_owners_argument_is_reported_in_time_with_no_head[call]": "tally-15",
-    "test_a_task_finds_a_named_actor_whose_creator_was_paused[paused]": "tally-16?",
 }

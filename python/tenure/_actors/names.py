@@ -57,7 +57,7 @@ def settle(name: str, namespace: str | None, new: ActorHandle[Any] | None) -> Ac
         if is_last_try:
             raise ActorUnavailableError(
                 f"It is not known which actor has the name {name!r} in {where(namespace)}, because a driver "
-                "or a node that might know does not answer, and no head has declared it dead."
+                "or a node that might know does not answer. Try again, or create it if its job is gone."
             )
         time.sleep(_random.uniform(0, pause))  # Two claims that meet both give way.
         pause = min(2 * pause, _LONGEST_PAUSE_S)

@@ -56,7 +56,28 @@ struct Poll {
     claim: Option<NamedActor>,
     awaited: BTreeSet<NodeId>,
     is_unsettled: bool,
+    /// An actor of a silent driver's has had the name, and may come back with it.
+    may_return: bool,
+    has_asked_hosts: bool,
     ends: Time,
+}
+
+impl Poll {
+    /// A silent driver's register cannot be asked, and a look-up must not take its names for free ones.
+    fn ask_hosts_if_needed(&mut self, round: u64, cx: &mut Context) {
+        if self.claim.is_some()
+            || self.name.namespace.is_none()
+            || std::mem::replace(&mut self.has_asked_hosts, true)
+        {
+            return;
+        }
+        let silent = cx.roster.members().filter(|it| Departure::of(it) != Departure::Final);
+        let absent: Vec<_> = silent.map(|it| JobId::of_driver(it.peer.incarnation.node)).collect();
+        self.awaited.extend(cx.roster.live_runners().take_while(|_| !absent.is_empty()));
+        for &node in &self.awaited {
+            send(node, NameMessage::Recall { round, name: self.name.clone(), absent: absent.clone() }, cx);
+        }
+    }
 }
 
 pub(super) fn send(to: NodeId, message: NameMessage, cx: &mut Context) {
@@ -142,7 +163,19 @@ impl Names {
         let is_unsettled = (name.namespace.is_some() && cx.now < self.unsettled_until)
             || (!ended.is_empty() && cx.now < self.unreachable_until);
         let ends = cx.now + POLL_LASTS;
-        self.polls.insert(self.rounds, Poll { asker, name, claim, awaited, is_unsettled, ends });
+        self.polls.insert(
+            self.rounds,
+            Poll {
+                asker,
+                name,
+                claim,
+                awaited,
+                is_unsettled,
+                may_return: false,
+                has_asked_hosts: false,
+                ends,
+            },
+        );
     }
 
     fn on_poll(&mut self, from: NodeId, round: u64, name: &ActorName, cx: &mut Context) {
@@ -153,8 +186,10 @@ impl Names {
                 && (cx.me.node, other) != (from, round)
         };
         let is_claimed = self.polls.iter().any(is_rival);
+        let is_reclaimed = self.polls.iter().any(|it| it.1.asker.is_none() && is_rival(it));
         let holder = match self.check(name, Some((from, round)), cx) {
             None => return,
+            Some(NameHolder::Nobody) if is_reclaimed => NameHolder::Unknown,
             Some(NameHolder::Nobody) if is_claimed => NameHolder::Unsettled,
             Some(holder) => holder,
         };
@@ -205,10 +240,15 @@ impl Names {
         let Some(poll) = self.polls.get_mut(&round) else { return };
         poll.awaited.remove(&from);
         poll.is_unsettled |= holder != NameHolder::Nobody;
+        poll.may_return |= holder == NameHolder::Unknown;
+        if poll.awaited.is_empty() && !matches!(holder, NameHolder::Actor(_)) {
+            poll.ask_hosts_if_needed(round, cx);
+        }
         let holder = match holder {
             NameHolder::Actor(_) => holder,
             // A poll with no asker is repeated when it has lasted its time.
             _ if !poll.awaited.is_empty() || (poll.is_unsettled && poll.asker.is_none()) => return,
+            _ if poll.may_return => NameHolder::Unknown,
             _ if poll.is_unsettled => NameHolder::Unsettled,
             _ => NameHolder::Nobody,
         };
@@ -257,6 +297,11 @@ impl Node {
             }
             NameMessage::Poll { round, name, .. } => self.names.on_poll(from, round, &name, cx),
             NameMessage::Polled { round, holder } => self.names.on_polled(from, round, holder, cx),
+            NameMessage::Recall { round, name, absent } => {
+                let has_had_it = absent.into_iter().any(|job| self.runner.has_hosted(job, &name, cx));
+                let holder = if has_had_it { NameHolder::Unknown } else { NameHolder::Nobody };
+                send(from, NameMessage::Polled { round, holder }, cx)
+            }
             NameMessage::Confirm { name, actor, life } => {
                 if self.names.register.get(&name).is_some_and(|it| it.holder.actor == actor) {
                     send(from, NameMessage::Confirmed(life), cx);

@@ -182,6 +182,13 @@ pub enum NameMessage {
         round: u64,
         holder: NameHolder,
     },
+    /// To every node, if no register has a name: did it run an actor of that name for one of these silent drivers' jobs?
+    /// Answered by `Polled`.
+    Recall {
+        round: u64,
+        name: ActorName,
+        absent: Vec<JobId>,
+    },
     /// From an actor's host to its driver: does it still have its name? Answered by `Confirmed`, but only if so.
     Confirm {
         name: ActorName,

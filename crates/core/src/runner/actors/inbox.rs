@@ -33,7 +33,7 @@ pub(super) struct Inbox {
     life: SlotId,
     pub process: ProcessId,
     concurrency: usize,
-    name: SharedName,
+    pub name: SharedName,
     /// The latest call of each driver's that the worker has had. Only a driver outlives a verdict, and sends its calls again.
     latest: BTreeMap<OwnerId, TaskSeq>,
     /// For each caller that has any, by their numbers of arrival.
@@ -199,7 +199,7 @@ impl Inbox {
     }
 
     pub fn on_name_confirmed(&mut self, services: &mut Services) {
-        self.name = SharedName::Confirmed;
+        self.name.confirm();
         self.advance(services);
     }
 

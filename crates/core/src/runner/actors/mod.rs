@@ -16,7 +16,7 @@ use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
-use crate::timing::SUSPECT_AFTER;
+use crate::timing::{DORMANCY, SUSPECT_AFTER};
 use crate::{
     ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map,
     Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role,
@@ -29,6 +29,8 @@ pub(super) struct Hosted {
     inboxes: Map<SlotId, Inbox>,
     /// The outcomes that wait for this node to be listed. There is none if the caller's node has died meanwhile.
     withheld: BTreeMap<SlotId, Option<Withheld>>,
+    /// The shared names of the actors that have ended here while their drivers were silent, and until when those may return.
+    absent: BTreeMap<(JobId, ActorName), Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -66,6 +68,9 @@ impl Hosted {
     /// The worker that had this attempt has ended it, or has exited.
     pub fn on_exited(&mut self, life: SlotId, services: &mut Services) {
         if let Some(inbox) = self.inboxes.remove(&life) {
+            let cx = &services.cx;
+            self.absent.retain(|_, until| cx.now < *until);
+            self.absent.extend(inbox.name.of_absent_job(cx).map(|it| (it, cx.now + DORMANCY)));
             inbox.close(services);
         }
     }
@@ -254,6 +259,13 @@ impl Runner {
         lives.any(|it| {
             it.template.role == Role::Actor { is_named: true } && jobs.contains(&it.template.job.id)
         })
+    }
+
+    /// Whether an actor of this name and job is here, or has ended while its driver was silent.
+    pub fn has_hosted(&self, job: JobId, name: &ActorName, cx: &Context) -> bool {
+        let wanted = (job, name.clone());
+        self.actors.absent.contains_key(&wanted)
+            || self.actors.inboxes.values().any(|it| it.name.of_absent_job(cx).as_ref() == Some(&wanted))
     }
 
     /// An actor works for its callers, so its own tasks must not wait behind those.

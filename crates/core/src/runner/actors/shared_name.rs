@@ -6,13 +6,13 @@
 
 use crate::context::Context;
 use crate::timing::HEARTBEAT;
-use crate::{ActorId, ActorMessage, ActorName, Life, Message, NameMessage, NodeId, Time};
+use crate::{ActorId, ActorMessage, ActorName, JobId, Life, Message, NameMessage, NodeId, Time, Verdict};
 
 #[derive(Clone, Debug)]
 pub(super) enum SharedName {
     None,
     Unconfirmed { name: ActorName, actor: ActorId, driver: NodeId, ask_at: Time },
-    Confirmed,
+    Confirmed { name: ActorName, driver: NodeId },
 }
 
 impl SharedName {
@@ -20,8 +20,24 @@ impl SharedName {
         match self {
             Self::None => false,
             Self::Unconfirmed { .. } => true,
-            Self::Confirmed => cx.suspicion.head_contact.is_lost(cx.now),
+            Self::Confirmed { .. } => cx.suspicion.head_contact.is_lost(cx.now),
         }
+    }
+
+    pub fn confirm(&mut self) {
+        if let Self::Unconfirmed { name, driver, .. } = self {
+            *self = Self::Confirmed { name: name.clone(), driver: *driver };
+        }
+    }
+
+    /// The job and the name, if that job's driver is silent.
+    pub fn of_absent_job(&self, cx: &Context) -> Option<(JobId, ActorName)> {
+        let (Self::Unconfirmed { name, driver, .. } | Self::Confirmed { name, driver }) = self else {
+            return None;
+        };
+        let has_had_verdict = cx.roster.get(*driver).is_some_and(|it| it.verdict == Some(Verdict::Silent));
+        (has_had_verdict || (!cx.roster.is_dead(*driver) && cx.suspicion.is_suspect(*driver)))
+            .then(|| (JobId::of_driver(*driver), name.clone()))
     }
 
     pub fn ask_if_due(&mut self, life: Life, cx: &mut Context) {
