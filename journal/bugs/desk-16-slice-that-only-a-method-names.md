@@ -1,4 +1,4 @@
-# desk-16: A global slice that only an argument's method names is parted from its array (open)
+# desk-16: A global slice that only an argument's method names is parted from its array
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** From reading, `Globals.stand_ins` in `_script_globals/anchors.py` finds shared objects by identity, and does not follow a view to its base.
 
-**Proposed fix.** Make the base an anchor, and send the slice as a view of that. Otherwise send the slice with the function.
+**Fix.** If a global of an argument's or a `put` value's code overlaps one of the function's arrays, the function is sent again with that global.
 
 **Test.** `test_an_arguments_method_sees_a_write_through_a_global_slice`.

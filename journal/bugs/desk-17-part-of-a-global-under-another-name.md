@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** From reading, `TasksGlobals._globals_for` in `_script_globals/result_globals.py` matches globals by name. `Pool._pickle_with_variables` in `_connectors/pool.py` gives `to_give` none of the call's own globals.
 
-**Proposed fix.** Send with a function the script's other names for parts of its globals.
+**Fix.** A function also brings each global that the script's methods mention and that is a part of its own. A pool's call is checked against its `put` values as a task is. A global that only holds such a part is not brought, since it may be far larger than the function.
 
 **Test.** `test_a_stored_values_method_sees_a_change_under_another_name`.

@@ -3,15 +3,16 @@
 import pytest
 
 OPEN_CASES = {
-    "test_an_arguments_method_sees_a_write_through_a_global_slice[LONG_END]": "desk-16",
-    "test_a_stored_values_method_sees_a_change_under_another_name[result-EUR]": "desk-17",
-    "test_a_stored_values_method_sees_a_change_under_another_name[joblib-EUR]": "desk-17",
+    "test_a_results_method_sees_a_change_to_a_part_of_its_global": "desk-17",
     "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
 }
 
 
-@pytest.mark.parametrize("points", ["LONG_END", "CURVE"])
-def test_an_arguments_method_sees_a_write_through_a_global_slice(script, points):
+@pytest.mark.parametrize("swap", ["Swap()", "tenure.put(Swap())"])
+@pytest.mark.parametrize(
+    ("points", "cell"), [("LONG_END", "CURVE[3]"), ("CURVE", "LONG_END[1]"), ("CURVE", "CURVE[3]")]
+)
+def test_an_arguments_method_sees_a_write_through_a_global_slice(script, points, cell, swap):
     source = f"""
         import numpy, tenure
 
@@ -24,12 +25,12 @@ def test_an_arguments_method_sees_a_write_through_a_global_slice(script, points)
 
         @tenure.remote
         def bumped(swap):
-            CURVE[3] += 1
+            {cell} += 1
             return swap.price()
 
         tenure.init(num_cpus=1)
         try:
-            print(tenure.get(bumped.remote(Swap())))
+            print(tenure.get(bumped.remote({swap})))
         except tenure.exceptions.StateError:
             print("refused")
     """
@@ -64,6 +65,30 @@ def test_a_stored_values_method_sees_a_change_under_another_name(script, reader,
         tenure.init(num_cpus=1)
         try:
             print({READERS[reader]})
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() in ("2", "refused")
+
+
+def test_a_results_method_sees_a_change_to_a_part_of_its_global(script):
+    source = """
+        import tenure
+
+        MARKET = dict(EUR=(EUR := dict(rate=1)))
+
+        class Swap:
+            def price(self):
+                return MARKET["EUR"]["rate"]
+
+        @tenure.remote
+        def bumped(swap):
+            EUR["rate"] += 1
+            return swap.price()
+
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(bumped.remote(tenure.remote(lambda: Swap()).remote())))
         except tenure.exceptions.StateError:
             print("refused")
     """

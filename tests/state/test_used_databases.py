@@ -32,6 +32,7 @@ class Book(Base):
 USES = {
     "association proxy": ("trade_ids = association_proxy('trades', 'id')", ""),
     "inspector": ("", "database.inspector.get_table_names()"),
+    "reflection": ("", "database.sa.Table('quote', database.Base.metadata)"),
     "echo": ("", "database.engine.echo = False"),
     "control": ("", "database.one()"),
 }
@@ -48,3 +49,6 @@ def test_a_task_may_query_a_modules_database(script, tmp_path, use):
         print(tenure.get(tenure.remote(database.one).remote()))
         """)
     assert answer(program, "StateError") == "1"
+
+
+OPEN_CASES = {"test_a_task_may_query_a_modules_database[reflection]": "arrival-5"}

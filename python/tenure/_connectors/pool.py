@@ -213,11 +213,13 @@ class Pool:
         """With those that the code in its `put` values needs, as for a task."""
         if not puts.by_handle:
             return self._pickle(call, reducer)
-        classes = dict[int, type]()
+        classes, sent = dict[int, type](), anchors.Globals(set())
 
         def reduce(obj: Any) -> Any:
             if issubclass(type(obj), type):
                 classes[id(obj)] = obj
+            elif type(obj) is FunctionType and self._script is None:
+                sent.add_those_of(obj)
             return reducer and reducer(obj)
 
         state, packed = self._pickle(call, reduce)
@@ -227,9 +229,9 @@ class Pool:
             return state, packed
         # A worker has one copy of a class that an earlier call has brought, and no value replaces that.
         kept = [it for it in puts.classes_behind(inputs + carried) if self._script and self._script.holds(it)]
-        own, nothing = puts.Brought(classes=kept), anchors.Globals(set())
-        if given := needs.to_give(puts.Given(), own, own, nothing):
-            needs.to_give(given, own, puts.brought_by(given), nothing)
+        own = puts.Brought(classes=kept)
+        if given := needs.to_give(puts.Given(), own, own, sent):
+            needs.to_give(given, own, puts.brought_by(given), sent)
         if self._script is not None:  # The initializer or a call may have changed those that a worker has.
             given |= set(filter(self._script.has_sent, puts.globals_behind(inputs + carried)))
         if not given and not kept:

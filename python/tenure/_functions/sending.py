@@ -99,6 +99,8 @@ class Sending:
         self.names = frozenset[str]()
         """The script's globals that its code mentions."""
         self.classes = weakref.WeakSet[type]()
+        self.aliases: frozenset[str] | None = None
+        """The globals that it does not mention, but brings since they lead to its own objects."""
         self.keys: dict[int, str] = {}
         """By `id`, the objects that its globals find by identity. The watch keeps them alive."""
         self.checked = set[object]()
@@ -228,14 +230,21 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     if sending.given and sending.has_state:
         mention = puts.function_that_mentions(sending.given)
         function = Loads(operator.getitem, (Loads(puts.note_given, mention), function), 1)
+    if of_aliases := sending.aliases and puts.function_that_mentions(sending.aliases):
+        function = Loads(operator.getitem, (of_aliases, function), 1)
     reducers = script_reducers.to_send(sending.reducers) if sending.has_state else []
     if extra or reducers:
         function = Loads(operator.getitem, (extra, reducers, function), 2)
     sending.watch = Watch(follows_code=True)
-    sending.watch.begin(sending.function, mention, *extra or (), *(it.args for it in reducers))
+    sending.watch.begin(sending.function, mention, of_aliases, *extra or (), *(it.args for it in reducers))
     handles = dump(pickler, function)
     sending.watch.cover([*pickler.script_functions, *pickler.script_classes])
     _confirm_globals(pickler, sending.watch)
+    if sending.aliases is None and sending.has_state:
+        others = anchors.other_names(pickler.script_functions, pickler.memo.copy)
+        sending.aliases = frozenset(others | sending.globals.overlapping) - puts.shared_with_values()
+        if sending.aliases:
+            return _dump(sending, extra)
     if extra is None and sending.has_state and (extra := sending.choose_subclasses(pickler)):
         return _dump(sending, extra)
     if file.tell() > _LARGE_BYTES and _classes.running is None:

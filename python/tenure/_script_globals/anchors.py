@@ -13,10 +13,17 @@ import itertools
 import sys
 import weakref
 from collections.abc import Callable, Collection, Container, Hashable
+from types import FunctionType
+
+from cloudpickle import cloudpickle
 
 from tenure import _native
 from tenure._inspection import reach
+from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.digests.scope import module_of, namespace_of
+from tenure._inspection.mapped_files import bounds_of
 from tenure._interpreter import expiry
+from tenure._interpreter.bytecode import names_in
 from tenure._script_globals import namespaces
 from tenure._values.pickling import failure_to_pickle
 from tenure._values.stand_ins import Loads
@@ -24,8 +31,11 @@ from tenure._values.stand_ins import Loads
 Anchors = dict[Hashable, object]
 """Those for arguments have numbers. Those for `put` values have a number and a digest."""
 StandIns = list[tuple[object, Loads]]
-Wanted = set[str | int]
-"""The globals whose objects are to be anchors, and the `id`s of the objects that have lacked one."""
+Wanted = set[str | int | tuple[str]]
+"""The globals whose objects are to be anchors, and the `id`s of the objects that have lacked one.
+A name in a tuple is of a global that the function is to bring, since its arrays overlap the function's."""
+
+_METHOD_WRAPPERS = classmethod, property, staticmethod
 
 
 class Globals:
@@ -46,6 +56,30 @@ class Globals:
             objects = reach.mutable_among(reach.objects_in([self.namespace.get(name)], found))
             found |= dict.fromkeys([it for it in objects if it not in found], name)
         return found
+
+    def add_those_of(self, function: FunctionType) -> None:
+        if function.__globals__ is (namespace := namespaces.of_the_caller()):
+            names = cloudpickle._extract_code_globals(function.__code__).keys() & namespace.keys()
+            self.namespace = namespace
+            self.names |= {it for it in names if not namespaces.is_code(namespace[it])}
+
+    @property
+    def overlapping(self) -> set[str]:
+        return {it[0] for it in self._anchored if type(it) is tuple}
+
+    @functools.cached_property
+    def _spans(self) -> dict[int, list[tuple[int, int]]]:
+        """The addresses of its arrays, by their memory."""
+        found: dict[int, list[tuple[int, int]]] = {}
+        for it in _arrays_among(reach.objects_in(map(self.namespace.get, self.names))):
+            found.setdefault(Memory(it).key, []).append(bounds_of(it))
+        return found
+
+    def overlaps(self, objects: reach.Objects) -> bool:
+        """Whether any is an array that it has not got, and that lies in the memory of one that it has."""
+        others = [it for it in _arrays_among(objects) if id(it) not in self.holders]
+        pairs = ((bounds_of(it), own) for it in others for own in self._spans.get(Memory(it).key, ()))
+        return any(one[0] < other[1] and other[0] < one[1] for one, other in pairs)
 
     def anchors(self, pickled: Callable[[], Collection[int]]) -> Anchors:
         """`pickled` gives the `id`s of what the function's pickle has, which a `__getstate__` may limit."""
@@ -84,12 +118,48 @@ class Globals:
         """For what the arguments' code keeps. An argument itself is a copy, and so are all its parts."""
         if not reach.mutable_among(reach.objects_in(kept)):
             return []
-        shared = {key: it for key, it in reach.objects_in(kept, self.holders).items() if key in self.holders}
+        if self.overlaps(objects := reach.objects_in(kept, self.holders)):
+            ids, variables = set(map(id, kept)), self.namespace.copy().items()
+            found = [
+                name for name, it in variables if id(it) in ids and self.overlaps(reach.objects_in([it]))
+            ]
+            self._wanted.update((it,) for it in found)
+        shared = {key: it for key, it in objects.items() if key in self.holders}
         own = reach.objects_in([arguments]) if shared else {}
         keys = [it for it in shared if it not in own]
         lacking = [it for it in keys if it not in self._numbers]
         self._wanted.update(lacking, map(self.holders.__getitem__, lacking))
         return [(shared[it], Loads(_find, self._numbers[it])) for it in keys if it in self._numbers]
+
+
+def _arrays_among(objects: reach.Objects) -> list[object]:
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    return [it for it in objects.values() if type(it) is array]
+
+
+def other_names(functions: list[FunctionType], pickled: Callable[[], Container[int]]) -> set[str]:
+    """The globals that the script's methods mention, and that are parts of what these functions bring.
+
+    A result may have such a method, and its globals are matched with the task's only by their names.
+    """
+    namespace = namespaces.of_the_caller()
+    own = set[str]().union(*(names_in(it.__code__) for it in functions if it.__globals__ is namespace))
+    if not reach.mutable_among({id(it): it for it in map(namespace.get, own)}):
+        return set()
+    classes = (
+        it for it in namespace.copy().values() if issubclass(type(it), type) and module_of(it) == "__main__"
+    )
+    members = [it for cls in classes for it in namespace_of(cls).values()]
+    members += gc.get_referents(*(it for it in members if issubclass(type(it), _METHOD_WRAPPERS)))
+    names = set[str]()
+    for it in members:
+        if type(it) is FunctionType and it.__globals__ is namespace:
+            new = cloudpickle._extract_code_globals(it.__code__).keys() - names
+            names |= new
+            members += map(namespace.get, new)
+    values = {it: namespace.get(it) for it in names - own}
+    present = pickled() if (mutable := reach.mutable_among({id(it): it for it in values.values()})) else ()
+    return {name for name, it in values.items() if id(it) in mutable and id(it) in present}
 
 
 class _OfPuts:

@@ -190,6 +190,11 @@ def globals_behind(handles: Iterable[int]) -> set[str]:
     return {it for it in names if not namespaces.is_code(script_globals().get(it))}
 
 
+def shared_with_values() -> set[str]:
+    """The globals that must stay with some `put` value, since they have one of its objects."""
+    return {name for records in _interned.copy() for it in records for name in it.shared}
+
+
 def classes_behind(handles: Iterable[int]) -> set[type]:
     return {it.cls for record in _records_of(handles) for it in record.versions if it.cls is not None}
 
@@ -347,8 +352,9 @@ def _shares(version: Version, record: Record, sent: anchors.Globals) -> bool:
         version.namespace.copy() if not version.key else {version.key: version.namespace.get(version.key)}
     )
     values = [it for it in members.values() if version.key or hasattr(type(it), "__get__")]
-    objects = reach.mutable_among(reach.mentioned_by(*values, with_globals=False)).keys()
-    if not objects or sent.holders.keys().isdisjoint(objects - record.parts):
+    found = reach.mutable_among(reach.mentioned_by(*values, with_globals=False))
+    objects, apart = found.keys(), {key: it for key, it in found.items() if key not in record.parts}
+    if not apart or (sent.holders.keys().isdisjoint(apart) and not sent.overlaps(apart)):
         return False
     name = version.name_of(version.key)
     if declarations.is_local(name) or (version.cls is None and version.namespace is not sent.namespace):

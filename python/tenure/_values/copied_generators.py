@@ -120,10 +120,10 @@ def newly_drawn() -> Iterator[Copy]:
     """A worker's later tasks go on from there, as they do from a seed that a task has set."""
     for key in list(undrawn):
         if (stream := (copy := known[key]).stream).has_moved() or stream.is_seeded_again():
-            undrawn.remove(key)
+            undrawn.discard(key)
             is_inner = any(
                 getattr(it.stream.generator, "_bit_generator", None) is stream.generator
-                for it in known.values()
+                for it in known.copy().values()
             )
             if stream.has_moved() and not is_inner and stream.has_drawn():
                 yield copy
