@@ -1,4 +1,4 @@
-# desk-28: An argument that is part of a table's key misses it (open)
+# desk-28: An argument that is part of a table's key misses it
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `_keys_in` in `_script_globals/keys.py` looks only at whole keys of dicts and sets. From reading, Dask's data nodes are `put` apart, and `Pool.pack` checks them only against the keys of modules.
 
-**Proposed fix.** Look inside tuples, frozen dataclasses and indexes. Check a pool's inputs against the script's tables too.
+**Fix.** The check also covers the items of a tuple or a frozen set that is a key, the labels of the script's pandas objects, and the `put` values of a call that brings its own globals. A key that is an object with a hash of its own is not searched.
 
 **Test.** `test_an_argument_that_is_part_of_a_key_is_found_or_refused`.

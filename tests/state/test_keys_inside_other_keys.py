@@ -2,12 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_an_argument_that_is_part_of_a_key_is_found_or_refused[tuple]": "desk-28",
-    "test_an_argument_that_is_part_of_a_key_is_found_or_refused[index]": "desk-28",
-    "test_a_delayed_value_that_is_a_key_is_found_or_refused[dask.delayed(desk)]": "desk-28",
-}
-
 PROGRAM = """
     import tenure
 

@@ -36,7 +36,7 @@ from tenure._connectors.script.picklers import ArgumentPickler, Mentions
 from tenure._decorator import RemoteFunction
 from tenure._interpreter import expiry
 from tenure._native import Client, ObjectRef
-from tenure._script_globals import anchors, namespaces, puts
+from tenure._script_globals import anchors, keys, namespaces, puts
 from tenure._state import surroundings
 from tenure._values import copied_generators, pickling, script_reducers, slices, task_errors
 from tenure._values.stand_ins import Loads
@@ -211,7 +211,7 @@ class Pool:
 
     def _pickle_with_variables(self, call: object, reducer: Reducer | None, inputs: list[int]) -> _Pickled:
         """With those that the code in its `put` values needs, as for a task."""
-        if not puts.by_handle:
+        if not puts.by_handle and not keys.has_any_been_put():
             return self._pickle(call, reducer)
         classes, sent = dict[int, type](), anchors.Globals(set())
 
@@ -225,6 +225,9 @@ class Pool:
         state, packed = self._pickle(call, reduce)
         of_pieces = (it for piece in state.pieces.values() for it in piece.handles) if state else ()
         carried = [*map(hash, (*packed.parts[2], *of_pieces, *_state.current().handles))]
+        if sent.names and (inputs or carried) and keys.has_any_been_put():
+            tables = keys.among({it: sent.namespace.get(it) for it in sent.names})
+            keys.check(tables, set(), lambda *_: None, (), inputs + carried)
         if (needs := puts.Call.of(inputs, carried, classes.values())) is None:
             return state, packed
         # A worker has one copy of a class that an earlier call has brought, and no value replaces that.

@@ -158,6 +158,14 @@ def keys_of_tables_in(objects: Objects) -> list[object]:
     return [it for it in list(itertools.chain.from_iterable(tables)) if type(it) not in ATOMS]
 
 
+def with_parts_of_keys(keys: list[Any]) -> list[Any]:
+    """It adds the items of each tuple and frozen set, on which that one's equality depends."""
+    for key in keys:
+        if issubclass(type(key), tuple | frozenset):
+            keys += (it for it in gc.get_referents(key) if type(it) not in ATOMS)
+    return keys
+
+
 def mutable_among(objects: Objects) -> Objects:
     """Leaves out those that an equal copy could stand in for, such as dates, tuples and code."""
     kinds = set(filter(_is_mutable, set(map(type, objects.values()))))

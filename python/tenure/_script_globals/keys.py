@@ -5,6 +5,8 @@ An object that equals only itself arrives as a copy, which the task would not fi
 
 import contextlib
 import io
+import itertools
+import sys
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, NoReturn
@@ -69,7 +71,9 @@ def among(variables: Mapping[str, object]) -> dict[int, str]:
 
 
 def _keys_in(objects: Objects) -> set[int]:
-    members = keys_of_tables_in(objects)
+    index = getattr(sys.modules.get("pandas"), "Index", ())
+    indexes = (it for it in objects.values() if issubclass(type(it), index) and it.dtype == object)
+    members = reach.with_parts_of_keys([*keys_of_tables_in(objects), *itertools.chain(*indexes)])
     kinds = set(filter(is_found_only_by_identity, set(map(type, members))))
     return {id(it) for it in members if type(it) in kinds}
 
@@ -79,13 +83,14 @@ def check(
     of_modules: Set[int],
     variable_with: Callable[[object, Objects], str | None],
     arguments: Iterable[object],
+    handles: Iterable[int] = (),
 ) -> None:
     """The keys are given by `id`. `variable_with` names the module's variable that has one."""
     objects = _objects_in(arguments)
     given = (hash(it) for it in objects.values() if type(it) is ObjectRef)
-    if _in_puts and (handles := _values_behind(given)):
+    if _in_puts and (values := _values_behind([*handles, *given])):
         for key in (_in_puts.keys() & of_the_script.keys()) | (_in_puts.keys() & of_modules):
-            if (known := _in_puts.get(key)) is not None and not handles.isdisjoint(known.handles):
+            if (known := _in_puts.get(key)) is not None and not values.isdisjoint(known.handles):
                 objects[key] = known()
     for key in filter(of_the_script.__contains__, objects):
         if not declarations.is_local(name := f"__main__.{of_the_script[key]}"):
@@ -93,6 +98,10 @@ def check(
     for key in objects.keys() & of_modules:
         if is_found_only_by_identity(type(it := objects[key])) and (found := variable_with(it, objects)):
             _refuse(it, found)
+
+
+def has_any_been_put() -> bool:
+    return bool(_in_puts)
 
 
 def _values_behind(handles: Iterable[int]) -> frozenset[int]:

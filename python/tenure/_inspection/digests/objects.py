@@ -16,7 +16,7 @@ from tenure._inspection.digests.contents import Content, Contents, hold_nothing
 from tenure._inspection.digests.definitions import home_of, is_definition
 from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.digests.scope import peek
-from tenure._inspection.reach import Cached
+from tenure._inspection.reach import Cached, with_parts_of_keys
 from tenure._native import Graph, Parts, Signs
 
 Node = int
@@ -98,7 +98,11 @@ class Objects:
 
     def note_keys_and_caches(self, node: Node, obj: object) -> None:
         """The graph calls this for each object that may have any."""
-        by_identity = (id(it) for it in _keys_of(obj) if self.contents.layout(type(it)).is_hashed_by_identity)
+        by_identity = (
+            id(it)
+            for it in with_parts_of_keys(_keys_of(obj))
+            if self.contents.layout(type(it)).is_hashed_by_identity
+        )
         if keys := {it for it in by_identity if self.graph.find(it) is not None}:
             self.keys[node] = keys
         if (kind := type(obj)) is Cached:
