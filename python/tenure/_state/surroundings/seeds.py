@@ -99,7 +99,7 @@ _first_states: dict[str, str] = {}
 _of_tasks = set[str]()
 """Those that a task has seeded, or that differ between workers."""
 _of_imports = reach.Objects()
-"""All that have ever been watched."""
+"""The modules' generators that no task has made."""
 _global_streams: dict[str, Stream] = {}
 _set_ups: dict[str, int] = {}
 """For each, the number of the last set-up that has seeded it."""
@@ -169,7 +169,7 @@ def after_loading() -> None:
             ):
                 watched[name] = Stream(it)
         watched.update((name, Stream(it)) for name, it in _found(len(modules.job_modules())).items())
-        _of_imports.update((id(it.generator), it.generator) for it in watched.values())
+        _of_imports.update({id(it): it for _, it in _made_on_first_use()})
     _is_loading = False
 
 
@@ -227,6 +227,7 @@ def building(recipe: int) -> Iterator[None]:
     confirm(recipe)
     _watch_anew()
     copied_generators.watch_again(undrawn)
+    _of_imports.update({id(it): it for _, it in _made_on_first_use()})
     for name, it in others.items():
         if it.is_seeded_again() and not _is_declared(name):
             watched[name] = Stream(it.generator)
