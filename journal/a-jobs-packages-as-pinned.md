@@ -17,6 +17,8 @@ Nine bugs had three causes. We resolved a `uv.lock` a second time, we read hashe
 So pip reads the file, and `hashes.py` takes each file with no listed hash out of the lock. uv on the node then checks what is left.
 If the index gives no hash of the listed kind, the driver downloads the file and works it out.
 
+We first let pip follow inclusions too. It and uv disagree on comments that end in a backslash, on spaces in names and on cycles (pinned-8, pinned-9). So `hashes.py` follows them, and pip reads only the lines that have a hash. Such a line that names no package is refused.
+
 pip has no public reader. If its inner one changes, `init` raises, and no hash is ignored. The tests of locks passed with pip 23.2.1 and uv 0.14.1, and with pip 26.3.1 and uv 0.14.0. Of 13 new cases, 8 fail without the fix, and 5 guard what was right before.
 `pip-requirements-parser` was not tried. As we know it, it follows no URL and expands no variable.
 
@@ -27,7 +29,7 @@ So the driver resolves for its own release and for x.y.0. If both choose the sam
 
 ## What a worker imports
 
-After a build, uv checks the environment against the lock with none of the node's settings. That needs no list of the settings that can go wrong.
+After a build, the node looks for each of the lock's packages in the environment. That needs no list of the settings that can go wrong. Our first check was `uv pip install --check` with no settings, which refused a package that had been built with some (pinned-10).
 `precedence.py` then puts the environment ahead of any folder that has one of its modules, and `finder.py` goes before the node's import hooks.
 The job's own modules still win, as a script's folder does in one process. A hook from a `sitecustomize` still wins in a task's subprocess, since that runs after every `.pth` file.
 

@@ -139,7 +139,8 @@ def init(
             logging.Formatter(logging_format)  # A bad format raises here, rather than in every worker.
             setup = setup._replace(logging_level=_log_level(logging_level), logging_format=logging_format)
             setup = setup._replace(drivers_logging_level=logging.root.level)
-            setup = setup._replace(driver_has_log_handler=bool(logging.root.handlers))
+            has_handler = any(type(it) is not logging.NullHandler for it in logging.root.handlers)
+            setup = setup._replace(driver_has_log_handler=has_handler)
         job_namespace = setup.namespace
         main_module.note_start_of_driver()
         surroundings.note_start_of_driver(env.working_dir_path, env.env_vars)

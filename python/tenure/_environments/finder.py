@@ -27,13 +27,22 @@ class JobsPackages:
         if name.partition(".")[0] not in self._names:
             return None
         spec = PathFinder.find_spec(name, path, target)
-        origin = (spec and spec.origin) or ""
+        if path is None:
+            return spec
         # Python prefers any regular package to a folder with no `__init__.py`, whichever comes first.
-        is_anothers = origin.startswith(self._behind) and not origin.startswith(self._folder)
-        if is_anothers and os.path.isdir(os.path.join(self._folder, *name.split("."))):
+        portion = os.path.join(self._folder, *name.split(".")[:-1])
+        own = PathFinder.find_spec(name, [portion], target)
+        if not (own and own.origin) or (spec and spec.origin and not self._is_the_nodes(spec.origin)):
+            return None
+        if portion not in path and not any(map(self._is_the_nodes, path)):  # The job has sent its own.
+            return None
+        if portion not in path:
             raise ImportError(
-                f"{origin}, on {os.uname().nodename}, hides the package {name} that the job asks for. "
-                "Remove it from that node.",
+                f"{', '.join(path)}, on {os.uname().nodename}, hides the package {name} that the job asks "
+                "for. Remove it from that node.",
                 name=name,
             )
-        return spec if path is None else None
+        return own
+
+    def _is_the_nodes(self, file: str) -> bool:
+        return file.startswith(self._behind) and not file.startswith(self._folder)

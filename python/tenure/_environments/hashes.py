@@ -6,36 +6,55 @@ imports it, so this file runs as a program of its own. It reads JSON, and prints
 
 import hashlib
 import json
+import os
+import re
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Any
 from unittest import mock
+from urllib.parse import urljoin
 
 from packaging.utils import canonicalize_name
 from pip._internal.exceptions import PipError
 from pip._internal.network.session import PipSession
 from pip._internal.req import req_file
-from pip._internal.req.constructors import install_req_from_parsed_requirement
+from pip._internal.req.constructors import install_req_from_line
 
 Hashes = set[tuple[str, str]]
 """Each is an algorithm and a digest."""
 
 
+_INCLUSION = re.compile(r"\s*(?:-[rc]|--requirements?|--constraints?)[\s=]*(.*\S)\s*")
+
+
+def _lines(source: str, text: str | None, session: PipSession, seen: set[str]) -> Iterator[str]:
+    """With those that it includes. Unlike pip, uv never continues a comment, and allows spaces in names."""
+    if text is None:
+        text = req_file.get_file_content(source, session)[1]
+    for _, line in req_file.preprocess(
+        "\n".join(req_file.COMMENT_RE.sub("", it) for it in text.splitlines())
+    ):
+        if (inclusion := _INCLUSION.fullmatch(line)) is None:
+            yield line
+            continue
+        name = inclusion[1].strip("'\"")
+        is_url = "://" in source + name
+        included = urljoin(source, name) if is_url else os.path.join(os.path.dirname(source), name)
+        if (key := included if is_url else os.path.realpath(included)) not in seen:
+            seen.add(key)
+            yield from _lines(included, None, session, seen)
+
+
 def _listed(source: str, text: str, session: PipSession) -> dict[str, Hashes]:
     """By the package's name. As for uv, the source "-" stands for `text`, in the working folder."""
-    read = req_file.get_file_content
-
-    def content(url: str, *arguments: Any, **options: Any) -> tuple[str, str]:
-        return (url, text) if url == "-" else read(url, *arguments, **options)
-
     found: dict[str, Hashes] = defaultdict(set)
-    with mock.patch.object(req_file, "get_file_content", content):
-        for line in req_file.parse_requirements(source, session):
-            for algorithm, digests in (line.options or {}).get("hashes", {}).items():
-                if (name := install_req_from_parsed_requirement(line).name) is None:
-                    sys.exit(
-                        f"{line.line_source} has a hash, and names no package. Write it as `name @ URL`."
-                    )
+    for line in _lines(source, text if source == "-" else None, session, set()):
+        if "--hash" in line:
+            requirement, options = req_file.get_line_parser(None)(line)
+            if not (requirement and options.hashes and (name := install_req_from_line(requirement).name)):
+                sys.exit(f"The line {line!r} has a hash, and names no package. Write a URL as `name @ URL`.")
+            for algorithm, digests in options.hashes.items():
                 found[canonicalize_name(name)].update((algorithm, it.lower()) for it in digests)
     return found
 
@@ -71,11 +90,12 @@ def main() -> None:
     try:
         # pip's own name for itself runs `rustc`, which may write to the home.
         with mock.patch(f"{PipSession.__module__}.user_agent", lambda: "tenure"), PipSession() as session:
+            session.verify = os.environ.get("SSL_CERT_FILE") or True  # As for uv.
             listed = _listed(source, text, session)
             for package in packages:
                 if package["name"] in listed:
                     _narrow(package, listed[package["name"]], session)
-    except (PipError, OSError) as error:
+    except (PipError, req_file.OptionParsingError, OSError) as error:
         sys.exit(str(error))
     json.dump(packages, sys.stdout)
 

@@ -10,6 +10,7 @@ import os
 import site
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 from tenure._code import cache, packages
@@ -72,23 +73,19 @@ class Installation:
         slot.write("pylock.toml", self._lock)
         create = ("venv", "--no-project", f"--python={self._node_python}", prefix)
         install = ("pip", "install", f"--python={prefix}", "--requirements=pylock.toml")
-        check = "find the packages that it had installed. Settings such as `target` in a uv.toml cause that"
-        for purpose, arguments, project in (
-            ("create it", create, Path("/")),
-            ("install its packages", (*install, "--compile-bytecode", "--verify-hashes"), Path("/")),
-            (check, (*install, "--check", "--offline"), None),
-        ):
+        for arguments in (create, (*install, "--compile-bytecode", "--verify-hashes")):
             # uv's own cache would grow without a limit.
             uv_command.run(
-                purpose,
+                "install its packages",
                 "--no-cache",
                 *arguments,
-                project=project,
+                project=Path("/"),
                 scratch=slot.path,
                 folder=slot.path,
                 in_child=die_with_node,
             )
         folder = precedence.site_packages(prefix)
+        _check_installed(self._lock, folder)
         lines = (f"import site; site.addsitedir({path!a})\n" for path in self._node_packages)
         Path(folder, "zz-tenure-node.pth").write_text("".join(lines) + precedence.add_finder(folder))
         _let_numpy_1_read_arrays(folder)
@@ -107,6 +104,17 @@ class Installation:
         sys.executable = os.path.join(programs, "python")
         os.environ["PATH"] = os.pathsep.join([programs, *os.get_exec_path()])
         precedence.establish()
+
+
+def _check_installed(locked: bytes, folder: str) -> None:
+    """A task would import the node's version of a missing one. Only older Pythons need one with a marker."""
+    installed = {it.name for it in packages.distributions_in(folder)}
+    for package in tomllib.loads(locked.decode())["packages"]:
+        if "marker" not in package and package["name"].replace("-", "_") not in installed:
+            raise RuntimeEnvSetupError(
+                f"uv did not install {package['name']} in {folder}. Remove any setting such as `target` from "
+                "the node's uv.toml."
+            )
 
 
 def _let_numpy_1_read_arrays(folder: str) -> None:

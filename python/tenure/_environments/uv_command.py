@@ -19,7 +19,7 @@ _OPTIONS = "--quiet", "--color=never", "--no-python-downloads"
 def run(
     purpose: str,
     *arguments: str,
-    project: Path | None,
+    project: Path,
     scratch: str | None = None,
     given: str = "",
     excluded: Sequence[str] = (),
@@ -28,11 +28,10 @@ def run(
 ) -> str:
     """Returns what uv prints. `purpose` completes the sentence "uv could not ...".
 
-    uv looks for settings in `project` and above. With none, it takes none from its environment either.
+    uv looks for settings in `project` and above.
     Its temporary files go to a private folder in `scratch`. It resolves as if nothing needed the `excluded`.
     """
-    environment = {key: it for key, it in os.environ.items() if project or not key.startswith("UV_")}
-    options = [*_OPTIONS, f"--project={project}" if project else "--no-config"]
+    options = [*_OPTIONS, f"--project={project}"]
     try:
         from uv import find_uv_bin
 
@@ -47,7 +46,7 @@ def run(
                     *arguments,
                     *[f"--excludes=/dev/fd/{names.fileno()}"] * bool(excluded),
                 ],
-                env=environment | {"TMPDIR": temporary},
+                env=os.environ | {"TMPDIR": temporary},
                 pass_fds=[names.fileno()],
                 stdin=source,
                 stdout=subprocess.PIPE,

@@ -60,12 +60,17 @@ def _links_within(folder: str, files: dict[str, str], of_run: set[str]) -> dict[
     for name in _links(folder, of_run):
         if (target := Path(os.path.realpath(link := Path(folder, name)))).is_relative_to(folder):
             inner[name] = os.path.relpath(target, link.parent)
-            if target.is_dir():
-                files[os.path.relpath(target, folder)] = str(target)
+            if (needed := target if target.is_dir() else target.parent).is_dir():
+                files[os.path.relpath(needed, folder)] = str(needed)
     for name, path in list(files.items()):
         for link_name in inner.keys() & parcels.with_folders(name):
             first = os.path.join(os.path.dirname(link_name), inner[link_name] + name.removeprefix(link_name))
             files.setdefault(os.path.normpath(first), path)
+    for name in inner:  # One that leads through another goes on following that, which the script may move.
+        step = os.path.relpath(Path(folder, name).parent / Path(folder, name).readlink(), folder)
+        is_right = os.path.realpath(Path(folder, step)) == os.path.realpath(Path(folder, name))
+        if is_right and inner.keys() & parcels.with_folders(step):
+            inner[name] = os.path.relpath(Path(folder, step), Path(folder, name).parent)
     return inner
 
 

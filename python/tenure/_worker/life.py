@@ -165,7 +165,7 @@ def _call_handlers(self: logging.Logger, record: logging.LogRecord) -> None:
     handlers = list(self.handlers)
     while self.propagate and self.parent is not None:
         handlers += (self := self.parent).handlers
-    resort = logging.lastResort
+    resort = logging.lastResort if self is logging.root else None
     if {*map(type, handlers)} == {logging.NullHandler} and resort and record.levelno >= resort.level:
         resort.handle(record)
 
