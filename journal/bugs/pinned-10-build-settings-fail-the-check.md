@@ -1,4 +1,4 @@
-# pinned-10: A node's build settings fail its check of an environment (open)
+# pinned-10: A node's build settings fail its check of an environment
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -13,6 +13,6 @@ package that was built with others for outdated.
 
 **A way round it.** Publish a wheel of that package.
 
-**A proposed fix.** Compare the names and versions that are installed with the lock.
+**The test.** Run `pytest tests/code/test_sound_requirements.py -k a_source_package_with_its_own_settings`.
 
-**The test.** Run `pytest --runxfail tests/code/test_sound_requirements.py -k a_source_package_with_its_own_settings`.
+**The fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# pinned-11: An import is refused though the node hides nothing (open)
+# pinned-11: An import is refused though the node hides nothing
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -13,6 +13,6 @@ or the folder has only data.
 
 **A way round it.** List the node's package among the job's too.
 
-**A proposed fix.** Raise only when a submodule that the job has is missing, or is found elsewhere.
+**The test.** Run `pytest tests/code/test_sound_requirements.py -k hides_no_module_of_the_jobs`.
 
-**The test.** Run `pytest --runxfail tests/code/test_sound_requirements.py -k hides_no_module_of_the_jobs`.
+**The fix.** The finder raises only for a module that the job has, and that the node's package keeps from being found. If that package shares its path, the job's module wins.

@@ -1,4 +1,4 @@
-# pinned-13: A silenced logger prints in tasks (open)
+# pinned-13: A silenced logger prints in tasks
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -14,6 +14,6 @@ counts a `NullHandler` as a handler.
 
 **A way round it.** Raise that logger's level in its module.
 
-**A proposed fix.** Use the last resort only if the walk ends at the root, and the driver has a real handler there.
+**The test.** Run `pytest tests/state/test_silenced_loggers.py -k nothing_of_a_silenced_logger`.
 
-**The test.** Run `pytest --runxfail tests/state/test_silenced_loggers.py -k nothing_of_a_silenced_logger`.
+**The fix.** The last resort is used only for a record that reaches the root, and only if the driver's root has a real handler.

@@ -1,4 +1,4 @@
-# pinned-14: A submitted link skips the link that it went through (open)
+# pinned-14: A submitted link skips the link that it went through
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -13,6 +13,6 @@ A tester of packages and saved runs found it at 28793943. Its kind is "wrong ans
 
 **A way round it.** Read through the link that is moved.
 
-**A proposed fix.** Keep a relative link's own text if each step stays within the folder.
+**The test.** Run `pytest tests/resuming/test_inner_links_of_submissions.py -k follows_another_that_the_script_has_moved`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_inner_links_of_submissions.py -k follows_another_that_the_script_has_moved`.
+**The fix.** A link that leads through another inner link keeps that way.

@@ -1,4 +1,4 @@
-# pinned-15: A submitted link leads into a folder that was not sent (open)
+# pinned-15: A submitted link leads into a folder that was not sent
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -12,6 +12,6 @@ A tester of packages and saved runs found it at 28793943. Its kind is "other pro
 
 **A way round it.** Make the folder in the script.
 
-**A proposed fix.** Add the folder of each target, if it exists.
+**The test.** Run `pytest tests/resuming/test_inner_links_of_submissions.py -k a_link_to_a_file_that_is_not_sent`.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_inner_links_of_submissions.py -k a_link_to_a_file_that_is_not_sent`.
+**The fix.** The folder of such a link's target is sent too.

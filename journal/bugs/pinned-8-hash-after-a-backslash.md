@@ -1,4 +1,4 @@
-# pinned-8: A hash is ignored after a comment that ends in a backslash (open)
+# pinned-8: A hash is ignored after a comment that ends in a backslash
 
 A tester of packages and saved runs found it at 28793943. Its kind is "security" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -13,6 +13,6 @@ refused the job, though it blamed the other package.
 
 **A way round it.** End no comment with a backslash.
 
-**A proposed fix.** Strip comments before pip joins the lines.
+**The test.** Run `pytest tests/code/test_sound_requirements.py -k a_hash_counts_after_a_comment`.
 
-**The test.** Run `pytest --runxfail tests/code/test_sound_requirements.py -k a_hash_counts_after_a_comment`.
+**The fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -1,4 +1,4 @@
-# pinned-9: Requirements that uv reads and pip does not are refused (open)
+# pinned-9: Requirements that uv reads and pip does not are refused
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -14,6 +14,6 @@ has none of uv's settings.
 
 **A way round it.** Set `REQUESTS_CA_BUNDLE` too, or put the requirements in one file.
 
-**A proposed fix.** Give the session uv's certificates, and follow includes as uv does.
+**The test.** Run `pytest tests/code/test_sound_requirements.py -k that_uv_`.
 
-**The test.** Run `pytest --runxfail tests/code/test_sound_requirements.py -k that_uv_`.
+**The fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).

@@ -13,17 +13,6 @@ import pytest
 
 REFUSED = "refused"
 
-OPEN_CASES = {
-    "test_a_hash_counts_after_a_comment[backslash]": "pinned-8",
-    "test_a_job_takes_an_included_file_that_uv_can_read[space]": "pinned-9",
-    "test_a_job_takes_an_included_file_that_uv_can_read[cycle]": "pinned-9",
-    "test_a_job_takes_constraints_from_a_server_that_uv_trusts[uvs_variable]": "pinned-9",
-    "test_a_node_builds_a_source_package_with_its_own_settings[config_settings]": "pinned-10",
-    "test_a_node_builds_a_source_package_with_its_own_settings[variables]": "pinned-10",
-    "test_a_nodes_package_that_hides_no_module_of_the_jobs_is_imported[shared_namespace]": "pinned-11",
-    "test_a_nodes_package_that_hides_no_module_of_the_jobs_is_imported[folder_of_data]": "pinned-11",
-}
-
 
 def wheel(folder, name, files):
     folder.mkdir(exist_ok=True)

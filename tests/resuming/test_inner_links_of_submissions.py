@@ -7,11 +7,6 @@ import pytest
 from support.processes import command
 from support.scenes.operators import office as office
 
-OPEN_CASES = {
-    "test_a_link_follows_another_that_the_script_has_moved[curve]": "pinned-14",
-    "test_a_script_writes_through_a_link_to_a_file_that_is_not_sent[ignored]": "pinned-15",
-}
-
 
 def outcome(office, set_up, source):
     office.head()

@@ -2,11 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_task_prints_nothing_of_a_silenced_logger[not_propagated]": "pinned-13",
-    "test_a_task_prints_nothing_of_a_silenced_logger[null_root]": "pinned-13",
-}
-
 SILENCERS = {
     "not_propagated": ("logging.basicConfig()", "log.propagate = False"),
     "null_root": ("logging.root.addHandler(logging.NullHandler())", ""),
