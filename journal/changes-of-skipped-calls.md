@@ -31,3 +31,18 @@ A variable that is `local` and cannot be read, such as a generator expression, i
 
 `tests/resuming/test_input_matrix.py` crosses places with changes, and sources of scenarios with what holds them, against an unbroken run. While this was built, it found that a watch missed the attributes of an enum's members,
 and that a `local` generator of a module which a call imports was drawn from twice in another order. `test_changes_by_calls.py` has the rest.
+
+## Costs
+
+These are the seconds of the driver's own thread for 2,000 checkpoints in a first launch, in three runs on a very busy machine, before the fixes for pinned-1 to pinned-4. 0.2.0 ran once, so the difference includes all of version 2.
+
+| The function | 0.2.0 | Now |
+|---|---|---|
+| Is a task, with a number | 0.08 | 0.45 to 0.79 |
+| Is a task, with a small dict | 0.09 | 1.0 to 1.2 |
+| Spawns a seed | 0.41 | 4.1 to 4.6 |
+| Mentions a table of 50,000 rows | 0.61 | 1.6 to 2.2 |
+| Stores a number in a dict | 0.06 | 3.1 to 4.5 |
+| Mentions a list of handles that grows | 0.27 | 2.6 to 3.2, and 11.6 before its chunks were kept between readings |
+
+The last two grow with the square of the number of names. A variable in `resume_despite` is not watched.

@@ -1,4 +1,4 @@
-# pinned-1: A skipped call's change to an object that it took from a queue is lost (open)
+# pinned-1: A skipped call's change to an object that it took from a queue is lost
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -11,8 +11,6 @@ A tester of packages and saved runs found it at 28793943. Its kind is "wrong ans
 **The cause**, from reading the code. `_changed_objects` in `_resume/changes.py` looks only at objects that the function can still reach after the
 call, and so does the check of the restoration.
 
-**A way round it.** Pop in the script, and pass the trade as an argument.
+**The fix.** A call that has changed an object which it can no longer reach is made again, at the cost of its tasks.
 
-**A proposed fix.** Read again every object that was reachable before the call.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k popped_trade`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k popped_trade`.

@@ -1,4 +1,4 @@
-# pinned-12: A link to each night's folder is taken for an absent mount (open)
+# pinned-12: A link to each night's folder is taken for an absent mount
 
 A tester of packages and saved runs found it at 28793943. Its kind is "other promise" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -10,8 +10,6 @@ A tester of packages and saved runs found it at 28793943. Its kind is "other pro
 
 **The cause**, from reading the code. `remember` in `_resume/mounts.py` notes every link as a mount, and the note outlives the run.
 
-**A way round it.** Put any file in the new folder.
+**The fix.** The note has the place of the last run behind the link. If that run is closed, the link may lead elsewhere. If it is open, `init` still raises, and names the remedy.
 
-**A proposed fix.** Count a link's note only while a run behind it is open.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k pointed_at_each_nights_folder`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k pointed_at_each_nights_folder`.

@@ -1,4 +1,4 @@
-# pinned-2: A restored sampler has a copy of the global generator (open)
+# pinned-2: A restored sampler has a copy of the global generator
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -12,8 +12,6 @@ seeded, and the job is resumed.
 **The cause**, from reading the code. `_Pickler.persistent_id` in `_resume/changes.py` does not know the global generators, so the patch has them by
 value.
 
-**A way round it.** Make the sampler outside the checkpoint, or give it a generator of your own.
+**The fix.** A change that has a global generator is not restored, so that call is made again.
 
-**A proposed fix.** Give the global generators persistent ids, and refuse to restore a copy of any other object that a library's module has.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k pythons_sampler`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k pythons_sampler`.

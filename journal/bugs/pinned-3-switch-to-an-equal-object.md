@@ -1,4 +1,4 @@
-# pinned-3: A skipped call's switch to an equal object is lost (open)
+# pinned-3: A skipped call's switch to an equal object is lost
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -12,8 +12,6 @@ sentinel, and the job is resumed.
 **The cause**, from reading the code. `between` in `_resume/changes.py` compares only digests, which do not show which object a variable or a
 container has.
 
-**A way round it.** Make such copies and choices in the script.
+**The fix.** A reading has the order of its references to mutable objects and sentinels. If a call changes that, the variable counts as changed, and all its containers are restored.
 
-**A proposed fix.** Count a variable as changed if any mutable object or sentinel in it has been replaced.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k copy_before_a_bump`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k copy_before_a_bump`.

@@ -1,4 +1,4 @@
-# pinned-4: A restored view no longer shares its array's memory (open)
+# pinned-4: A restored view no longer shares its array's memory
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -11,8 +11,6 @@ A tester of packages and saved runs found it at 28793943. Its kind is "wrong ans
 **The cause**, from reading the code. `_dump` in `_resume/changes.py` pickles the view by value, and `restore` checks only digests. A data frame that
 a call changed in place is likewise parted from an array that shared its memory.
 
-**A way round it.** Keep an index, and make the view in each call.
+**The fix.** A change that has a view of an array, or a part of a frame, is not restored, so that call is made again.
 
-**A proposed fix.** Make no patch that has an array which does not own its memory, so that the function is called again.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k rest_of_an_array`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k rest_of_an_array`.

@@ -1,4 +1,4 @@
-# pinned-6: A lost value that names a table is computed again, and its readers are not (open)
+# pinned-6: A lost value that names a table is computed again, and its readers are not
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is a regression: its test passes on 0.2.0.
 
@@ -12,8 +12,6 @@ job is resumed.
 **The cause**, from reading the code. `Reads._may_name_something` in `_resume/reads.py` counts a damaged value only if it had text that looks like a
 path. 0.2.0 computed all later names again.
 
-**A way round it.** Pass the checkpoint's handle, or return a path.
+**The fix.** An entry says whether its value may have any text. A damaged one that may has the names after the next wait computed again, as in 0.2.0.
 
-**A proposed fix.** Count every damaged value, or at least each that had any text.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k the_name_of_their_table_was_lost`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k the_name_of_their_table_was_lost`.

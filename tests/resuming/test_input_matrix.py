@@ -128,7 +128,7 @@ def test_every_place_for_an_input_gives_the_answer_of_an_unbroken_run(night, cha
     } == {}
     if not may_refuse:
         repeated = {it.split()[0] for it in called if called.count(it) > 1}
-        assert repeated == ALWAYS_CALLED | ({"large_array"} if change.startswith("by") else set())
+        assert repeated == ALWAYS_CALLED | ({"large_array", "frame"} if change.startswith("by") else set())
 
 
 SOURCES = {
@@ -198,4 +198,6 @@ def test_no_source_of_scenarios_is_drawn_from_twice(night, names):
     assert {cell: it for cell, it in resumed.items() if it != unbroken[cell]} == {}
     if names == "abcd":
         repeated = {it for it in called if called.count(it) > 2 + ("imported" in it or "new_attribute" in it)}
-        assert {it for it in repeated if it.split()[0] not in ("count", "generator_expression")} == set()
+        assert {it for it in repeated if it.split()[0] not in ("count", "generator_expression")} == {
+            "replaced_generator argument"
+        }

@@ -42,18 +42,9 @@ PROGRAMS = {
 }
 
 OPEN_CASES = {
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[popped_trade]": "pinned-1",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[pythons_sampler]": "pinned-2",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[numpys_sampler]": "pinned-2",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[equal_book]": "pinned-3",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[copy_before_a_bump]": "pinned-3",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[sentinel]": "pinned-3",
-    "test_a_resumed_run_has_the_objects_of_an_unbroken_one[rest_of_an_array]": "pinned-4",
-    "test_no_run_mixes_two_draws_once_the_name_of_their_table_was_lost[draws]": "pinned-6",
     "test_no_run_mixes_two_versions_of_a_module_that_it_generates[after_init]": "pinned-7",
     "test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path[appears]": "pinned-7",
     "test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path[touched]": "pinned-7",
-    "test_a_run_starts_behind_a_link_that_is_pointed_at_each_nights_folder[tonight]": "pinned-12",
     "test_no_checkpoint_is_given_a_total_that_lacks_the_skipped_calls[count]": "pinned-5",
     "test_no_checkpoint_is_given_a_total_that_lacks_the_skipped_calls[sorted(priced)]": "pinned-5",
 }

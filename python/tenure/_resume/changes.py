@@ -13,15 +13,17 @@ import io
 import itertools
 import operator
 import pickle
+import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from tenure._inspection import declarations, reach
 from tenure._resume import draws, handles, values
-from tenure._resume.digests import Digest, Marked, combine, is_own
+from tenure._resume.digests import Digest, Marked, combine, global_generators, is_own
 from tenure._resume.index import Changes
 from tenure._resume.inputs import Reach
+from tenure._resume.live_digests import LiveDigester
 from tenure._resume.readings import Reading
 from tenure._resume.uses import Use
 from tenure._state import filling
@@ -49,7 +51,11 @@ def between(before: Reach, after: Reach, imports: Iterable[str], despite: Contai
             continue
         if new and name.startswith(new_modules) and not after.may_have_changed(name):
             continue  # Any other counts as changed, since nothing was read between its import and its use.
-        if then.get(name, ABSENT) != now[name] or _has_other(old, new, "handles", "generators"):
+        if (
+            then.get(name, ABSENT) != now[name]
+            or _has_other(old, new, "handles")
+            or _has_other_objects(old, new)
+        ):
             is_read = before.variables.uses.get(name) is not Use.ASSIGN
             changed[name] = [then.get(name, ABSENT) if is_read else ANYTHING, now[name]]
     return Changes(changed, _dump(changed, before, after)) if changed else None
@@ -95,12 +101,27 @@ def _has_other(old: Reading | None, new: Reading | None, *lists: str) -> bool:
     return any(getattr(old, it, []) != getattr(new, it, []) for it in lists)
 
 
+def _has_other_objects(old: Reading | None, new: Reading | None) -> bool:
+    """Nor does it show which of two equal objects something has."""
+    is_rebound = old and new and old is not new and old.references_to(old) != new.references_to(old)
+    return bool(is_rebound) or _has_other(old, new, "generators")
+
+
+def _has_changed_what_it_dropped(old: Reading, new: Reading | None) -> bool:
+    """The script may still have such an object, and no check of a restoration would see it."""
+    digester = LiveDigester("", False, None, {} if old.chunks else None)
+    dropped = [it for key, it in old.mutable_objects().items() if new is None or key not in new.objects]
+    digester.digest(dropped)
+    now = digester.objects_of(dropped)
+    return any(id(it) not in now or now[id(it)][1] != old.objects[id(it)][1] for it in dropped)
+
+
 def _dump(names: Collection[str], before: Reach, after: Reach) -> str | None:
     assigned, patches = {}, list[tuple[str, object, object]]()
     try:
         for name in names:
             old, new = before.readings.get(name), after.readings.get(name)
-            if _has_other(old, new, "handles"):
+            if _has_other(old, new, "handles") or (old and _has_changed_what_it_dropped(old, new)):
                 return None
             if new and name in before.variables.places and (old is None or old.value is not new.value):
                 assigned[name] = new.value
@@ -113,7 +134,7 @@ def _dump(names: Collection[str], before: Reach, after: Reach) -> str | None:
 
 
 def _changed_objects(old: Reading, new: Reading) -> Iterator[object]:
-    holders = old.mutable_objects() if _has_other(old, new, "generators") else {}
+    holders = old.mutable_objects() if _has_other_objects(old, new) else {}
     for key, (it, token) in old.objects.items():
         if key in new.objects and new.objects[key][1] != token:
             yield from [it] if _is_plain(it) or filling._is_array(it) or hasattr(it, "__setstate__") else []
@@ -175,6 +196,17 @@ def _keys_of(reading: Reading) -> dict[int, _Key]:
     return keys
 
 
+def _may_share_its_state(obj: Any) -> bool:
+    package = reach.package_of(type(obj))
+    if issubclass(type(obj), getattr(sys.modules.get("numpy"), "ndarray", ())):
+        return obj.base is not None
+    if package in ("numpy", "random"):
+        return any(
+            obj is it or obj is getattr(it, "_bit_generator", None) for it in global_generators().values()
+        )
+    return package == "pandas" and not reach.is_constant(type(obj))
+
+
 class _SmallFile(io.BytesIO):
     def write(self, data: Any, /) -> int:
         if self.tell() + memoryview(data).nbytes > _MOST_BYTES:
@@ -193,6 +225,8 @@ class _Pickler(values.Pickler):
         for name, reading in self._readings.items():
             if id(obj) in reading.objects:
                 return name, *self._keys_of(reading)[id(obj)]
+        if _may_share_its_state(obj):
+            raise pickle.PicklingError("a copy of it would not do")
         return None
 
 

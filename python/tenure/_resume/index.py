@@ -73,6 +73,7 @@ class Entry(NamedTuple):
     """The variables to which its call only added."""
     has_paths: bool | None = None
     """Whether the value has a text that looks like a path, if that is known."""
+    may_have_text: bool = True
 
     @property
     def place(self) -> values.Place:

@@ -42,6 +42,8 @@ class LiveDigester(Digester):
         """It makes chunks only if it is given those of an earlier reading."""
         super().__init__(root, reads_generators)
         self.chunks: Chunks = {}
+        self.references: list[int] = []
+        """The `id` of an object for each time that another has it."""
         self.is_basic = True
         self.hidden: list[object] = []
         """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
@@ -78,6 +80,7 @@ class LiveDigester(Digester):
         self.resources += [value] if parts and (parts[0] is RESOURCE or parts[0] is UNREADABLE) else []
         if reach.is_code(kind):
             self.hidden += (it for it in parts if it is not None and type(it) is not str)
+        self.references += (id(it) for it in parts if type(type(it)) is not type or type(it) not in ATOMS)
         self._has_order |= issubclass(kind, dict | list | tuple) and len(parts) > 2
         if len(parts) > _CHUNK_PARTS and self._earlier is not None and (kind is list or kind is dict):
             parts[1:] = self._in_chunks(parts[1:], self._earlier)

@@ -8,6 +8,9 @@ import os
 from pathlib import Path
 
 from tenure._native import checksum
+from tenure._resume.contents import Contents
+from tenure._resume.run import Run
+from tenure._storage import open_address
 from tenure.exceptions import ResumeError
 
 TABLE = Path("/etc/fstab")
@@ -20,7 +23,7 @@ def remember(address: str) -> None:
             if folder.is_symlink() or folder.is_mount():
                 _note_of(folder).parent.mkdir(0o700, parents=True, exist_ok=True)
                 _note_of(folder).touch(0o600)
-                _note_of(folder).write_bytes(_state_of(folder))
+                _note_of(folder).write_bytes(_state_of(folder) + b"\0" + bytes(Path(address).resolve()))
 
 
 def check(address: str) -> None:
@@ -37,8 +40,12 @@ def check(address: str) -> None:
 
 
 def _was_another(folder: Path) -> bool:
-    """A note is empty while another driver writes it."""
-    return (note := _note_of(folder)).exists() and note.read_bytes() not in (b"", _state_of(folder))
+    """A link may move on from a run that is closed. A note is empty while another driver writes it."""
+    state, _, address = (note.read_bytes() if (note := _note_of(folder)).exists() else b"").partition(b"\0")
+    if not address or state == _state_of(folder):
+        return False
+    last = Contents.of(Run(open_address(os.fsdecode(address)))).last
+    return last is None or not last.is_end
 
 
 def _folders_of(address: str) -> list[Path]:

@@ -7,6 +7,7 @@ from collections.abc import Container
 from typing import Any
 
 from tenure._inspection import reach
+from tenure._interpreter.main_module import is_marker
 from tenure._resume.digests import Digest, Digester, Marked
 from tenure._resume.live_digests import Chunks, LiveDigester, Marker
 from tenure._values.watch import Watch
@@ -33,6 +34,7 @@ class Reading:
         self.has_a_cache = isinstance(digester, LiveDigester) and (
             bool(digester.caches) or digester.has_a_cached_property
         )
+        self._references = [id(value), *digester.references] if isinstance(digester, LiveDigester) else []
         self._watch: Watch | None = None
         if isinstance(digester, LiveDigester):
             self.objects, self.chunks = digester.objects_of(value), digester.chunks
@@ -69,6 +71,14 @@ class Reading:
         with contextlib.suppress(TypeError):  # One of their classes cannot be hashed.
             return reach.mutable_among(objects)
         return objects
+
+    def references_to(self, earlier: "Reading") -> list[int]:
+        """Those to the objects of that reading for which an equal one would not do."""
+        distinct = {
+            *earlier.mutable_objects(),
+            *(key for key, it in earlier.objects.items() if is_marker(it[0])),
+        }
+        return [it for it in self._references if it in distinct]
 
     def stop_watching(self) -> None:
         self._watch = None

@@ -67,9 +67,9 @@ class Reads:
         return None
 
     def _may_name_something(self, found: Found, has_a_path: bool) -> bool:
-        """Only paths count if the value may have been replaced with no change of input."""
+        """Less counts if the value may have been replaced with no change of input."""
         if (found.entry.name, found.entry.generation) in self._index.damaged_names:
-            return self._loader.has_paths(found)
+            return found.entry.may_have_text
         if found.stamp.is_format_1:
             return has_a_path or self._loader.has_paths(found)
         return has_a_path or not self._loader.has_only_numbers(found)

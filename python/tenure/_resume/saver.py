@@ -305,6 +305,7 @@ class Saver:
             entry = entry._replace(
                 changes=named.changes, tallies=named.tallies, has_paths=saved.has_paths[position]
             )
+            entry = entry._replace(may_have_text=position not in saved.textless)
             entries.append(entry._replace(imports=named.imports, kind=kind, classes=sorted(needed)))
             if key not in self._common_inputs:
                 self._common_inputs.add(key)

@@ -66,6 +66,8 @@ class Saved(NamedTuple):
     """The positions of the values that have only built-in data and arrays."""
     records: set[int]
     """The positions of the values that have no list or array in them."""
+    textless: set[int]
+    """The positions of small values that have no text at all."""
     has_paths: dict[int, bool | None]
     """By the position of a value."""
     classes: dict[int, dict[str, type]]
@@ -83,7 +85,14 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
     `parts` has the positions of those that are parts of batches. Each is saved as the list of its items.
     """
     saved = Saved(
-        f"{folder.path}/values/{os.urandom(16).hex()}", [], set(), set(), {}, {}, manifest.packages_here()
+        f"{folder.path}/values/{os.urandom(16).hex()}",
+        [],
+        set(),
+        set(),
+        set(),
+        {},
+        {},
+        manifest.packages_here(),
     )
     pickles, start, deadline = [], 0, time.monotonic() + _INNER_HANDLES_S
     for position, value in enumerate(values):
@@ -105,6 +114,7 @@ def save(folder: Folder, root: str, parts: set[int], *values: object) -> Saved |
         saved.plain.update([position] if is_plain else [])
         saved.records.update([position] if _is_record(data) else [])
         saved.has_paths[position] = paths.are_in_pickle(data, _QUICKLY_READ_OPCODES)
+        saved.textless.update([position] if _is_textless(data) else [])
         pickles.append(data)
         saved.places.append((start, len(data), _checksum(data)))
         saved.classes.update({position: classes} if classes else {})
@@ -161,6 +171,10 @@ def _read(storage: Storage, path: str, places: list[Place]) -> list[bytes] | Non
         return intact(storage.read(path, start, end - start), start, places)
     except FileNotFoundError:
         return None
+
+
+def _is_textless(data: bytes) -> bool:
+    return len(data) <= 4096 and not any(type(it) in (str, bytes) for _, it, _ in pickletools.genops(data))
 
 
 def _is_record(data: bytes) -> bool:
