@@ -1,0 +1,13 @@
+# relay-5: A module's exit handler is skipped though tasks have given it rows (open)
+
+A tester of the core's changes found it. Its kind is "lost data" (model-labelled). It is no regression: 0.2.0 fails the control too.
+
+**How it showed.** Tasks keep rows in a `functools.cache` singleton, a `SimpleQueue`, a `threading.local` or an in-memory SQLite database. The module's `atexit` handler that saves them is not run, with no warning. It takes no fault. Rows in a plain list are saved.
+
+**The promise.** docs/guide.md: a worker runs such a handler "if tasks may have changed the data that it refers to".
+
+**The cause.** `state_of` in `_worker/handler_state.py` pickles a cached function by its name, a connection as `in_transaction`, and what cannot be pickled as an empty list. Hidden state counts only for a method of a library's object.
+
+**A proposed fix.** Follow a cache's entries and a connection's `total_changes`. Count other hidden state as changed, apart from locks.
+
+**The test.** See `test_a_modules_handler_saves_rows_wherever_they_are_kept` in `tests/attempts/test_exit_work_that_is_skipped.py`.

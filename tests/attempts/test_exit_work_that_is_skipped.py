@@ -1,0 +1,103 @@
+"""What finished tasks have left to an exit handler or a thread pool is saved as their worker ends."""
+
+import pytest
+
+OPEN_CASES = {
+    "test_a_handler_saves_its_rows_when_its_worker_ends_early[old_file]": "relay-4",
+    "test_a_handler_saves_its_rows_when_its_worker_ends_early[temporary_file]": "relay-4",
+    "test_a_handler_saves_its_rows_when_its_worker_ends_early[lock_file]": "relay-4",
+    "test_a_modules_handler_saves_rows_wherever_they_are_kept[cached_function]": "relay-5",
+    "test_a_modules_handler_saves_rows_wherever_they_are_kept[simple_queue]": "relay-5",
+    "test_a_modules_handler_saves_rows_wherever_they_are_kept[sqlite]": "relay-5",
+    "test_a_modules_handler_saves_rows_wherever_they_are_kept[thread_local]": "relay-5",
+    "test_a_worker_waits_for_what_a_pools_call_leads_to[callback]": "relay-6",
+    "test_a_worker_waits_for_what_a_pools_call_leads_to[thread]": "relay-6",
+}
+
+SAVES = {
+    "plain": "OUT.write_text('row')",
+    "old_file": "OUT.unlink(missing_ok=True); OUT.write_text('row')",
+    "temporary_file": "p = Path(tempfile.mkstemp()[1]); p.write_text('row'); shutil.move(p, OUT)",
+    "lock_file": "p = OUT.with_name('lock'); p.touch(exist_ok=False); OUT.write_text('row'); p.unlink()",
+}
+
+
+@pytest.mark.parametrize("way", SAVES)
+def test_a_handler_saves_its_rows_when_its_worker_ends_early(script, tmp_path, way):
+    (folder := tmp_path / "out").mkdir()
+    script(f"""
+        import atexit, os, shutil, tempfile, time, tenure
+        from pathlib import Path
+        OUT = Path({str(folder / "rows")!r})
+        def save():
+            {SAVES[way]}
+        def note():
+            atexit.register(save)
+            return os.getpid()
+        tenure.init(num_cpus=1)
+        worker = tenure.get(tenure.remote(note).remote())
+        while os.path.exists(f"/proc/{{worker}}"):
+            tenure.wait([tenure.remote(timeout=1, max_retries=0)(lambda: time.sleep(100)).remote()])
+        """).succeed()
+    assert {it.name: it.read_text() for it in folder.iterdir()} == {"rows": "row"}
+
+
+STORES = {
+    "list": ("[]", "ROWS.append(row)", "ROWS"),
+    "cached_function": ("None\n@functools.cache\ndef ROWS(): return []", "ROWS().append(row)", "ROWS()"),
+    "simple_queue": ("queue.SimpleQueue()", "ROWS.put(row)", "[ROWS.get() for _ in range(ROWS.qsize())]"),
+    "sqlite": (
+        "sqlite3.connect(':memory:'); ROWS.execute('create table t(x)')",
+        "ROWS.execute('insert into t values(?)', [row]); ROWS.commit()",
+        "[it for it, in ROWS.execute('select x from t')]",
+    ),
+    "thread_local": ("threading.local()", "ROWS.row = row", "vars(ROWS).values()"),
+}
+
+
+@pytest.mark.parametrize("store", STORES)
+def test_a_modules_handler_saves_rows_wherever_they_are_kept(script, tmp_path, store):
+    make, add, read = STORES[store]
+    (tmp_path / "desk.py").write_text(
+        "import atexit, functools, queue, sqlite3, threading\n__tenure_local__ = ['ROWS']\n"
+        f"ROWS = {make}\ndef note(row): {add}\n@atexit.register\ndef save():\n"
+        f"    with open({str(tmp_path / 'log')!r}, 'a') as log: print(*{read}, file=log)"
+    )
+    script(
+        "import tenure, desk\ntenure.init(num_cpus=1)\ntenure.get(tenure.remote(desk.note).remote('row'))"
+    ).succeed()
+    assert (tmp_path / "log").read_text().split() == ["row"]
+
+
+HAND_OVERS = {
+    "call": "pool.submit(lambda: (compute(), save()))",
+    "callback": "pool.submit(compute).add_done_callback(save)",
+    "thread": "pool.submit(lambda: (compute(), threading.Thread(target=save).start()))",
+}
+
+
+@pytest.mark.parametrize("way", HAND_OVERS)
+def test_a_worker_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
+    script(f"""
+        import concurrent.futures, pathlib, threading, time, tenure
+        FOLDER = pathlib.Path({str(tmp_path)!r})
+        def await_file(name):
+            while not (FOLDER / name).exists():
+                time.sleep(0.02)
+        def compute():
+            await_file("go")
+        def save(*_):
+            with open(FOLDER / "rows", "w") as file:
+                for row in range(25):
+                    print(row, file=file, flush=True)
+                    time.sleep(0.2)
+        def start():
+            pool = concurrent.futures.ThreadPoolExecutor(1)
+            {HAND_OVERS[way]}
+        tenure.init(num_cpus=1)
+        tenure.get(tenure.remote(start).remote())
+        (FOLDER / "go").touch()
+        await_file("rows")
+        tenure.shutdown()
+        """).succeed()
+    assert len((tmp_path / "rows").read_text().split()) == 25
