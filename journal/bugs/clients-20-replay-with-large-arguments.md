@@ -1,4 +1,4 @@
-# clients-20: `replay` cannot load a handle among large arguments (open)
+# clients-20: `replay` cannot load a handle among large arguments
 
 **Found by** a tester of batches, packages and replays.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `decode` in `crates/python/src/provenance.rs` leaves out the handles that such arguments mention.
 
-**Test.** `tests/operations/test_inputs_of_replays.py` has `test_replay_loads_a_handle_among_large_arguments`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** It now reads such arguments itself, and loads them with the handles that the call lists. No cost is expected.
+
+**Test.** `tests/operations/test_inputs_of_replays.py` has `test_replay_loads_a_handle_among_large_arguments`.

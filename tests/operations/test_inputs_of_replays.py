@@ -88,12 +88,3 @@ def test_replay_loads_a_handle_among_large_arguments(answer):
 
 def test_control_replay_loads_a_handle_among_small_arguments(answer):
     assert answer(LARGE.format(size=2_000)) == 2
-
-
-OPEN_CASES = {
-    "test_replay_loads_a_handle_among_large_arguments": "clients-20",
-}
-
-EXPECTED_ERRORS = {
-    "test_replay_loads_a_handle_among_large_arguments": "Only tenure itself can load this pickle",
-}

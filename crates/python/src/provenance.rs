@@ -4,7 +4,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use tenure_codec::{Arguments, Rest, Slot};
-use tenure_core::{Cover, PastCall, Provenance, Reply, Request, ResultId};
+use tenure_core::{Cover, Got, PastCall, Provenance, Reply, Request, ResultId};
 
 use crate::errors;
 use crate::handle::{Mention, ObjectRef};
@@ -44,7 +44,10 @@ fn decode<'py>(
     let rest = match rest {
         Rest::Empty => PyList::empty(py).into_any(),
         Rest::Inline(bytes) => value::decode(py, Source::inline(bytes), claim(py, session, mentions)?)?,
-        Rest::LastInput => inputs.pop().into_bound_py_any(py)?,
+        Rest::LastInput => match inputs.pop() {
+            Some(stored) if !mentions.is_empty() => load_with_handles(session, stored.bind(py), mentions)?,
+            stored => stored.into_bound_py_any(py)?,
+        },
     };
     let mut inputs = inputs.into_iter();
     let slot = |slot| match slot {
@@ -57,6 +60,27 @@ fn decode<'py>(
     let output = result.seq.0.checked_sub(call.seq.first_output().0).filter(|&it| it < call.returns.into());
     (call.function.0, slots, PyList::new(py, keywords)?, rest, output.filter(|_| call.returns > 1))
         .into_bound_py_any(py)
+}
+
+/// The call lists the handles inside its large arguments, so a plain `get` cannot load those.
+///
+/// If they cannot be read it returns their own handle, whose `get` gives the reason.
+fn load_with_handles<'py>(
+    session: &Session,
+    stored: &Bound<'py, ObjectRef>,
+    mentions: Vec<Mention>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = stored.py();
+    while let Mention::Live(result) = stored.get().mention()? {
+        let reply =
+            session.channel.read(py, None, |request| Request::Get { request, results: vec![result] })?;
+        let Reply::Got { got: Got::Values(views), .. } = reply else { break };
+        if let Some(mut sources) = session.sources(py, views)? {
+            return value::decode(py, sources.remove(0), claim(py, session, mentions)?);
+        }
+        py.check_signals()?;
+    }
+    Ok(stored.clone().into_any())
 }
 
 /// The handles of results that have been freed are dead.

@@ -51,13 +51,14 @@ def submit_map(
             code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
             fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options, {})
             harnesses = [manifest.filled_by(client.put, Harness(run_part, fixed))] * len(spans)
-            is_together = together.does_code_know(manifest.definitions.values(), given)
+            manifest.handles += map(hash, packer.inputs)
+            is_together = together.does_code_know(manifest, given)
         if is_together and length:
             _check_unchanged(table, originals)
             starts, spans = [*range(length)], [range(it, it + 1) for it in range(length)]
             fixed = Fixed(keywords, [], None, frozen.options, {})
             harnesses, packed = manifest.filled_by(together.pack, packer, table, length, fixed)
-        manifest.handles += map(hash, packer.inputs)
+            manifest.handles += map(hash, packer.inputs)
 
     def submit_part(number: int) -> ObjectRef[Part]:
         own: list[tuple[Source, Any]] = packed[number]

@@ -3,6 +3,7 @@
 **Each item is then a task of its own, and has all its arguments from one pickle**, as with `f.remote`.
 """
 
+import enum
 import itertools
 import sys
 from collections.abc import Iterable
@@ -16,7 +17,8 @@ from tenure._batches.plan import Fixed, Source
 from tenure._batches.running import run_part
 from tenure._inspection import reach
 from tenure._native import ObjectRef
-from tenure._script_globals import arguments, keys
+from tenure._script_globals import arguments, keys, puts
+from tenure._script_globals.manifest import Manifest
 from tenure.exceptions import StateError
 
 _MOST_ITEMS_IN_A_PICKLE = 1024
@@ -66,13 +68,20 @@ def _share_memory(*groups: reach.Objects) -> bool:
     return bool(owners(one) & owners(other) & owners(it for it in one + other if not it.flags.forc))
 
 
-def does_code_know(definitions: Iterable[Any], values: list[object]) -> bool:
-    """Whether the classes and functions that travel with the values know one of their objects by identity."""
-    sent = [*filter(reach.is_pickled_by_value, definitions)]
-    if not (kinds := {it for it in sent if isinstance(it, type) and keys.is_found_only_by_identity(it)}):
-        return False
-    objects = reach.mentioned_by(*sent, *(part for it in sent for part in reach.kept_by(it)))
-    known = {key for key, it in objects.items() if type(it) in kinds}
+def does_code_know(manifest: Manifest, values: list[object]) -> bool:
+    """Whether the code that travels with the values has one of their objects too.
+
+    That may be any mutable part of a class, or an object that equals only itself among a method's globals.
+    """
+    behind = puts.classes_behind(manifest.handles)
+    sent = [*filter(reach.is_pickled_by_value, (*manifest.definitions.values(), *behind))]
+    classes = [it for it in sent if isinstance(it, type) and not isinstance(it, enum.EnumType)]
+    attributes = [part for it in classes for part in reach.kept_by(it)]
+    known = {*reach.mutable_among(reach.objects_in(attributes))}
+    if kinds := set(filter(keys.is_found_only_by_identity, classes)):
+        known.update(key for key, it in reach.mentioned_by(*sent, *attributes).items() if type(it) in kinds)
+    if behind and any(map(keys._in_puts.__contains__, known)):
+        return True
     return bool(known) and not known.isdisjoint(reach.with_closures(values))
 
 
