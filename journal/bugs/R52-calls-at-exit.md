@@ -39,4 +39,3 @@ Tried, against the standard pool, loky and the earlier build: exits by an except
 - **Mended: a program never exited if anything kept submitting.** An unread generator of joblib was enough, or a callback that submits again, or a daemon thread.
   The exit waited until all executors were idle, and closed none. Now it waits for the calls that there are when the main thread ends, and then shuts each executor down.
   A callback that submits after that gets `RuntimeError`, as with the standard pool.
-- **Left:** a lost call gives status 1 even if the program has asked for another, as by `sys.exit(3)`.

@@ -15,8 +15,3 @@ def test_a_lost_call_leaves_the_status_that_the_program_asked_for(script):
         sys.exit(3)
         """)
     assert program.exit_code() == 3
-
-
-OPEN_CASES = {
-    "test_a_lost_call_leaves_the_status_that_the_program_asked_for": "known-73",
-}

@@ -48,6 +48,22 @@ pub fn append_after_failure(path: PathBuf, text: String) {
     });
 }
 
+/// Turns an exit status of 0 into 1, and leaves any other.
+///
+/// Python ignores an exit handler's `SystemExit`, and `os._exit` there would lose what open files have buffered.
+#[pyfunction]
+pub fn fail_at_exit() {
+    at_exit(|status| {
+        if status == 0 {
+            // SAFETY: a null stream means all of them, and the interpreter has ended.
+            unsafe {
+                libc::fflush(std::ptr::null_mut());
+                libc::_exit(1);
+            }
+        }
+    });
+}
+
 fn at_exit(step: impl FnOnce(c_int) + Send + 'static) {
     let pending = Box::new(Pending { step: Box::new(step), generation: Generation::current() });
     // SAFETY: `run` takes this box back, and Python never unloads an extension module.

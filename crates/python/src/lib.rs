@@ -86,6 +86,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;
     module.add_function(wrap_pyfunction!(agents::ask_agents, module)?)?;
     module.add_function(wrap_pyfunction!(exit_status::append_after_failure, module)?)?;
+    module.add_function(wrap_pyfunction!(exit_status::fail_at_exit, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::keep_by_default, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note, module)?)?;
     module.add_function(wrap_pyfunction!(doubt::note_native_library, module)?)?;

@@ -1,4 +1,4 @@
-"""What the program's exit does about calls that could not be finished: it says so, and has status 1.
+"""What the program's exit does about calls that could not be finished: it says so, and fails.
 
 A call counts if the program had ended before it, it neither returned nor raised an exception of its own, and
 no thread, callback or exit handler has read its future.
@@ -7,6 +7,8 @@ no thread, callback or exit handler has read its future.
 import sys
 from concurrent.futures import Future
 from typing import Any, TypeVar
+
+from tenure._native import fail_at_exit
 
 T = TypeVar("T")
 
@@ -37,7 +39,7 @@ def note_lost(future: CallFuture[Any], reason: BaseException) -> None:
 
 def report() -> None:
     if unread := {future: reason for future, reason in _lost if not future.is_read}:
-        _set_status(1)
+        fail_at_exit()
         text = f"{len(unread)} of an Executor's calls had not finished when the program exited"
         print(f"tenure: error: {text}: {next(iter(unread.values()))!r}", file=sys.stderr)
 
@@ -46,15 +48,3 @@ def forget() -> None:
     global has_begun
     has_begun = False
     _lost.clear()
-
-
-def _set_status(status: int) -> None:
-    """Python ignores a handler's `SystemExit`, and `os._exit` now would lose what open files have buffered.
-
-    So the C library is asked to flush its own files and call `_exit`, once the interpreter has ended.
-    """
-    import ctypes
-
-    libc = ctypes.CDLL(None)
-    for function, argument in ((libc._exit, status), (libc.fflush, None)):  # They run in reverse.
-        libc["__cxa_atexit"](function, ctypes.c_void_p(argument), None)
