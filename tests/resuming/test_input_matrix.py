@@ -106,7 +106,6 @@ def launches(night, cells, later_names):
     return json.loads(unbroken.succeed())[0], *json.loads(night.succeed(NAMES=later_names, N="2"))
 
 
-@pytest.mark.by_version
 @pytest.mark.parametrize("change", CHANGES)
 def test_every_place_for_an_input_gives_the_answer_of_an_unbroken_run(night, change):
     parts = {"start": "1", "in_each_call": "", "in_the_first_call": "", "in_the_script": ""} | CHANGES[change]
