@@ -30,7 +30,7 @@ So the driver resolves for its own release and for x.y.0. If both choose the sam
 ## What a worker imports
 
 After a build, the node looks for each of the lock's packages in the environment. That needs no list of the settings that can go wrong. Our first check was `uv pip install --check` with no settings, which refused a package that had been built with some (pinned-10).
-`precedence.py` then puts the environment ahead of any folder that has one of its modules, and `finder.py` goes before the node's import hooks.
+`precedence.py` then puts the environment ahead of any folder that has one of its modules, and `package_finder.py` goes before the node's import hooks.
 The job's own modules still win, as a script's folder does in one process. A hook from a `sitecustomize` still wins in a task's subprocess, since that runs after every `.pth` file.
 
 ## Cost

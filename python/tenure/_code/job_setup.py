@@ -12,12 +12,11 @@ from collections.abc import Callable
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from tenure._code import folders, imports, local, packages, parcels, unsent
+from tenure._code import folders, imports, local, packages, parcels, precedence, unsent
 from tenure._code.guard import Guard
 from tenure._code.importer import Importer, add_to_python_path
 from tenure._code.parcels import Parcel
 from tenure._code.runtime_env import RuntimeEnv
-from tenure._environments import precedence
 from tenure._interpreter import worker_environment
 from tenure._native import Client, FolderWatch
 

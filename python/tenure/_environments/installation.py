@@ -13,8 +13,8 @@ import time
 import tomllib
 from pathlib import Path
 
-from tenure._code import cache, packages
-from tenure._environments import lock, precedence, uv_command
+from tenure._code import cache, packages, precedence
+from tenure._environments import lock, uv_command
 from tenure._native import checksum, die_with_node
 from tenure.exceptions import RuntimeEnvSetupError
 

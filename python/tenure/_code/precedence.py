@@ -7,8 +7,7 @@ import sysconfig
 from collections.abc import Callable
 from importlib.machinery import PathFinder
 
-from tenure._code import cache, packages
-from tenure._environments import finder
+from tenure._code import cache, package_finder, packages
 
 
 def establish(is_sent: Callable[[str], bool] = lambda _: False) -> None:
@@ -27,12 +26,12 @@ def establish(is_sent: Callable[[str], bool] = lambda _: False) -> None:
     sys.path[:] = reordered(sys.path)
     if for_commands := os.environ.get("PYTHONPATH"):
         os.environ["PYTHONPATH"] = os.pathsep.join(reordered(for_commands.split(os.pathsep)))
-    finder.install(folder, names)
+    package_finder.install(folder, names)
 
 
 def add_finder(folder: str) -> str:
     """Copies it into an environment, and returns the line of a `.pth` file that starts it."""
-    shutil.copyfile(finder.__file__, os.path.join(folder, "_tenure_finder.py"))
+    shutil.copyfile(package_finder.__file__, os.path.join(folder, "_tenure_finder.py"))
     return f"import _tenure_finder; _tenure_finder.install({folder!a}, {_names(folder)!a})\n"
 
 
