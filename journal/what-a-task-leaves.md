@@ -42,3 +42,5 @@ Each worker reads its modules once more as it starts. If one holds an open file 
 | `a_function_that_sets_the_date_in_each_task_keeps_its_worker` | It declares the settings `local`. |
 | Two limits, in `limits.py` and `test_one_process.py` | They pinned the wrong answer. `test_what_tasks_leave.py` has the right one. |
 | "a task's own value wins" | Its second task has a new worker, and so imports again a module that only tasks import (known-27). |
+| `an_error_that_the_program_asked_for_keeps_the_worker` | A caught timeout of `get` must now cost the worker. A new case shows that one of `wait` does not. |
+| `notes_in_a_default_runs_once_in_each_worker[from_two_callers]` | It is now right with no declaration. |

@@ -160,8 +160,10 @@ def test_only_the_latest_disrupted_workers_stay_for_their_results_and_none_is_lo
     assert get(list(lent)) == list(range(20))
 
 
-@pytest.mark.parametrize("error", ["raised_by_a_child", "timeout_of_a_read"])
-def test_an_error_that_the_program_asked_for_keeps_the_worker(cluster, trace, error):
+@pytest.mark.parametrize("error", ["raised_by_a_child", "timeout_of_a_wait", "timeout_of_a_read"])
+def test_an_error_that_the_program_asked_for_keeps_the_worker_unless_timing_has_caused_it(
+    cluster, trace, error
+):
     [other] = cluster.start(cpus=1)
 
     @tenure.remote(**cluster.nodes[0].pin)
@@ -169,13 +171,16 @@ def test_an_error_that_the_program_asked_for_keeps_the_worker(cluster, trace, er
         if fails and error == "raised_by_a_child":
             with pytest.raises(ZeroDivisionError):
                 tenure.get(tenure.remote(**other_pin)(lambda: 1 / 0).remote())
+        elif fails and error == "timeout_of_a_wait":
+            assert not tenure.wait([gated.options(**other_pin).remote(trace, "gate")], timeout=0.1)[0]
         elif fails:
             with pytest.raises(TimeoutError):
                 tenure.get(gated.options(**other_pin).remote(trace, "gate"), timeout=0.1)
         return os.getpid()
 
     other_pin = other.pin
-    assert get(parent.remote(True)) == get(parent.remote(False))
+    is_kept = get(parent.remote(True)) == get(parent.remote(False))
+    assert is_kept == (error != "timeout_of_a_read")
 
 
 def test_a_disrupted_worker_keeps_what_only_it_holds_behind_a_name(trace):

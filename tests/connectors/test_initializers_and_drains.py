@@ -170,6 +170,5 @@ def test_a_task_sees_a_mocks_new_return_value(printed, case):
 
 ONCE = "test_a_set_up_that_a_task_notes_in_a_default_runs_once_in_each_worker"
 REMEDIES = {
-    f"{ONCE}[from_two_callers]": local("fees.price"),
     f"{ONCE}[child_through_a_table]": local("fees.book", "fees.TASKS"),
 }
