@@ -134,3 +134,5 @@ Not for a cut of any length, or a `put` of any size. The owner cannot tell a cut
 The 2 minutes could be longer, at the price of disk and workers for as long. Beyond 3 minutes the simulator's check for leftovers would need a wider exemption.
 
 Yes, for handles inside a further value or a retained one. Each value on the way would have to be withheld, but not from the rebuilds that need it. That has not been built.
+
+`pickle.loads` could raise when it gives up, so that no handle exists to be freed (known-5). That was not built. It would fail every load during a silence of 8 s, though nearly all of those get their values today.

@@ -17,3 +17,8 @@ A worker is doubted once code outside the trusted packages has looked up a funct
 ## Test
 
 `tests/rebuilds/test_results_of_native_libraries.py`.
+
+## Why plain data has no fix short of `keep=True`
+
+Two tasks can return the same bytes from the same operations, though only one of them repeats: the other has used an address or the clock. A second run may match by chance, and a third differ.
+So no test of the value or of a run tells them apart, and only a copy of every result would save both. That would give up rebuilding from lineage, and promise 1 covers only deterministic tasks.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use super::arrivals::Arrivals;
 use super::copies::Kind;
 use super::crowding::Crowding;
+use super::lingering::Lingering;
 use super::object_table::ObjectTable;
 use super::space::padded;
 use crate::context::Context;
@@ -84,6 +85,7 @@ pub(super) struct Room {
     line: VecDeque<Applicant>,
     last_spill: Option<Time>,
     crowding: Crowding,
+    pub lingering: Lingering,
     /// Those that have begun to wait for a disk that is at fault, and whose drivers have yet to be told.
     pub unwarned: Vec<Purpose>,
 }
@@ -95,6 +97,7 @@ impl Room {
             line: VecDeque::new(),
             last_spill: None,
             crowding: Crowding::default(),
+            lingering: Lingering::default(),
             unwarned: Vec::new(),
         }
     }
@@ -142,7 +145,11 @@ impl Room {
                     is_disk_at_fault: false,
                     awaits_owners: false,
                 })
-            } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
+            } else if can_fit
+                && (self.holds_back(since, cx.now)
+                    || self.spill_for(size, objects, cx)
+                    || self.awaits_mirrors())
+            {
                 return None;
             } else if !objects.is_disk_full(cx.now) {
                 if !objects.can_queue_reservation() {
@@ -223,6 +230,15 @@ impl Room {
         objects.extents.memory_bytes() > self.budget
     }
 
+    pub fn is_driver_waiting(&self) -> bool {
+        self.line.front().is_some_and(|it| matches!(it.purpose, Purpose::Create(ProcessId::DRIVER, _)))
+    }
+
+    /// The driver's value would otherwise go straight to the disk, where it would have no mirror for a while.
+    fn awaits_mirrors(&self) -> bool {
+        self.is_driver_waiting() && self.lingering.bytes() > 0
+    }
+
     pub fn waiting(&self) -> usize {
         self.line.len()
     }
@@ -270,7 +286,8 @@ impl Room {
 
     /// Spills enough for `size` and a margin, so that the disk stays busy. Returns whether room is coming.
     fn spill_for(&mut self, size: u64, objects: &mut ObjectTable, cx: &mut Context) -> bool {
-        let wanted = (self.bytes_with(size, objects, cx.now) + self.margin()).saturating_sub(self.budget);
+        let wanted = (self.bytes_with(size, objects, cx.now) + self.margin())
+            .saturating_sub(self.budget + self.lingering.awaited_bytes(self.budget));
         while objects.spilling_bytes < wanted && !objects.is_disk_full(cx.now) {
             let next = |kind| objects.copies.next_victim(kind, false, &mut objects.extents);
             let Some(victim) = [Kind::Spare, Kind::Second, Kind::Primary].into_iter().find_map(next) else {

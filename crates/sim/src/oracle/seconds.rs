@@ -18,6 +18,9 @@ use crate::violation::{Checked, ensure};
 /// A lost copy must have been replaced by then: it takes a verdict, and a download over the slowest link.
 const REPLACED_WITHIN: Duration = Duration::from_secs(15);
 
+/// Readers wait this long after a verdict for the node to come back with its copy.
+const AWAITED_FOR: Duration = Duration::from_secs(30);
+
 /// The other nodes than its owner's on which a result relies, as their messages show.
 #[derive(Default)]
 pub(super) struct Keepers {
@@ -135,7 +138,12 @@ impl Oracle {
         // The node of the rebuild that differed never had the value.
         let makers = entry.makers.iter().filter(|it| it.1 == value.digest).map(|it| it.0);
         let keepers: FxHashSet<_> = entry.keepers.nodes.iter().copied().chain(makers).collect();
-        let lost_at = |node| history.stopped.get(&node).copied().into_iter().chain(history.declared_at(node));
+        // A node keeps these copies through its verdict, and readers wait a while for it.
+        let long_absence = |node| {
+            let until = history.outlawed_until(node)?.min(env.now());
+            history.declared_at(node).filter(|&at| until - at >= AWAITED_FOR)
+        };
+        let lost_at = |node| history.stopped.get(&node).copied().into_iter().chain(long_absence(node));
         let is_too_soon = |first: Time, second: Time| {
             let path = [Site::Head, Site::Node(owner)];
             first <= second

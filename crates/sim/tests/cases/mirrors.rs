@@ -66,3 +66,12 @@ fn a_mirror_is_asked_for_again_if_its_node_has_restarted_before_it_answered() {
         .at(0.8, crash(1, Manner::Silent));
     reads_all_after_damage(script, 35.0);
 }
+
+/// The driver puts twice as much as its store holds. The disk is damaged before the node has fetched anything.
+#[test]
+fn puts_outlast_damage_while_their_mirrors_are_on_their_way() {
+    let steps = [sleep(1.0)].into_iter().chain((0..16).map(|_| put(LARGE, &[]))).chain([sleep(3.0)]);
+    let mut script = Script::new(1, steps.chain((0..16).map(get)).collect::<Vec<_>>());
+    script.0.nodes[0].store_bytes = 8 * LARGE;
+    reads_all_after_damage(script.at(0.9, Fault::Pause(Place::Node(1), Duration::from_secs(1))), 1.8);
+}

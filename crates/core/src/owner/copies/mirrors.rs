@@ -2,7 +2,7 @@
 //!
 //! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
 //!
-//! **Nothing waits for a mirror, or is refused for one.** It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
+//! The value stays in memory meanwhile (`store/lingering.rs`). **Nothing is refused for a mirror.** It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
 //! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
 
 use std::collections::BTreeSet;
@@ -31,6 +31,8 @@ pub(in crate::owner) struct Mirrors {
     last_declined: Option<Seq>,
     asked: Map<Seq, Request>,
     holders: Map<Seq, NodeId>,
+    /// The values that have lingered for their turns since the link was last idle.
+    in_line: Vec<CopyId>,
     /// The nodes that are not asked, and until when.
     resting: Map<NodeId, Time>,
     /// When the mirrors on this machine may next be given up.
@@ -77,6 +79,14 @@ pub(in crate::owner) fn on_spilled(state: &mut OwnerState, seq: Seq, services: &
     if state.results.is_held(seq) {
         state.mirrors.waiting.insert(seq);
         advance(state, services);
+        // Its turn comes after those that are on their way.
+        if state.mirrors.waiting.contains(&seq)
+            && !state.mirrors.asked.is_empty()
+            && let Some(copy) = kept_copy(state, seq, services).filter(|&copy| !has_second(state, copy))
+        {
+            services.store.linger(copy, services.cx.now);
+            state.mirrors.in_line.push(copy);
+        }
     }
 }
 
@@ -88,13 +98,14 @@ pub(in crate::owner) fn on_answer(
 ) {
     let seq = copy.result.seq;
     let Request { node, was_listed, .. } = state.mirrors.asked.remove(&seq).expect("it is awaited");
-    services.store.stop_lingering(copy);
     if is_taken {
+        services.store.stop_lingering(copy);
         state.results.add_copy(copy, node, &mut services.cx);
         state.waiters.wake(seq);
     } else {
         state.mirrors.resting.insert(node, services.cx.now + NODE_REST);
         state.mirrors.last_declined = Some(seq);
+        state.mirrors.in_line.push(copy);
     }
     state.mirrors.waiting.insert(seq);
     // If the owner's copy has been damaged meanwhile, this one must not be dropped until that is repaired.
@@ -146,8 +157,16 @@ fn free_those_on_this_machine(state: &mut OwnerState, services: &mut Services) {
     }
 }
 
-/// Asks for mirrors in turn, while there is a node to ask and room on the link.
+/// Asks for more mirrors. If none is then on its way, no node will take one, and nothing is to wait.
 fn advance(state: &mut OwnerState, services: &mut Services) {
+    ask_in_turn(state, services);
+    if state.mirrors.asked.is_empty() {
+        state.mirrors.in_line.drain(..).for_each(|copy| services.store.stop_lingering(copy));
+    }
+}
+
+/// Asks for mirrors in turn, while there is a node to ask and room on the link.
+fn ask_in_turn(state: &mut OwnerState, services: &mut Services) {
     if state.mirrors.waiting.is_empty() || state.is_suspended() {
         return;
     }
