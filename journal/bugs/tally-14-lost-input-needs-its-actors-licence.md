@@ -8,10 +8,11 @@ The rebuild waits for the licence, which the idle actor keeps. The call had no a
 **The promise.** Promise 1, and docs/guarantees.md: restarting a node "costs time, never a right answer".
 
 **The cause.** A call waits for its inputs at its caller, in `advance` in `owner/actors/calls.rs`. Its actor is not blocked in a read, so `runner/lending.rs` lends nothing.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Let an idle actor lend its resources to a rebuild.
+**The fix.** A caller whose next call has waited a second for a lost result of its own asks the actor to lend. If the actor is idle, its named resources count as a blocked task's, and the rebuild becomes an heir. The actor gets no call until it has them back.
 
-**A way round it.** Give the task `keep=True`, or pass the handle inside a list.
+**The cost.** Other callers wait for that rebuild, even if another node could have run it later.
+
+**What is left.** The caller does not know that another process's result is lost. An input's first run borrows nothing either, since every task that feeds an actor on a busy cluster could then be given that actor's GPU.
 
 **The test.** See `test_a_calls_lost_input_is_rebuilt_with_its_actors_licence` in `tests/ray_core/test_calls_that_lack_an_input.py`.

@@ -38,6 +38,31 @@ def test_a_calls_lost_input_is_rebuilt_with_its_actors_licence(cluster, route):
     assert outcome(actor.call.remote(*arguments), 30) == MIB
 
 
+def test_an_actor_takes_no_call_while_a_rebuild_has_its_licence(cluster, trace):
+    licence = {"resources": {"licence": 1}}
+
+    @tenure.remote(**licence)
+    def make():
+        if trace.count("made"):
+            trace.stop_at("rebuilding")
+        trace.note("made")
+        return bytes(MIB)
+
+    [node] = cluster.start(1, cpus=4, **licence)
+    finish(table := make.remote())
+    actor = start(Log, max_restarts=-1, max_task_retries=-1, **licence)
+    get(actor.pid.remote())
+    node.kill()
+    node.start()
+    get(actor.pid.remote())
+    size = actor.call.remote(len, table)
+    trace.wait_for("rebuilding")
+    seen = tenure.remote(lambda: tenure.get(actor.call.remote(trace.count, "made"))).remote()
+    tenure.wait([seen], timeout=2)
+    trace.open("rebuilding")
+    assert get([size, seen]) == [MIB, 2]
+
+
 # tally-15
 
 
@@ -116,8 +141,5 @@ def test_a_task_lends_its_licence_through_an_actor(cluster, route):
 
 
 OPEN_CASES = {
-    "test_a_task_lends_its_licence_through_an_actor[method]": "tally-17",
-    "test_a_task_lends_its_licence_through_an_actor[earlier_call]": "tally-17",
-    "test_a_calls_lost_input_is_rebuilt_with_its_actors_licence[argument]": "tally-14?",
     "test_a_dead_owners_argument_is_reported_in_time_with_no_head[call]": "tally-15",
 }

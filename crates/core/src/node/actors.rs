@@ -96,6 +96,10 @@ impl Node {
             ActorMessage::Cancel { life, caller, attempt } => {
                 self.runner.cancel_call(life, sender(caller), attempt, services)
             }
+            ActorMessage::Inherit { life, inherits_custom } => {
+                self.runner.let_actor_inherit(life, inherits_custom, &services.cx)
+            }
+            ActorMessage::Lend { life, input } => self.runner.lend_for_input(life, input, &mut services.cx),
             ActorMessage::AskToRetry(attempt) => {
                 let may = services.placement.calls.task_of(from, attempt).is_some_and(|call| {
                     self.owners

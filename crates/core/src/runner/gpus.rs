@@ -59,7 +59,7 @@ impl Pool {
     /// The loads that count for a task that fits. It borrows from blocked tasks only if it must.
     pub fn gpu_loads_for(&self, needs: &Resources) -> GpuLoads {
         let is_free = self.has_gpus(needs, |_| true);
-        self.gpu_loads(needs, |worker| is_free || worker.reads.is_empty())
+        self.gpu_loads(needs, |worker| is_free || worker.keeps_named())
     }
 
     fn gpu_loads(&self, needs: &Resources, is_counted: impl Fn(&Worker) -> bool) -> GpuLoads {

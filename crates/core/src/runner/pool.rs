@@ -113,7 +113,7 @@ impl Pool {
         self.is_free(needs)
             || (self.may_borrow(needs, rank)
                 && self.is_lent(needs, &[])
-                && self.has_gpus(needs, |it| it.reads.is_empty()))
+                && self.has_gpus(needs, |it| it.keeps_named()))
     }
 
     /// Whether the named resources can be had without borrowing.
@@ -123,9 +123,9 @@ impl Pool {
 
     /// Whether the named resources are free of all but blocked tasks, and of older claims.
     pub fn is_lent(&self, needs: &Resources, gpus: &[u32]) -> bool {
-        let mut taken = self.held_by(|worker| worker.reads.is_empty());
+        let mut taken = self.held_by(|worker| worker.keeps_named());
         taken.add_named(&self.claimed);
-        self.offer.has_named(needs, &taken) && self.has_these_gpus(gpus, needs, |it| it.reads.is_empty())
+        self.offer.has_named(needs, &taken) && self.has_these_gpus(gpus, needs, |it| it.keeps_named())
     }
 
     /// Whether the named resources will be free of all but blocked tasks, once those that poll are blocked again.

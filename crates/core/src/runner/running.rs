@@ -154,8 +154,11 @@ impl Runner {
         let slot = self.slots.get(worker.running()?)?;
         let rank = Rank {
             priority: slot.class.precedence.max(calls.priority),
-            inherits_resources: slot.attempt.rank.inherits_resources || !slot.template.needs.named.is_empty(),
-            inherits_custom: slot.attempt.rank.inherits_custom
+            inherits_resources: calls.inherits_resources
+                || slot.attempt.rank.inherits_resources
+                || !slot.template.needs.named.is_empty(),
+            inherits_custom: calls.inherits_custom
+                || slot.attempt.rank.inherits_custom
                 || slot.template.needs.custom().next().is_some(),
             depth: slot.attempt.rank.depth.max(calls.depth).saturating_add(1),
             rebuild: false,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, Rank, TaskId, Wanter,
+    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, Rank, ResultId, TaskId,
+    Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +48,16 @@ pub enum ActorMessage {
         life: Life,
         caller: ProcessId,
         attempt: AttemptId,
+    },
+    /// A blocked holder of named resources waits for a call, so the tasks that the actor waits for may borrow too.
+    Inherit {
+        life: Life,
+        inherits_custom: bool,
+    },
+    /// A call waits for this input to be rebuilt, which may take what the actor holds.
+    Lend {
+        life: Life,
+        input: ResultId,
     },
     /// The actor would call the method again, which uses one of the call's retries. Answered by `MayRetry`.
     AskToRetry(AttemptId),

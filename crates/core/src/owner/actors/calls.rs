@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::line::{ASK_EVERY, Line};
-use super::{Actors, answers, lives};
+use super::{Actors, answers, hurrying, lives};
 use crate::context::Context;
 use crate::owner::retries::failing;
 use crate::owner::retries::rule::{self, Reason};
@@ -201,6 +201,7 @@ pub(super) fn tick(state: &mut OwnerState, gap: Duration, cx: &mut Context) {
         if !line.is_empty() {
             line.last_used = cx.now;
             watch(line, gap, (tasks, results.job), cx);
+            hurrying::tick(line, tasks, results, cx);
             if !std::mem::replace(&mut line.is_due, true) {
                 due.push_back(actor);
             }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::hurrying::Standstill;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::signal::SlotId;
@@ -48,6 +49,7 @@ pub(super) struct Line {
     pub unavailable_for: Duration,
     pub last_used: Time,
     pub is_due: bool,
+    pub standstill: Standstill,
 }
 
 impl Line {
@@ -72,6 +74,7 @@ impl Line {
             unavailable_for,
             last_used,
             is_due,
+            standstill: Standstill::default(),
         };
         line.ask(cx);
         line

@@ -5,11 +5,13 @@
 //! | `lives` | whether an actor is up, starts again or is dead |
 //! | `line`, `calls` | the order of one caller's calls to one actor, and when each is sent |
 //! | `answers` | what becomes of a call that was sent |
+//! | `hurrying` | calls that stand still for want of a named resource |
 //!
 //! Both are tasks in the owner's table, so they hold their arguments, wait for their inputs and fail as any task does.
 
 pub(super) mod answers;
 pub(super) mod calls;
+mod hurrying;
 mod line;
 pub(super) mod lives;
 

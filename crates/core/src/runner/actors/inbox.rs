@@ -58,6 +58,10 @@ pub(super) struct Inbox {
     input_bytes: u64,
     arrivals: u64,
     turns: u64,
+    /// What the tasks that the actor waits for inherit from a blocked caller, and until when.
+    pub inheritance: Option<(Rank, Time)>,
+    /// It is set until the actor has its named resources back, which may be later than that.
+    pub lends_until: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -134,6 +138,8 @@ impl Inbox {
             input_bytes,
             arrivals,
             turns,
+            inheritance: None,
+            lends_until: None,
         }
     }
 
@@ -204,7 +210,19 @@ impl Inbox {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.crowded_out.is_empty() || !self.retrying.is_empty() || self.may_await_name()
+        !self.crowded_out.is_empty()
+            || !self.retrying.is_empty()
+            || self.may_await_name()
+            || self.lends_until.is_some()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.assigned.is_empty() && self.waiting.is_empty()
+    }
+
+    pub fn stop_lending(&mut self, services: &mut Services) {
+        self.lends_until = None;
+        self.advance(services);
     }
 
     fn may_await_name(&self) -> bool {
@@ -257,7 +275,8 @@ impl Inbox {
     /// The highest rank of the calls that the worker has, or is to have next.
     pub fn rank(&self) -> Rank {
         let next = self.waiting.values().filter_map(|queue| Some(queue.front()?.1.call.rank));
-        self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(Rank::default(), Rank::raised_to)
+        let inherited = self.inheritance.map(|(rank, _)| rank).unwrap_or_default();
+        self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(inherited, Rank::raised_to)
     }
 
     pub fn has_all_callers(&self) -> bool {
@@ -330,7 +349,9 @@ impl Inbox {
     }
 
     fn may_assign(&self, cx: &Context) -> bool {
-        self.assigned.len() < self.concurrency + SENT_AHEAD && !self.name.is_in_doubt(cx)
+        self.assigned.len() < self.concurrency + SENT_AHEAD
+            && !self.name.is_in_doubt(cx)
+            && self.lends_until.is_none()
     }
 
     fn has_room_for(&self, bytes: u64, services: &Services) -> bool {

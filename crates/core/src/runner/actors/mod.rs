@@ -4,6 +4,7 @@
 //! so they pass the queue by: each waits only in its actor's [inbox].
 
 mod inbox;
+mod lending;
 mod shared_name;
 
 use std::collections::BTreeMap;
