@@ -52,3 +52,4 @@ The guess lapses after 30 s, or as soon as there is room. Meanwhile no worker is
 Starting no task at all was not built: it would stop the tasks that consume values and so make room, and would keep queued tasks from other nodes.
 
 A task of that function whose result would have fitted now waits too. A pool's calls are left out. The test is `only_nodes_disk_stalls`.
+The first version stopped refusing as the hang ended, though the disk is rested for a second more. That test then failed in one run of two, with 2,822 runs of 2,000 tasks.

@@ -19,7 +19,7 @@ impl Refusals {
         if let Outcome::NoRoom(full) = outcome
             && full.is_disk_at_fault
             && template.group.is_none()
-            && services.store.needs_hung_disk_for(full.size)
+            && services.store.needs_hung_disk_for(full.size, &services.cx)
         {
             self.0.entry(template.id).or_insert_with(|| (full.clone(), services.cx.now + LASTS_FOR));
         }
@@ -27,7 +27,7 @@ impl Refusals {
 
     pub fn predict(&self, template: &Template, services: &Services) -> Option<Outcome> {
         let (full, _) = self.0.get(&template.id)?;
-        services.store.needs_hung_disk_for(full.size).then(|| Outcome::NoRoom(full.clone()))
+        services.store.needs_hung_disk_for(full.size, &services.cx).then(|| Outcome::NoRoom(full.clone()))
     }
 
     pub fn expire(&mut self, now: Time) {

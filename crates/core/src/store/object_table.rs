@@ -319,6 +319,11 @@ impl ObjectTable {
         self.is_disk_hung || now < self.disk_rests_until
     }
 
+    /// Whether the disk hangs, or is still being rested after that.
+    pub fn refuses_for_hang(&self, now: Time) -> bool {
+        self.is_disk_hung || (self.is_disk_full(now) && now < self.last_hung + DISK_REST)
+    }
+
     /// Whether the store's own copies have lately filled the disk.
     pub fn was_filled_lately(&self, now: Time) -> bool {
         self.has_refused && !self.is_disk_at_fault && now < self.disk_rests_until + REFUSAL_REMEMBERED_FOR
