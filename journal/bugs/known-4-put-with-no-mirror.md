@@ -17,3 +17,6 @@ Found by the check of the promises, as [K40](K40-put-on-a-damaged-disk.md) tells
 - **No other node has room.** That has no fix. Values that exceed the memory of all nodes must be on some disk, and if only one disk takes them, its damage destroys the only bytes.
   `put` could raise instead, but that would fail every program that spills on one machine. `a_put_that_has_returned_outlives_damage_to_its_owners_disk` shows it.
 - **Nothing waits** for the mirror of a worker's value, of one that was spilled for a download or for small values, or of one that went straight to the disk.
+- **Dropped inputs and packed recipes have no mirror.** [A patch](../patches/known-4-mirrors-of-dropped-values.patch) keeps a mirror for as long as a recipe needs the value. Its own case passes, and so do 1,500 seeds.
+  But it also mirrors values that are kept only for their names, and `a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_after_a_drivers_verdict` fails on its count of spills, probably for that reason.
+  Two of those seeds still needed `RecipesDamaged`. It was not run on real processes.

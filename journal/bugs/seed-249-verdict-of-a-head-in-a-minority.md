@@ -10,3 +10,5 @@ Found by the simulator, with `--small-drivers`.
 **Fix.** The oracle counts those nodes too. The core is unchanged. The same seed then runs to its end, and keeps every promise.
 
 **Test.** The simulator's `a_read_of_a_doubted_value_ends_with_the_late_verdict_on_its_last_node`.
+
+Seed 1134 later showed a second gap. A task's outcome waited for the verdict on a dead driver that had lent it a handle, and that driver's grace period began only after the 5 minutes. The oracle allowed those 19 s only to the driver's own workers.

@@ -200,8 +200,12 @@ fn work_awaits_quorum(World { machines, oracle, env, .. }: &World) -> bool {
         process.describe().any(|(awaited, _)| oracle.awaits_verdict(process.id(), &awaited, machines, env))
     };
     // The grace period of a driver begins only when the head stops withholding its verdicts.
-    let awaits_driver =
-        |process: &Process| process.is_busy() && oracle.awaits_grace_period(process.id(), machines, env);
+    let awaits_driver = |process: &Process| {
+        (process.is_busy() && oracle.awaits_grace_period(process.id(), machines, env))
+            || process
+                .describe()
+                .any(|(awaited, _)| oracle.awaits_lenders_grace_period(&awaited, machines, env))
+    };
     let ended_within = |span| env.troubles.minority_until() > env.ago(span);
     let processes = || machines.running().flat_map(|machine| machine.processes.values());
     (ended_within(VERDICT_AFTER + SLACK) && processes().any(awaits_verdict))

@@ -666,6 +666,12 @@ impl Oracle {
         self.history.only_drivers.contains(&driver) && self.is_unjudged(driver, machines, env)
     }
 
+    /// The same for a driver that has lent a handle to the task of one of these results, whose outcome waits for its verdict.
+    pub fn awaits_lenders_grace_period(&self, awaited: &[ResultId], machines: &Machines, env: &Env) -> bool {
+        let mut lenders = awaited.iter().filter_map(|&it| self.call(it)).flat_map(|call| self.lenders(call));
+        lenders.any(|it| self.history.only_drivers.contains(&it) && self.is_unjudged(it, machines, env))
+    }
+
     fn is_unjudged(&self, node: NodeId, machines: &Machines, env: &Env) -> bool {
         // A verdict after which it joined again was on an earlier incarnation.
         let has_rejoined = |at| {
