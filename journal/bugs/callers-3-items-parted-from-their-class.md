@@ -16,10 +16,11 @@ A tester of the clients and connectors found it at e24b8baa. Its model-labelled 
 
 After the pickling, `together.does_code_know` asks whether the classes and functions in the manifest lead to one of the arguments' objects that equal only themselves. If so, each item is a task of its own, with its class and all its arguments from one pickle. To raise would have broken the programs that never compare the object. Such a batch is at least as slow as single calls. The same goes for any mutable part of a class, and for a `put` value. On a busy machine, 2,000 such items took 1.0 s with two CPUs.
 
+A worker copies each shared value as it is returned, so a following batch also missed `Side.BUY`. If the function leads to a class that has such instances of its own, each item is now a part.
+
 ## What is left
 
-An item's *value* is still parted from its class, since a worker copies each shared value as it is returned. A following batch then fails to find `Side.BUY`, unless the first has `chunksize=1`.
-`test_an_item_keeps_what_it_shares_with_its_class[following]` shows it.
+A value is still parted from any other mutable part of its class, such as a dict. `test_an_item_keeps_what_it_shares_with_its_class[returned_attribute]` shows it.
 
 Leaving such an object uncopied was reasoned about, and not built. A later item could change an earlier value, and the children of a split part each bring their own copy of the class. So a part's value would depend on whether it was split.
 

@@ -49,11 +49,13 @@ def test_an_item_is_still_the_object_that_its_class_knows(script, call, question
 
 
 BATCHES = {
-    "attribute": "tenure.remote(lambda it: int(it.terms is type(it).TERMS)).map([Side(), Side()], chunksize=2)",
+    "attribute": "tenure.remote(lambda it: int(it.terms is type(it).TERMS)).map([Deal(), Deal()], chunksize=2)",
     "put": "tenure.remote(lambda _, side, log: log.append(1) or side.is_buy())"
     ".map(range(2), side=tenure.put(Side.BUY), log=[], chunksize=2)",
     "following": "tenure.remote(lambda it: it.is_buy())"
     ".map(tenure.remote(lambda _: Side.BUY).map(range(2), chunksize=2))",
+    "returned_attribute": "tenure.remote(lambda it: int(it.terms is type(it).TERMS))"
+    ".map(tenure.remote(lambda _: Deal()).map(range(2), chunksize=2))",
 }
 
 
@@ -62,12 +64,13 @@ def test_an_item_keeps_what_it_shares_with_its_class(script, batch):
     source = f"""
         import tenure
 
-        class Side:
+        class Deal:
             TERMS = dict(days=2)
 
             def __init__(self):
                 self.terms = self.TERMS
 
+        class Side:
             def is_buy(self):
                 return int(self == type(self).BUY)
 
@@ -149,7 +152,7 @@ def test_an_executors_map_yields_the_values_before_a_slow_call(local, trace, ite
 
 
 OPEN_CASES = {
-    "test_an_item_keeps_what_it_shares_with_its_class[following]": "callers-3",
+    "test_an_item_keeps_what_it_shares_with_its_class[returned_attribute]": "callers-3",
     "test_an_item_that_cannot_be_loaded_fails_alone[3]": "callers-16",
     "test_an_executors_map_yields_the_values_before_a_slow_call[range]": "callers-17?",
 }

@@ -34,6 +34,8 @@ def submit_map(
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
     lists = [it for it in originals if type(it) is list]
     is_together = together.do_arguments_share(lists, keywords)
+    if together.may_return_a_member([function._function.function, *keywords.values(), *lists]):
+        chunksize = 1
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.
     name = f"{function._options.name or function._function.name}.map"
     function = function._with_options(name=name)

@@ -85,6 +85,23 @@ def does_code_know(manifest: Manifest, values: list[object]) -> bool:
     return bool(known) and not known.isdisjoint(reach.with_closures(values))
 
 
+def may_return_a_member(code_and_values: list[object]) -> bool:
+    """Whether they lead to a class of the script that has instances of its own which equal only themselves.
+
+    A part copies each shared value, so only a part of one item keeps such a value with its class.
+    """
+    classes = [it for it in arguments.callers_namespace().copy().values() if issubclass(type(it), type)]
+    with_members = [
+        cls
+        for cls in filter(keys.is_found_only_by_identity, classes)
+        if reach.is_pickled_by_value(cls) and any(cls in type(it).__mro__ for it in reach.kept_by(cls))
+    ]
+    if not with_members:
+        return False
+    objects = reach.mentioned_by(*code_and_values)
+    return any(id(it) in objects for it in with_members)
+
+
 def pack(
     packer: Packer, table: list[Column], length: int, fixed: Fixed
 ) -> tuple[list[ObjectRef[Harness]], list[list[tuple[Source, object]]]]:
