@@ -13,6 +13,7 @@ Archives, the files of C++ and Fortran, and `atexit` handlers wait for the worke
 A plain exit of the interpreter would harm sound programs, since each worker repeats the driver's imports. Closing every archive was tried, and [undone](remains-2-worker-closes-an-archive.md). So:
 
 - An archive is closed only if a task has opened it or added to it, and no other process has written to its file since, unless it appends.
+- One that appends is closed in a single write. Without that, workers that ended together mixed their streams. They still can if one has written part of its stream earlier.
 - An import's handler runs only if a digest of the data that it refers to has changed or cannot be taken. It runs under the import's guard of files.
 
 **Cost.** It was not timed. Each task makes one more Python call and two system calls. One that has opened a file for writing also lists its descriptors, and one that leaves a new file open searches the heap once.

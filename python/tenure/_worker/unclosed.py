@@ -9,6 +9,7 @@ import fcntl
 import io
 import os
 import weakref
+from collections.abc import Iterator
 from typing import Any, Self
 
 
@@ -82,9 +83,25 @@ class Archive(Unclosed):
 
     def close(self) -> None:
         if self._amount_of_repeat is None or self._amount() not in (self._amount_of_repeat, None):
-            for layer in [it() for it in self.layers]:
-                if layer is not None:
-                    layer.close()
+            with self._appending_at_once():
+                for layer in [it() for it in self.layers]:
+                    if layer is not None:
+                        layer.close()
+
+    @contextlib.contextmanager
+    def _appending_at_once(self) -> Iterator[None]:
+        """A job's workers end together, and one's stream must not land inside another's."""
+        raw, parts = self.layers[-1](), io.BytesIO()
+        if raw is None or raw.closed or not is_appending(self.descriptor):
+            yield
+            return
+        with open(os.dup(self.descriptor), "ab") as file:
+            raw.write = parts.write
+            try:
+                yield
+            finally:
+                del raw.write
+                file.write(parts.getvalue())
 
     def _amount(self) -> int | None:
         """A number that grows as the program adds to it."""
