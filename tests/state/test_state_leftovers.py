@@ -189,7 +189,6 @@ OPEN_CASES = {
     "test_native_code_may_list_a_folder_that_has_an_ignored_file": "W15",
     "test_a_functions_attribute_may_equal_the_process_id_by_chance": "New",
     "test_a_dict_that_keeps_growing_while_it_is_pickled_can_be_sent": "W37",
-    "test_a_childs_outcome_does_not_depend_on_a_cache_that_an_earlier_task_filled": "New",
     "test_assignments_to_a_module_that_no_task_loads_start_no_workers": "R41",
     "test_a_change_to_one_variable_does_not_have_a_large_table_read_again": "New",
     "test_functions_that_leave_quantlibs_date_changed_can_alternate_without_new_workers": "New",
@@ -199,5 +198,4 @@ EXPECTED_ERRORS = {
     "test_native_code_may_list_a_folder_that_has_an_ignored_file": "Native code has asked for the size",
     "test_a_functions_attribute_may_equal_the_process_id_by_chance": "the driver's process id",
     "test_a_dict_that_keeps_growing_while_it_is_pickled_can_be_sent": "dictionary changed size",
-    "test_a_childs_outcome_does_not_depend_on_a_cache_that_an_earlier_task_filled": "rates._memo",
 }
