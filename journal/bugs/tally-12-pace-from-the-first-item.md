@@ -10,5 +10,6 @@ Its rebuild spills 344 MiB from a store of 64 MiB, as before the fix of record-8
 **The cause.** `next` in `owner/streams/pace.rs` divides its 16 MiB by the size of the first item, which `add` in `items.rs` has recorded. Its limit also moves only at ticks.
 
 **The fix.** The rebuild's lead follows the sizes of its latest items, and is never more items than it has made so far.
+A reader that was 1.2 s late also ended the pacing for good, which a busy machine can cause. It now has 10 s, so a reader that needs what the generator holds waits that long.
 
 **The test.** See `test_a_generators_rebuild_fits_its_store_whatever_its_first_item` in `tests/rebuilds/test_pace_of_generators.py`.

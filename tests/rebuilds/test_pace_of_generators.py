@@ -24,12 +24,20 @@ def summarise(*_values):
     return bytes(2 * KIB)
 
 
-@pytest.mark.parametrize("first_item", ["block", "header"])
-def test_a_generators_rebuild_fits_its_store_whatever_its_first_item(cluster, first_item):
-    options = {"cpus": 1, "store_bytes": 64 * MIB}
+@tenure.remote
+def summarise_late(trace, _value):
+    """Its rebuild is as late as a busy machine can make one."""
+    time.sleep(3 * (trace.note("late") > 1))
+    return bytes(2 * KIB)
+
+
+@pytest.mark.parametrize("first_item", ["block", "header", "block_read_late"])
+def test_a_generators_rebuild_fits_its_store_whatever_its_first_item(cluster, trace, first_item):
+    options = {"cpus": 2 if first_item == "block_read_late" else 1, "store_bytes": 64 * MIB}
     [node], summaries = cluster.start(**options), []
     for item in blocks.remote(first_item == "header"):
-        summaries.append(summarise.remote(item))
+        is_late = first_item == "block_read_late" and not summaries
+        summaries.append(summarise_late.remote(trace, item) if is_late else summarise.remote(item))
         finish(summaries[-1])
     result = summarise.remote(*summaries)
     del summaries, item

@@ -3,13 +3,17 @@
 //! It stays only so far ahead of the item that the first of those needs. It is let go if anything else wants its items, or if
 //! that rebuild is overdue, since it may lack what the generator holds.
 
+use std::time::Duration;
+
 use crate::owner::lineage::pacing::{self, Turn};
 use crate::owner::state::OwnerState;
-use crate::timing::SUSPECT_AFTER;
 use crate::{INLINE_BYTES, ITEMS_LIMIT, Output, TaskSeq, Time};
 
 /// The limit moves only at ticks, so a rebuild may be this far ahead whatever its backpressure.
 const AHEAD_BYTES: u64 = 16 << 20;
+
+/// Letting go cannot be undone, so a reader whose worker is slow to start on a busy machine must not count as overdue.
+const READER_STARTS_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pace {
@@ -44,7 +48,8 @@ fn next(state: &OwnerState, task: TaskSeq, last: Pace, now: Time) -> Option<Pace
     // A few small items say little about the rest, so it at most doubles its count.
     let ahead = backpressure.max(last.items.min((AHEAD_BYTES / last.item_bytes.max(INLINE_BYTES)) as u32));
     let (head, took) = pacing::head(state)?;
-    let (_, overdue) = last.head.filter(|it| it.0 == head).unwrap_or((head, now + 2 * took + SUSPECT_AFTER));
+    let (_, overdue) =
+        last.head.filter(|it| it.0 == head).unwrap_or((head, now + 2 * took + READER_STARTS_WITHIN));
     let needed = state.tasks.get(head)?.needed().iter().map(|it| it.seq);
     let last_needed = needed.filter(|it| (task.item(0)..task.item(ITEMS_LIMIT)).contains(it)).max();
     let limit = last_needed.map_or(0, |item| task.index_of_item(item) + 1).saturating_add(ahead);
