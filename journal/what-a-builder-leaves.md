@@ -14,6 +14,7 @@ The reference is a fresh worker, which builds a task's objects in the order of i
 - Each loaded function has a stack of the changes that its variables have. `cache.py` takes back those that a task must not find, and makes again those that it must. Tasks with the same objects need neither.
 - An object that is tied to a function's own variable is only for that function. If the variable came with the builder, the task is given the object's copy.
 - `process.py` keeps the order of changes to modules, the environment and QuantLib's tables. A task whose builders would not make the same ones goes to a fresh worker. So does one that meets a change which cannot be taken back.
+  The last build's fixings and holidays are taken back for another builder, and the worker stays if that one ends with the same tables. Comparing the writes alone was wrong for a builder that reads a fixing first.
 
 | Option | Outcome |
 |---|---|
@@ -24,11 +25,13 @@ The reference is a fresh worker, which builds a task's objects in the order of i
 
 `tests/batches/test_orders_of_builds.py` compares each task with a fresh process, for 20 kinds of change, three kinds of function, and one to three workers. It found two wrong cells in the first version of this design.
 A function that mentions only code did not share its helpers' defaults with its builders. An object that read a module's table was reused for a task whose builders had a copy of that table.
+The test of markets that share a worker found a third fault. Where a recipe was the first to import QuantLib, the default date counted as a task's change, so every task took a new worker.
 
 ## The cost
 
 - A build pickles and walks the variables that its builder mentions two or three more times.
-- An object that holds a function's own global is built for each function. A function whose globals have a handle is loaded for each task, so such an object is then built for each task.
+- An object that holds a function's own global is built for each function. A function whose globals have a handle is loaded for each task, and in the first version ten tasks then took ten builds.
+  It now inherits the copies of its predecessor, if those are equal and nothing else refers to its own. Otherwise each task builds.
 - Two objects that hold the same global, and were built apart, are not given to one task. The second is built again.
 - A builder that changes a module cannot run twice in one worker, and no object can be built there for a place before it among a task's arguments. Each takes a new worker.
 - An actor builds one object at a time, and its other calls that have such arguments wait.
@@ -36,5 +39,6 @@ A function that mentions only code did not share its helpers' defaults with its 
 ## What is left
 
 - What tasks themselves leave in a function's globals still lasts, as the manual says. If a task derives that from a builder's change, it outlasts the change.
-- Builders that write the same fixings share a worker. One that reads a fixing before it writes that very fixing finds it already written.
+- The caches of `functools` stay too, so a builder's change to a cached result reaches other tasks.
+- A builder's write to a fixing notifies the curves of other objects, even if it changes nothing. They may then be bootstrapped again. That was not measured.
 - A global NumPy array that only the builder mentions is read-only, as in any `put` value. A write to it raises in every worker.

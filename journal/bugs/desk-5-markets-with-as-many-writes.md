@@ -8,6 +8,6 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Cause.** `Worker._note_additions` in `_state/surroundings/quantlib.py` takes a build that changes nothing for a repeat of the worker's only addition, if it made the same number of writes.
 
-**Fix.** A build counts as a repeat only if its writes have the same indexes, dates and values, and not merely the same number. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
+**Fix.** A build counts as a repeat only if it starts from the same tables as the first, and ends with the same. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_a_base_market_lacks_the_fixing_of_one_with_as_many_writes`.

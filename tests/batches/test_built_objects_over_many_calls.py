@@ -141,3 +141,50 @@ def test_what_a_builder_appends_is_there_once_after_its_object_was_dropped(scrip
         print({{tenure.get(flows.remote(it)) for it in books * 2}})
     """
     assert script(source).succeed().strip() == "{1}"
+
+
+@pytest.mark.parametrize(
+    ("read", "write"),
+    [
+        ("ql.Sonia().hasHistoricalFixing(day)", "ql.Sonia().addFixing(day, 0.05)"),
+        ("ql.TARGET().isHoliday(day)", "ql.TARGET().addHoliday(day)"),
+    ],
+    ids=["fixing", "holiday"],
+)
+def test_markets_that_write_the_same_share_a_worker_and_each_starts_without_it(script, read, write):
+    source = f"""
+        import os, tenure, QuantLib as ql
+
+        def market():
+            day = ql.Date(8, 1, 2024)
+            was_there = {read}
+            {write}
+            return was_there, {read}, os.getpid()
+
+        tenure.init(num_cpus=1)
+        markets, same = [tenure.per_worker(market) for _ in range(3)], tenure.remote(lambda it: it)
+        print([it[:2] for it in {{tenure.get(same.remote(it)) for it in markets * 2}}])
+    """
+    assert script(source).succeed().strip() == "[(False, True)]"
+
+
+@pytest.mark.parametrize("model", ["SHIFTS.get", "lambda name: SHIFTS[name]"], ids=["data", "code"])
+def test_a_function_that_is_loaded_for_each_task_shares_a_global_with_one_object(script, model):
+    source = f"""
+        import os, tenure
+
+        tenure.init(num_cpus=1)
+        SHIFTS, BASE = {{"rate": 0}}, tenure.put(100)
+
+        @tenure.remote
+        def bumped(size, model):
+            SHIFTS["rate"] += size
+            price = tenure.get(BASE) + model[0]("rate")
+            SHIFTS["rate"] -= size
+            return price, model[1]
+
+        model = tenure.per_worker(lambda: ({model}, os.urandom(8)))
+        prices, builds = zip(*[tenure.get(bumped.remote(it, model)) for it in (1, 2, 3)])
+        print(*prices, len(set(builds)))
+    """
+    assert script(source).succeed().strip() == "101 102 103 1"

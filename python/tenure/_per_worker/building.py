@@ -52,6 +52,8 @@ class Built:
     builder: str
     only_for: weakref.ref[Any] | None = None
     """The loaded function whose copy of the script's variables it is tied to."""
+    has_changes: bool = False
+    """Whether its own builder, or a later one, has changed those variables."""
     watched: digests.WatchedValue | None = None
     watched_at: int = 0
 

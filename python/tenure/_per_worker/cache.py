@@ -137,13 +137,22 @@ class _Loan:
             if (
                 (it.name, it.start, it.inner) == (name, plan.start, inner)
                 and it.process_changes.start == self._process_changes
-                and (it.only_for is None or it.only_for() is self._loaded)
+                and (it.only_for is None or it.only_for() in (self._loaded, None))
                 and it.premises.hold(self._changes_so_far())
                 and it.ties.fit(self._function.script, self._own, taken)
+                and self._inherit(it)
                 and self._repeat(it)
             ):
                 return it
         return None
+
+    def _inherit(self, built: Built) -> bool:
+        """A function whose globals have a handle is loaded for each task, which must not cost a build."""
+        if built.only_for is None or built.only_for() is not None:
+            return True
+        if is_moved := not _is_orphaned(built) and built.ties.move_to(self._function.script):
+            built.only_for = weakref.ref(self._loaded)
+        return is_moved
 
     def _changes_so_far(self) -> dict[object, set[Variable]]:
         return {it: it.variables for it in self._function.changes[: self._change_count]}
@@ -156,7 +165,7 @@ class _Loan:
         if built.ties.changes is not None:
             self._function.changes.append(built.ties.changes)
             self._function.changed_at = next(_times)
-        if built.ties.changes or built.ties.own:
+        if built.ties.own:
             built.only_for = weakref.ref(self._loaded)
         if built.ties.changes or built.process_changes:
             loaded.around_calls = _call_without_others_changes
@@ -168,10 +177,12 @@ class _Loan:
     def _reserve_for(self, built: Built) -> None:
         """Earlier objects that hold what its builder has changed would show that to other functions."""
         changed = built.ties.changes.variables if built.ties.changes else set()
-        for holder in (it for it in self._tied if it.only_for is None and it.ties.variables & changed):
+        for holder in (
+            it for it in (*self._tied, built) if not it.has_changes and it.ties.variables & changed
+        ):
             if holder.ties.has_other_globals_than(self._function.script):
                 refusal.refuse("A per-worker object has the globals of another task's function.")
-            holder.only_for = weakref.ref(self._loaded)
+            holder.only_for, holder.has_changes = weakref.ref(self._loaded), True
             _forget_uses({holder})
 
     def _repeat(self, built: Built) -> bool:
@@ -285,7 +296,8 @@ def drop_freed() -> None:
 
 
 def _is_orphaned(built: Built) -> bool:
-    return built.only_for is not None and built.only_for() is None
+    """Its function has gone, and it has builders' changes that nothing can take back any more."""
+    return built.has_changes and built.only_for is not None and built.only_for() is None
 
 
 def _surplus(in_use: list[Built]) -> list[Built]:

@@ -6,37 +6,65 @@ the same order**. Any other is refused, which hands it to a fresh worker.
 
 import contextlib
 from collections.abc import Iterator
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from tenure._inspection import refusal
 from tenure._state.surroundings import leftovers, quantlib
 
-_changes: list[list[object] | None] = []
-"""For each build that has changed anything, its writes to QuantLib's tables, if those were all."""
+
+class _Change(NamedTuple):
+    """What one build has done."""
+
+    names: list[str]
+    tables_before: quantlib.Tables
+    reversals: quantlib.Reversals
+
+
+_changes: list[_Change] = []
 
 
 def change_count() -> int:
     return len(_changes)
 
 
-@contextlib.contextmanager
-def building(position: int) -> Iterator[None]:
+def building(position: int) -> contextlib.AbstractContextManager[None]:
     """`position` is how many of the changes the task's earlier objects account for."""
-    is_repeat = position < len(_changes)
-    if is_repeat and (position < len(_changes) - 1 or _changes[position] is None):
+    if position == len(_changes):
+        return _adding()
+    if position < len(_changes) - 1 or not _are_quantlibs(_changes[-1].names):
         refuse()
-    try:
-        with leftovers.accepting() as changed, quantlib.noting_writes() as writes:
+    return _repeating(_changes[-1])
+
+
+@contextlib.contextmanager
+def _adding() -> Iterator[None]:
+    before = quantlib.shared_tables()
+    with leftovers.accepting() as names, quantlib.noting_writes() as reversals:
+        yield
+    if names:
+        _changes.append(_Change(names, before, reversals))
+
+
+@contextlib.contextmanager
+def _repeating(last: _Change) -> Iterator[None]:
+    """Markets often add the same fixings. They share a worker if each takes the tables the same way."""
+    after = quantlib.shared_tables()
+    with contextlib.suppress(Exception):  # A fresh worker will report a builder's own error.
+        with leftovers.accepting() as names:
+            for reverse in reversed(last.reversals.values()):
+                reverse()
+            is_as_before = quantlib.shared_tables() == last.tables_before
             yield
-    except Exception:
-        if is_repeat:  # QuantLib raises for a fixing that differs from the one that it has.
-            refuse()
-        raise
-    if is_repeat and (changed or writes != _changes[position]):
-        refuse()
-    if changed:
-        _changes.append(writes if writes and all(it.startswith("QuantLib.") for it in changed) else None)
+        if is_as_before and _are_quantlibs(names) and quantlib.shared_tables() == after:
+            return
+    refuse()
+
+
+def _are_quantlibs(names: list[str]) -> bool:
+    return all(it.startswith("QuantLib.") for it in names)
 
 
 def refuse() -> NoReturn:
-    refusal.refuse("The builder of another per-worker object has changed this worker's modules or libraries.")
+    name = _changes[-1].names[0]
+    leftovers.report(name, name)
+    refusal.refuse(f"The builder of another per-worker object has changed {name}.", [name])

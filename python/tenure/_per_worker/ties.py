@@ -46,7 +46,7 @@ class Changes:
 @dataclasses.dataclass
 class Ties:
     variables: set[Variable]
-    own: set[Variable]
+    own: dict[Variable, Bindings]
     """Those that the task's function has brought. They last from task to task."""
     before: dict[Variable, Bindings]
     after: dict[Variable, Bindings]
@@ -57,13 +57,24 @@ class Ties:
 
     def fit(self, script: Script, own: set[Variable], taken: set[Variable]) -> bool:
         """Whether a task with equal values can have these copies. Its earlier objects are tied to `taken`."""
-        if self.variables & own != self.own:
+        if self.variables & own != self.own.keys():
             return False
         names = (it for it in self.variables if isinstance(it, str))
         if self.has_other_globals_than(script) and any(map(script.for_results.assigns, names)):
             return False
         pairs = ((self.before[it], _bindings(it, script.namespace)) for it in taken & self.before.keys())
         return not any(any(edits.between(None, *it)) for it in pairs)
+
+    def move_to(self, script: Script) -> bool:
+        """Gives a function the equal copies of one that has gone, if nothing else refers to its own."""
+        old = {name: it for each in self.own.values() for name, it in each.items()}
+        if self.changes or old.keys() != self.own.keys() or any(map(is_code, old.values())):
+            return False
+        new = [*map(script.namespace.get, old)]
+        if reach.held_elsewhere(new) or digest_of(new) != digest_of([*old.values()]):
+            return False
+        script.namespace.update(old)
+        return True
 
     def has_other_globals_than(self, script: Script) -> bool:
         return self.namespace is not None and self.namespace is not script.namespace
@@ -147,7 +158,8 @@ class Observer:
             held.update(*(parts[it] for it in more))
         before = {it: self._readings[it].bindings for it in tied - self._own}
         after = {it: _bindings(it, namespace) for it in before}
-        return Ties(tied, tied & self._own, before, after, namespace if names else None, changes)
+        own = {it: _bindings(it, namespace) for it in tied & self._own}
+        return Ties(tied, own, before, after, namespace if names else None, changes)
 
     def _changes(self) -> Changes | None:
         found = {name: each for name, it in self._readings.items() if (each := it.changes()) is not None}

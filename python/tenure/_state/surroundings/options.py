@@ -6,6 +6,7 @@ library, since most tasks may never need that.
 
 import contextlib
 import contextvars
+import datetime
 import functools
 import importlib
 import operator
@@ -293,10 +294,8 @@ def lending_to_this_thread(wanted: dict[str, Options]) -> Iterator[None]:
 
 
 def without_defaults(options: dict[str, Options]) -> dict[str, Options]:
-    """QuantLib's date is always among them, and by default it is today's."""
-    if quantlib.library is None:
-        return options
-    today = {"evaluationDate": quantlib.library.Date.todaysDate().serialNumber()}
+    """QuantLib's date is always among them, even before a worker imports it, and by default it is today's."""
+    today = {"evaluationDate": (datetime.date.today() - quantlib.DAY_ZERO).days}
     return {name: it for name, it in options.items() if it != today}
 
 

@@ -5,8 +5,9 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 """
 
 import contextlib
+import datetime
 import functools
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from tenure._inspection import declarations
@@ -14,6 +15,12 @@ from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
 """For each kind of table, a checksum by index, calendar or pair of currencies. Empty ones are left out."""
+
+Reversals = dict[object, Callable[[], object]]
+"""They are to be called from the last to the first."""
+
+DAY_ZERO = datetime.date(1899, 12, 30)
+"""The serial numbers of its dates count from this one."""
 
 _FLAGS = {
     "includeReferenceDateEvents": False,
@@ -39,7 +46,7 @@ version = 0
 before_writing: list[Callable[[], None]] = []
 """They are called before the runtime changes the settings, which live objects observe."""
 _exchange_rates: dict[str, list[object]] = {}
-_writes: list[object] | None = None
+_reversals: Reversals | None = None
 _read: tuple[int, Tables] = -1, {}
 
 
@@ -81,12 +88,12 @@ def _counting(write: Callable[..., object]) -> Callable[..., object]:
     @functools.wraps(write)
     def write_and_count(*args: object, **kwargs: object) -> object:
         global version
+        if _reversals is not None:
+            _note_reversal(_reversals, write.__name__, *args)
         try:
             result = write(*args, **kwargs)
             if write.__name__.startswith("ExchangeRateManager"):
                 _note_exchange_rate(*args[1:], *kwargs.values())
-            if _writes is not None:
-                _writes.append(_described([write.__name__, *args, *kwargs.items()]))
             return result
         finally:
             version += 1
@@ -189,29 +196,29 @@ class Worker:
 
 
 @contextlib.contextmanager
-def noting_writes() -> Iterator[list[object]]:
-    """Two blocks have equal lists only if they have made the same writes to the tables."""
-    global _writes
-    _writes = []
+def noting_writes() -> Iterator[Reversals]:
+    """What would take back the block's writes to fixings and holidays ends up in the dict."""
+    global _reversals
+    _reversals = {}
     try:
-        yield _writes
+        yield _reversals
     finally:
-        _writes = None
+        _reversals = None
 
 
-def _described(argument: Any) -> object:
-    """An argument of a write. One of an unknown kind equals no other."""
-    if isinstance(argument, int | float | str):
-        return argument
-    if isinstance(argument, library.Date):
-        return argument.serialNumber()
-    if isinstance(argument, library.Index | library.Calendar):
-        return argument.name()
-    if isinstance(argument, library.ExchangeRate):
-        return argument.source().code(), argument.target().code(), argument.rate()
-    if isinstance(argument, library.IndexManager | library.ExchangeRateManager):
-        return None
-    return [*map(_described, argument)] if isinstance(argument, Collection) else object()
+def _note_reversal(reversals: Reversals, write: str, holder: Any, *arguments: Any) -> None:
+    if write.startswith("Index_") and (key := holder.name()) not in reversals:
+        if not declarations.is_local("QuantLib.fixings"):
+            series = holder.timeSeries()  # It points into the table, so it must not be kept.
+            reversals[key] = functools.partial(_set_fixings, holder, series.dates(), series.values())
+    elif write.endswith("Holiday") and arguments and not declarations.is_local("QuantLib.holidays"):
+        restore = holder.addHoliday if holder.isHoliday(*arguments) else holder.removeHoliday
+        reversals[len(reversals)] = functools.partial(restore, *arguments)
+
+
+def _set_fixings(index: Any, dates: tuple[Any, ...], values: tuple[float, ...]) -> None:
+    index.clearFixings()
+    index.addFixings(dates, values)
 
 
 def shared_tables() -> Tables:
