@@ -41,7 +41,7 @@ The time for 16 objects of 1 s, each with 200 items of 5 ms, on 8 CPUs, over tha
 The third row was a wrong guess. A trace of who built what then showed 12 builds starting at once on 8 CPUs: each build began with a `get`, lent its CPU for a moment, and so let in another. After the last step, the trace shows exactly 16 builds.
 What remains is 1 to 2 ms between a worker's tasks, since the next is sent only when one ends. A backlog for each worker would hide that, but the runner would have to be told how many workers an object may have.
 
-A build's time is taken as the first task's, less that of later ones. An unusually long first task therefore delays help.
+A build's time was first taken as the first task's, less that of later ones. An unusually long first task then delayed help (clients-21), so workers now report it.
 
 ## With the real QuantLib
 

@@ -176,6 +176,7 @@ fn messages() -> Vec<Message> {
         reach: Reach::Handles,
         read: [RESULT].into(),
         ran_us: 9,
+        build_us: 3,
         took_us: Some(9),
     };
     vec![
@@ -233,7 +234,7 @@ fn requests() -> Vec<Request> {
         Request::Define(template),
         Request::Submit(call, Caller::Task),
         Request::Hold { request: Some(RequestId(1)), results, cover: Cover::Value(RESULT) },
-        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true, ran_us: 70 }),
+        Request::Done(Ending::Returned { outputs: vec![value], loaded_names: true, ran_us: 70, build_us: 0 }),
     ]
 }
 

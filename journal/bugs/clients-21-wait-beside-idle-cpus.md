@@ -1,4 +1,4 @@
-# clients-21: a task waits for a per-worker object that is quick to build (open)
+# clients-21: a task waits for a per-worker object that is quick to build
 
 **Found by** a tester of batches, packages and replays.
 
@@ -6,4 +6,6 @@
 
 **Cause**, as the tester gave it. `Object::build` in `policy/affinities.rs` estimates the build as the difference between the first task's time and a later one's. So a slow first task looks like a slow build.
 
-**Test.** `tests/batches/test_globals_of_per_worker_objects.py` has `test_a_task_with_a_quickly_built_object_does_not_wait_beside_idle_cpus`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** The worker times its builds, and each outcome carries that time to the submitter. It costs one more number in that message.
+
+**Test.** `tests/batches/test_globals_of_per_worker_objects.py` has `test_a_task_with_a_quickly_built_object_does_not_wait_beside_idle_cpus`.

@@ -207,8 +207,3 @@ def test_a_closure_that_a_builder_returns_keeps_its_globals(answer):
 
 def test_control_a_closure_that_is_put_keeps_its_globals(answer):
     assert answer(CLOSURE.format(model="tenure.put(build())")) == 2000
-
-
-OPEN_CASES = {
-    "test_a_task_with_a_quickly_built_object_does_not_wait_beside_idle_cpus": "clients-21",
-}

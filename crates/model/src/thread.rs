@@ -105,8 +105,12 @@ impl Thread {
     pub fn finish(mut self, returned: &str) -> Vec<Request> {
         let Role::Task { loaded_names, .. } = self.role else { return self.release() };
         let inner = self.take(returned);
-        let mut requests =
-            self.abort(Ending::Returned { outputs: vec![seal(&inner)], loaded_names, ran_us: 0 });
+        let mut requests = self.abort(Ending::Returned {
+            outputs: vec![seal(&inner)],
+            loaded_names,
+            ran_us: 0,
+            build_us: 0,
+        });
         requests.push(Request::Release(ids(&inner)));
         requests
     }

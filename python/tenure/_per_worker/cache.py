@@ -9,6 +9,7 @@ import dataclasses
 import gc
 import itertools
 import threading
+import time
 import weakref
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeVar
@@ -60,6 +61,9 @@ _functions = weakref.WeakKeyDictionary[object, _Function]()
 _lent: set[Built] = set()
 """Those that a task may have changed."""
 
+_build_seconds: list[float] = []
+"""How long the running task took to get its objects, if it built any. Native code takes that for routing."""
+
 _times = itertools.count(1)
 
 _lock = threading.RLock()
@@ -79,6 +83,7 @@ class _Loan:
         self._taken: dict[bytes, Built] = {}
         self._tied: list[Built] = []
         self._change_count = self._process_changes = 0
+        self.has_built = False
 
     def take_all(self, recipes: dict[K, Recipe]) -> dict[K, Built]:
         self._function.script.put_back({})  # If it is only the builders', it forgets the last task's values.
@@ -161,6 +166,7 @@ class _Loan:
         latest = {it.name: it for it in _objects if it.name in self._names}
         _drop(_surplus([*latest.values(), *self._taken.values()]))
         built = plan.build(inner, self._function.script, self._own, self._process_changes)
+        self.has_built = True
         built.premises.note_changes(self._changes_so_far())
         if built.ties.changes is not None:
             self._function.changes.append(built.ties.changes)
@@ -263,8 +269,11 @@ def build_among(given: Mapping[K, object]) -> dict[K, Built]:
     assert classes.running is not None
     with _lock:
         _drop_changed()
+        began = time.perf_counter()
         loan = (_ActorsLoan if _is_an_actor() else _Loan)({it._call.binary() for it in recipes.values()})
         found, _prepared = loan.take_all(recipes), weakref.ref(classes.running)
+        if loan.has_built:
+            _build_seconds[:] = [time.perf_counter() - began]
         _lent.update(*(it.with_parts() for it in found.values()))
     return found
 

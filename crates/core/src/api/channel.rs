@@ -237,7 +237,8 @@ impl Cover {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ending {
     /// One output for each of `template.returns`. `ran_us` leaves out the loading of its function.
-    Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32 },
+    /// `build_us` is the part of that in which it built per-worker objects, and 0 only if it built none.
+    Returned { outputs: Vec<Sealed>, loaded_names: bool, ran_us: u32, build_us: u32 },
     /// `exception` is `None` if the summary says it all. `retry` is whether `retry_exceptions` asks for another try.
     Raised { summary: Blob, exception: Option<Sealed>, retry: bool },
     /// `Create` was refused for an output.

@@ -70,8 +70,8 @@ pub(super) struct Object {
 
 #[derive(Clone, Copy, Debug)]
 struct Times {
-    /// How long the first task took, which includes the build.
-    first_us: u64,
+    /// How long the longest build took, by its worker's clock.
+    build_us: u64,
     /// How long tasks take once the object is built.
     warm_us: u64,
 }
@@ -185,7 +185,14 @@ impl Affinities {
     }
 
     /// `ran_us` is `None` if the lane was handed back, failed or was lost. Its worker is then no longer counted on.
-    pub fn on_lane_ended(&mut self, node: NodeId, template: &Template, ran_us: Option<u64>, now: Time) {
+    pub fn on_lane_ended(
+        &mut self,
+        node: NodeId,
+        template: &Template,
+        ran_us: Option<u64>,
+        build_us: u64,
+        now: Time,
+    ) {
         let Some(key) = template.affinity else { return };
         let object = self.objects.get_mut(&key).expect("it has a lane");
         let workers = object.nodes.get_mut(&node).expect("it has a lane there");
@@ -202,7 +209,7 @@ impl Affinities {
             if self.latest_times.len() >= REMEMBERED {
                 self.latest_times.clear();
             }
-            self.latest_times.insert(template.function, object.measure(ran_us));
+            self.latest_times.insert(template.function, object.measure(ran_us, build_us));
         }
         object.building = object.building.min(object.lanes);
         self.cpu_in_use -= template.needs.weight();
@@ -263,20 +270,19 @@ impl Object {
     }
 
     fn build(&self) -> Duration {
-        self.times
-            .map_or(UNMEASURED_BUILD, |it| Duration::from_micros(it.first_us.saturating_sub(it.warm_us)))
+        self.times.map_or(UNMEASURED_BUILD, |it| Duration::from_micros(it.build_us))
     }
 
-    /// Runners do not say which tasks included a build, so those that took about as long as the first are taken to have.
-    fn measure(&mut self, ran_us: u64) -> Times {
-        let times = self.times.get_or_insert(Times { first_us: 0, warm_us: 0 });
-        if !std::mem::replace(&mut self.is_measured, true) {
-            times.first_us = ran_us;
-        }
-        if self.building > 0 && ran_us >= times.first_us / 2 {
+    fn measure(&mut self, ran_us: u64, build_us: u64) -> Times {
+        let times = self.times.get_or_insert(Times { build_us: 0, warm_us: 0 });
+        // A later task may have built only another of its objects, so the longest build counts.
+        let longest_us = if std::mem::replace(&mut self.is_measured, true) { times.build_us } else { 0 };
+        times.build_us = longest_us.max(build_us);
+        if self.building > 0 && build_us > 0 {
             self.building -= 1;
         } else {
-            times.warm_us = if times.warm_us == 0 { ran_us } else { (7 * times.warm_us + ran_us) / 8 };
+            let own_us = ran_us.saturating_sub(build_us).max(1);
+            times.warm_us = if times.warm_us == 0 { own_us } else { (7 * times.warm_us + own_us) / 8 };
         }
         *times
     }

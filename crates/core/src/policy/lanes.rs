@@ -44,6 +44,8 @@ pub(crate) struct Lane {
     pub constraints: Option<Arc<Constraints>>,
     pub footprint: Option<Footprint>,
     pub ran_us: u64,
+    /// The part of that in which per-worker objects were built.
+    pub build_us: u64,
     /// `None` if it needs a resource so rare that its nodes are not allocated.
     pub demand: Option<LaneDemand>,
     /// The attempt that is running, or will run first.
@@ -160,6 +162,7 @@ impl Lanes {
                 constraints: None,
                 footprint: None,
                 ran_us: 0,
+                build_us: 0,
                 demand,
                 front: id,
                 len: 1,
@@ -231,7 +234,6 @@ impl Lanes {
 
     /// Also returns its turn, and the lane if that was the last of it.
     pub fn end(&mut self, id: AttemptId, outcome: &Outcome) -> Option<(Ended, Turn, Option<Lane>)> {
-        let ran_us = if let Outcome::Returned { ran_us, .. } = *outcome { ran_us } else { 0 };
         let Placed { task, function, lane: first, leader, follower, is_void, .. } =
             self.attempts.remove(&id)?;
         self.withheld.remove(&id);
@@ -256,7 +258,10 @@ impl Lanes {
             }
         }
         lane.len -= 1;
-        lane.ran_us += u64::from(ran_us);
+        if let Outcome::Returned { ran_us, build_us, .. } = *outcome {
+            lane.ran_us += u64::from(ran_us);
+            lane.build_us += u64::from(build_us);
+        }
         let last = self.attempts.get(&lane.last).filter(|_| lane.len == LANE_LIMIT / 2);
         let ended = Ended {
             id,
@@ -344,7 +349,7 @@ mod tests {
         let (outputs, read) = Default::default();
         lanes.end(
             AttemptId(1),
-            &Outcome::Returned { outputs, reach: Reach::Inputs, read, ran_us: 1, took_us: None },
+            &Outcome::Returned { outputs, reach: Reach::Inputs, read, ran_us: 1, build_us: 0, took_us: None },
         );
         assert!(lanes.iter().all(|lane| lane.constraints.is_none()));
     }

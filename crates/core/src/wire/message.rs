@@ -528,6 +528,8 @@ pub enum Outcome {
         read: Box<[ResultId]>,
         /// By its worker's clock, so a worker's start and a busy machine's delays do not make it seem long.
         ran_us: u32,
+        /// The part of that in which it built per-worker objects. It is 0 only if it built none.
+        build_us: u32,
         /// How long it took, counting an undue wait for inputs. `None` if that says nothing of its node,
         /// because it had to load its code or waited for other tasks or a slow source.
         took_us: Option<u32>,

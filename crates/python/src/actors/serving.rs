@@ -236,7 +236,7 @@ impl IncomingCall {
             Ok(unsent) => {
                 answers::confirm(py, self.turn)?;
                 let outputs = unsent.into_iter().map(|it| send(it, &mut inner)).collect();
-                Ending::Returned { outputs, loaded_names: false, ran_us: 0 }
+                Ending::Returned { outputs, loaded_names: false, ran_us: 0, build_us: 0 }
             }
             Err(full) => Ending::NoRoom(full),
         };

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyDict, PyTuple, PyType};
+use pyo3::types::{PyDict, PyList, PyTuple, PyType};
 
 const CACHE: &str = "tenure._per_worker.cache";
 
 static CALL_WITH_OBJECTS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 static OBJECTS: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+static BUILD_SECONDS: PyOnceLock<Py<PyList>> = PyOnceLock::new();
 static HARNESS: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 static RECIPE: PyOnceLock<Py<PyType>> = PyOnceLock::new();
 
@@ -29,6 +30,14 @@ pub fn call<'py>(
         return CALL_WITH_OBJECTS.import(py, CACHE, "call")?.call1((function, args, kwargs));
     }
     function.call(args, kwargs)
+}
+
+/// How long the last task spent on building per-worker objects. It is 0 only if it built none.
+pub fn take_build_us(py: Python<'_>) -> PyResult<u32> {
+    let times = BUILD_SECONDS.import(py, CACHE, "_build_seconds")?;
+    let Some(seconds) = times.iter().next() else { return Ok(0) };
+    times.del_item(0)?;
+    Ok(((seconds.extract::<f64>()? * 1e6) as u32).max(1))
 }
 
 /// Drops per-worker objects whose handles have been freed. Nobody tells a worker of that, so it asks now and then.

@@ -261,7 +261,7 @@ impl Process {
             let exception = scene.rng.bool().then_some(sealed);
             return (Ending::Raised { summary: Blob::default(), exception, retry: false }, None);
         }
-        (Ending::Returned { outputs: vec![sealed], loaded_names: false, ran_us: 1 }, Some(value))
+        (Ending::Returned { outputs: vec![sealed], loaded_names: false, ran_us: 1, build_us: 0 }, Some(value))
     }
 
     fn end_program(&mut self, scene: &mut Scene) {
@@ -272,7 +272,12 @@ impl Process {
         }
         if let Some(task) = self.task.take() {
             let outputs = vec![seal(&(task, 0, None), true, None).0];
-            self.requests.push(Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 1 }));
+            self.requests.push(Request::Done(Ending::Returned {
+                outputs,
+                loaded_names: false,
+                ran_us: 1,
+                build_us: 0,
+            }));
             scene.history.count("tasks run");
         }
     }

@@ -174,5 +174,10 @@ fn ending(returns: u32, rng: &mut Rng) -> Ending {
     if is_raised {
         return Ending::Raised { summary: [].into(), exception: is_value.then(|| output(0)), retry };
     }
-    Ending::Returned { outputs: (0..returns).map(output).collect(), loaded_names: false, ran_us: 1 }
+    Ending::Returned {
+        outputs: (0..returns).map(output).collect(),
+        loaded_names: false,
+        ran_us: 1,
+        build_us: 0,
+    }
 }

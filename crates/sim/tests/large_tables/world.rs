@@ -143,7 +143,10 @@ impl World {
     fn finish_with(&mut self, id: OwnerId, output: Sealed) {
         let worker = &self.workers[&id];
         let outputs = vec![output; worker.returns as usize];
-        self.request(id, Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100 }));
+        self.request(
+            id,
+            Request::Done(Ending::Returned { outputs, loaded_names: false, ran_us: 100, build_us: 0 }),
+        );
         if self.staying.contains(&id) {
             self.staying.retain(|&it| it != id);
             let line = std::mem::take(&mut self.workers.get_mut(&id).expect("it lives").line);

@@ -88,7 +88,12 @@ impl Attempt {
             return Request::Done(if has_credit && self.generator.raises {
                 Ending::Raised { summary: Blob::default(), exception: None, retry: false }
             } else {
-                Ending::Returned { outputs: vec![sealed(0, 8)], loaded_names: false, ran_us: 100 }
+                Ending::Returned {
+                    outputs: vec![sealed(0, 8)],
+                    loaded_names: false,
+                    ran_us: 100,
+                    build_us: 0,
+                }
             });
         } else if is_over {
             ProducerRequest::AskCredit { request, accepted: self.must_be_accepted }

@@ -795,10 +795,11 @@ impl Scheduler {
         Some(LaneDemand { pool, wants })
     }
 
-    fn uncount(&mut self, node: NodeId, Lane { template, demand, footprint, ran_us, .. }: &Lane, now: Time) {
+    fn uncount(&mut self, node: NodeId, lane: &Lane, now: Time) {
+        let Lane { template, demand, footprint, ran_us, build_us, .. } = lane;
         footprint.iter().for_each(|footprint| self.locality.queues.expected.remove(footprint, node));
         self.fleet.remove_lane(node, &template.needs);
-        self.affinities.on_lane_ended(node, template, Some(*ran_us).filter(|&it| it > 0), now);
+        self.affinities.on_lane_ended(node, template, Some(*ran_us).filter(|&it| it > 0), *build_us, now);
         if let Some(LaneDemand { pool, wants }) = demand {
             self.claims.demand(&template.job, pool, now).on_lane_ended(*wants, &template.needs, *ran_us, now);
         }

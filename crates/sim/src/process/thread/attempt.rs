@@ -137,7 +137,12 @@ impl Attempt {
                 doubt: doubt.clone(),
                 ..client.seal(value, *extent, scene.store)
             });
-            return Ending::Returned { outputs: outputs.collect(), loaded_names: self.loaded_names, ran_us };
+            return Ending::Returned {
+                outputs: outputs.collect(),
+                loaded_names: self.loaded_names,
+                ran_us,
+                build_us: 0,
+            };
         };
         self.outputs.iter().filter_map(|output| output.1).for_each(|extent| client.discard(extent, scene));
         match abort {
