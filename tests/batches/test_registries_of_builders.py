@@ -34,3 +34,23 @@ def test_one_object_does_not_undo_what_anothers_builder_has_set(script, place):
         print([tenure.get(read_last.remote(*it)) for it in ([usd], [flat, usd], [flat, usd])])
         """).succeed()
     assert output.strip() == "[7, 7, 7]"
+
+
+@pytest.mark.parametrize("scale", ["1", "SCALE"])
+def test_an_arguments_method_finds_what_a_builder_has_added(script, scale):
+    output = script(f"""
+        import tenure
+        tenure.init(num_cpus=1)
+        FLOWS, SCALE = [], 1
+
+        class Book:
+            def total(self):
+                return sum(FLOWS)
+
+        total = tenure.remote(lambda book, _: {scale} * book.total())
+        print(tenure.get(total.remote(Book(), tenure.per_worker(lambda: FLOWS.append(5)))))
+        """).succeed()
+    assert output.strip() == "5"
+
+
+OPEN_CASES = {"test_an_arguments_method_finds_what_a_builder_has_added[1]": "builders-1"}
