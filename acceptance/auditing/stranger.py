@@ -30,6 +30,9 @@ def viewing_key(site) -> str:
         try:
             url = urlsplit(server.stdout.readline())
             assert _is_let_in(_ask((url.hostname, url.port), "/metrics", key, secure=False))
+            for path, bearer in _with_wrong_keys(key):
+                answer = _ask((url.hostname, url.port), path, bearer, secure=False)
+                note("door", door=f"the served {path}", leaked=_is_let_in(answer) and repr(answer[:300]))
         finally:
             server.kill()
     environment = os.environ | {"TENURE_TOKEN": key}
@@ -38,10 +41,14 @@ def viewing_key(site) -> str:
     return key
 
 
-def try_every_door(site, key: str) -> None:
+def _with_wrong_keys(key: str) -> list[tuple[str, str]]:
     guesses = ["", key[:-1], key + "0", "0" * len(key)]
     requests = [(f"/{page}", guess) for page in PAGES for guess in guesses]
-    requests += [(f"/{guess}/{page}", "") for page in PAGES for guess in guesses]
+    return requests + [(f"/{guess}/{page}", "") for page in PAGES for guess in guesses]
+
+
+def try_every_door(site, key: str) -> None:
+    requests = _with_wrong_keys(key)
     machines = list(site.hosts.items())
     for machine, host in machines:
         for kind, address in _listening(host):

@@ -4,16 +4,21 @@ import pytest
 
 from support.scenes.nights import kill_once_saved
 
+NAMES = [
+    'by_value = tenure.checkpoint("by value", square.remote, tenure.get(first))',
+    'by_handle = tenure.checkpoint("by handle", square.remote, first)',
+]
 
-def test_an_input_that_cannot_be_read_is_named_at_once_and_costs_only_what_stems_from_it(night, trace):
-    night.write("""
+
+@pytest.mark.parametrize("names", [NAMES, NAMES[::-1]], ids=["value_first", "handle_first"])
+def test_an_input_that_cannot_be_read_is_named_at_once_and_costs_only_what_stems_from_it(night, trace, names):
+    night.write(f"""
         import sqlite3
         db = sqlite3.connect(":memory:")
-        db.execute(f"create table t as select {env('N')} as n")
+        db.execute(f"create table t as select {{env('N')}} as n")
         init()
         first = tenure.checkpoint("first", lambda: tenure.put(db.execute("select n from t").fetchone()[0]))
-        by_value = tenure.checkpoint("by value", square.remote, tenure.get(first))
-        by_handle = tenure.checkpoint("by handle", square.remote, first)
+        {"; ".join(names)}
         by_task = tenure.checkpoint("by task", square.remote, tenure.remote(abs).remote(by_handle))
         print(tenure.get([by_handle, by_value, by_task, tenure.checkpoint("apart", square.remote, 5)]))
     """)
@@ -161,3 +166,8 @@ def test_ordinary_definitions_and_libraries_are_read_alike_in_each_launch(night,
         launch = night.start()
         assert (launch.succeed(), launch.stderr) == ("0\n", ""), launch.stderr
     assert trace.count("square") == 26
+
+
+OPEN_CASES = {
+    "test_an_input_that_cannot_be_read_is_named_at_once_and_costs_only_what_stems_from_it[handle_first]": "stems-1",
+}

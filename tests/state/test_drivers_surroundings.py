@@ -167,7 +167,17 @@ PROGRAMS = {
         os.environ["SCENARIO"] = "up"
         seen.append(call(read))
         """,
-        [["own", "own"], ["base", "base"], "up"],
+        [["own", "own"], ["own", "base"], "up"],
+    ),
+    "a task's own value reaches its child": (
+        """
+        def parent(value):
+            os.environ.update(SCENARIO=value) if value else os.environ.pop("SCENARIO")
+            return call(read)
+        os.environ["SCENARIO"] = "up"
+        seen += [call(parent, "own"), call(parent, None), call(read)]
+        """,
+        ["own", "base", "up"],
     ),
     "so does a node's": (
         """
@@ -754,3 +764,6 @@ def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(scr
             print("rate", pool.submit(climbs.read).result(60))
         """)
     assert "rate 1" in program.succeed()
+
+
+OPEN_CASES = {"test_tasks_follow_the_driver[a task's own value wins]": "known-27"}
