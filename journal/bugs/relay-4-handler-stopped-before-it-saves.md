@@ -1,4 +1,4 @@
-# relay-4: An exit handler is stopped before it has saved anything (open)
+# relay-4: An exit handler is stopped before it has saved anything (narrowed)
 
 A tester of the core's changes found it. Its kind is "lost data" (model-labelled). It is no regression: 0.2.0 fails the control too.
 
@@ -8,6 +8,8 @@ A tester of the core's changes found it. Its kind is "lost data" (model-labelled
 
 **The cause.** `run` in `_worker/exit_handlers.py` raises `_TooEarly` at any removal, even of a file that is absent or that the handler has made, and suppresses it.
 
-**A proposed fix.** Allow the removal of what is absent or of the handler's own making. Skip any other removal and go on, or at least warn.
+**The fix.** `_worker/early_removals.py` lets a handler remove what is absent or of its own making. It skips any other removal, and the handler goes on. If the handler then writes to that path, the old file is removed first. A warning names what has stayed, and says whether the handler was stopped. No cost was measured.
 
-**The test.** See `test_a_handler_saves_its_rows_when_its_worker_ends_early` in `tests/attempts/test_exit_work_that_is_skipped.py`.
+**What is left.** An audit hook can only raise, so a removal is skipped by replacing the functions in `os`. A name that was imported earlier misses that, and still stops the handler. So does a second removal of one path, which may be a loop. A folder that is removed and made again raises `FileExistsError`: to empty it would bring back [desk-32](desk-32-scratch-removed-in-mid-job.md). Each of these warns.
+
+**The test.** See `test_a_handler_saves_its_rows_when_its_worker_ends_early` in `tests/attempts/test_exit_work_that_is_skipped.py`. `test_a_handler_saves_its_rows_after_an_early_removal` has the files that exist, and two expected failures for what is left.

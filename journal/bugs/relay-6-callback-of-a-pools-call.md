@@ -1,4 +1,4 @@
-# relay-6: A worker does not wait for the callback of a thread pool's call (open)
+# relay-6: A worker does not wait for the callback of a thread pool's call
 
 A tester of the core's changes found it. Its kind is "lost data" (model-labelled). It is no regression: 0.2.0 fails the control too.
 
@@ -8,6 +8,6 @@ A tester of the core's changes found it. Its kind is "lost data" (model-labelled
 
 **The cause.** In `_worker/threads.py`, `forget` is the future's first callback, so the work counts as done before the others run. `_note` does not know a pool's thread as left work, so what it starts is counted only when another task ends.
 
-**A proposed fix.** Forget a future after its last callback, and have `_note` go by the thread's turn.
+**The fix.** A call is noted before it is submitted, and is finished only when the pool's thread has run its callbacks. What it starts meanwhile is left work too. A thread that is still starting no longer counts as finished. No cost was measured.
 
 **The test.** See `test_a_worker_waits_for_what_a_pools_call_leads_to` in `tests/attempts/test_exit_work_that_is_skipped.py`.

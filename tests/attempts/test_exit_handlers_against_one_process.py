@@ -52,6 +52,28 @@ def test_a_jobs_last_line_is_written_once(script, tmp_path, closing):
     assert lines_after(script, tmp_path, "\n".join(module)) == ["a", "b", "END"]
 
 
+WITH_NO_ROWS = {
+    "untouched": ("[threading.Lock(), threading.local(), queue.SimpleQueue(), queue.Queue()]", "None"),
+    "cached_path": ("None\n@functools.cache\ndef HELD(): return rows.PATH", "HELD()"),
+    "cached_log": ("None\n@functools.lru_cache\ndef HELD(mode): return open(rows.PATH, mode)", "HELD('a')"),
+    "committed": (
+        "sqlite3.connect(rows.PATH + '.db')",
+        "HELD.executescript(f'create table {row}(x); insert into {row} values(1)')",
+    ),
+}
+
+
+@pytest.mark.parametrize("held", WITH_NO_ROWS)
+def test_what_holds_no_rows_does_not_repeat_a_handler(script, tmp_path, held):
+    make, use = WITH_NO_ROWS[held]
+    module = [
+        f"import functools, queue, threading\n__tenure_local__ = ['HELD']\nHELD = {make}",
+        "atexit.register(lambda: [HELD, rows.write(['END'])])",
+        f"def note(row): {use}",
+    ]
+    assert lines_after(script, tmp_path, "\n".join(module)) == ["END"]
+
+
 @pytest.mark.parametrize("max_calls", [0, 1])
 def test_a_tasks_file_stays_until_the_job_ends(script, tmp_path, max_calls):
     source = f"""

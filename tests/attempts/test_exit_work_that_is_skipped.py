@@ -3,15 +3,8 @@
 import pytest
 
 OPEN_CASES = {
-    "test_a_handler_saves_its_rows_when_its_worker_ends_early[old_file]": "relay-4",
-    "test_a_handler_saves_its_rows_when_its_worker_ends_early[temporary_file]": "relay-4",
-    "test_a_handler_saves_its_rows_when_its_worker_ends_early[lock_file]": "relay-4",
-    "test_a_modules_handler_saves_rows_wherever_they_are_kept[cached_function]": "relay-5",
-    "test_a_modules_handler_saves_rows_wherever_they_are_kept[simple_queue]": "relay-5",
-    "test_a_modules_handler_saves_rows_wherever_they_are_kept[sqlite]": "relay-5",
-    "test_a_modules_handler_saves_rows_wherever_they_are_kept[thread_local]": "relay-5",
-    "test_a_worker_waits_for_what_a_pools_call_leads_to[callback]": "relay-6",
-    "test_a_worker_waits_for_what_a_pools_call_leads_to[thread]": "relay-6",
+    "test_a_handler_saves_its_rows_after_an_early_removal[folder_made_again]": "relay-4",
+    "test_a_handler_saves_its_rows_after_an_early_removal[imported_by_name]": "relay-4",
 }
 
 SAVES = {
@@ -42,9 +35,60 @@ def test_a_handler_saves_its_rows_when_its_worker_ends_early(script, tmp_path, w
     assert {it.name: it.read_text() for it in folder.iterdir()} == {"rows": "row"}
 
 
+REMOVALS = {
+    "own_file": "OUT.unlink()",
+    "other_file": "PATHS.unlink(); OUT.unlink()",
+    "folder": "PATHS.unlink(); shutil.rmtree(PATHS.parent); OUT.unlink()",
+    "folder_made_again": "shutil.rmtree(PATHS.parent); PATHS.parent.mkdir(); OUT.unlink()",
+    "imported_by_name": "remove(PATHS); OUT.unlink()",
+}
+
+
+def stderr_of_early_removal(script, folder, removal):
+    (folder / "scratch").mkdir()
+    (paths := folder / "scratch" / "paths").touch()
+    (folder / "rows").write_text("old ")
+    program = script(f"""
+        import atexit, os, shutil, time, tenure
+        from os import remove
+        from pathlib import Path
+        OUT, PATHS = Path({str(folder / "rows")!r}), Path({str(paths)!r})
+        def save():
+            {removal}
+            with OUT.open("a") as file:
+                file.write("row")
+        def note():
+            atexit.register(save)
+            return os.getpid()
+        tenure.init(num_cpus=1)
+        worker = tenure.get(tenure.remote(max_calls=1)(note).remote())
+        while os.path.exists(f"/proc/{{worker}}"):
+            time.sleep(0.02)
+        """)
+    program.succeed()
+    assert paths.exists()
+    return program.stderr
+
+
+@pytest.mark.parametrize("way", REMOVALS)
+def test_a_handler_saves_its_rows_after_an_early_removal(script, tmp_path, way):
+    stderr = stderr_of_early_removal(script, tmp_path, REMOVALS[way])
+    assert (tmp_path / "rows").read_text() == "row"
+    assert ("may not remove" in stderr) == (way != "own_file")
+
+
+def test_a_handler_that_removes_in_a_loop_is_stopped_with_a_warning(script, tmp_path):
+    assert "It was stopped" in stderr_of_early_removal(
+        script, tmp_path, "while PATHS.exists(): PATHS.unlink()"
+    )
+
+
 STORES = {
     "list": ("[]", "ROWS.append(row)", "ROWS"),
     "cached_function": ("None\n@functools.cache\ndef ROWS(): return []", "ROWS().append(row)", "ROWS()"),
+    "bounded_cache": ("None\n@functools.lru_cache\ndef ROWS(): return {}", "ROWS()[row] = 1", "ROWS()"),
+    "attribute": ("lambda: None", "ROWS.row = row", "vars(ROWS).values()"),
+    "unreadable": ("memoryview(bytearray(b'   '))", "ROWS[:] = row.encode()", "[bytes(ROWS).decode()]"),
     "simple_queue": ("queue.SimpleQueue()", "ROWS.put(row)", "[ROWS.get() for _ in range(ROWS.qsize())]"),
     "sqlite": (
         "sqlite3.connect(':memory:'); ROWS.execute('create table t(x)')",

@@ -2,7 +2,7 @@
 
 The caller runs its own copy of a handler that an import or a set-up has registered. So a worker runs such a
 handler only if tasks may have changed what it refers to, and it may then spoil no existing file.
-Those of installed packages' imports are not run. Until the job's end, no handler may remove a file.
+Those of installed packages' imports are not run. Until the job's end, no handler may remove others' files.
 """
 
 import atexit
@@ -14,9 +14,9 @@ import threading
 import traceback
 from collections.abc import Callable, Iterator
 
-from tenure._native import Exiting, Worker, add_audit_hook
+from tenure._native import Exiting, Worker
 from tenure._state.surroundings import file_guard
-from tenure._worker import threads
+from tenure._worker import early_removals, threads
 from tenure._worker.handler_state import is_installed, state_of
 
 
@@ -85,25 +85,16 @@ def note_start_of_task() -> None:
         handler.first_state = state_of(handler.call)
 
 
-class _TooEarly(BaseException):
-    """Ends a handler that would clear away what the rest of the job may need."""
-
-
 def run(*, of_libraries: bool) -> None:
-    own_thread = [threading.get_ident()]
-
-    def refuse(_event: str, _args: tuple[object, ...]) -> None:
-        if threading.get_ident() in own_thread and not threads.is_importing(sys._getframe()):
-            raise _TooEarly
-
-    if handlers and not Exiting.is_job_ending():
-        add_audit_hook(["os.remove", "os.rmdir", "shutil.rmtree"], refuse)
     while handlers:
         handler = handlers.pop()
         try:
             if (of_libraries or not handler.is_a_librarys) and handler.is_due():
-                with contextlib.suppress(_TooEarly), file_guard.guarding(handler.module, None):
+                with contextlib.ExitStack() as guards:
+                    if not Exiting.is_job_ending():
+                        name = getattr(handler.call.func, "__qualname__", type(handler.call.func).__name__)
+                        guards.enter_context(early_removals.preventing(name))
+                    guards.enter_context(file_guard.guarding(handler.module, None))
                     handler.call()
         except BaseException:
             traceback.print_exc()
-    own_thread.clear()

@@ -1,19 +1,31 @@
 """A digest of the data that an exit handler refers to, which shows whether tasks have given it work."""
 
 import contextlib
+import contextvars
 import copyreg
+import datetime
 import functools
+import gc
 import hashlib
 import io
 import logging
+import numbers
 import os
+import pathlib
 import pickle
+import queue
 import sys
+import threading
 from collections.abc import Iterator
-from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from tenure._worker.unclosed import is_appending
+
+_WITHOUT_DATA = ("_thread", "_abc", "_struct", "socket", "ssl", "select", "weakref")
+"""The modules whose objects hold no rows though they cannot be pickled, such as locks."""
+
+_CONSTANTS = (str, bytes, numbers.Number, pathlib.PurePath, datetime.date, type, logging.Logger, type(None))
 
 
 def is_installed(file: str) -> bool:
@@ -21,7 +33,7 @@ def is_installed(file: str) -> bool:
 
 
 def state_of(call: functools.partial[object]) -> bytes | None:
-    """`None` for a method of a library's object that hides its state, such as a writer's `close`."""
+    """`None` if any of it cannot be read, since tasks may have changed that part."""
     digest = hashlib.sha256()
     pickler = _StatePickler(SimpleNamespace(write=digest.update), pickle.HIGHEST_PROTOCOL)
     try:
@@ -33,8 +45,8 @@ def state_of(call: functools.partial[object]) -> bytes | None:
     return None if is_a_librarys and pickler.has_met_hidden_state else digest.digest()
 
 
-def _is_of_job(holder: type | ModuleType) -> bool:
-    module = sys.modules.get(holder.__module__) if isinstance(holder, type) else holder
+def _is_of_job(holder: object) -> bool:
+    module = holder if isinstance(holder, ModuleType) else sys.modules.get(holder.__module__)
     file = getattr(module, "__file__", None)
     return isinstance(file, str) and not is_installed(file)
 
@@ -49,8 +61,8 @@ class _StatePickler(pickle.Pickler):
                 return 0 if is_appending(value.fileno()) else os.lseek(value.fileno(), 0, os.SEEK_CUR)
             return 0
         if issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ())):
-            with contextlib.suppress(Exception):
-                return int(value.in_transaction)
+            with contextlib.suppress(Exception):  # It is closed.
+                return hash((value.in_transaction, _changes_in_memory(value)))
             return 0
         # To pickle a handle would give it a name.
         is_own = str(type(value).__module__).partition(".")[0] == "tenure"
@@ -61,14 +73,57 @@ class _StatePickler(pickle.Pickler):
             return list, (), [getattr(value, "__self__", None), value.__func__]
         if isinstance(value, FunctionType):
             cells = [it.cell_contents for it in value.__closure__ or ()]
-            return list, (), [cells, _named_by(value), value.__defaults__]
+            own = None if is_installed(value.__code__.co_filename) else [vars(value), value.__kwdefaults__]
+            return list, (), [cells, _named_by(value), value.__defaults__, own]
+        if isinstance(value, functools._lru_cache_wrapper) and _is_of_job(value):
+            return list, (), [vars(value), _mutable_entries(value)]
         try:
             if type(value) in copyreg.dispatch_table:
                 return NotImplemented
             return value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
         except Exception:
             self.has_met_hidden_state = True
-            return list, ()
+            return list, (), [_contents_of(value)]
+
+
+def _contents_of(value: object) -> object:
+    """For what cannot be pickled. It raises if there is no other way to read it."""
+    if isinstance(value, queue.SimpleQueue):
+        return value.qsize()
+    if isinstance(value, threading.local):
+        by_thread = [it for it in gc.get_referents(value) if isinstance(it, dict)]
+        return [it for each in by_thread for it in each.values() if it != {}]
+    if isinstance(value, MappingProxyType | contextvars.Context):
+        return list(value.values())
+    if isinstance(value, property):
+        return value.fget
+    if type(value).__module__ in _WITHOUT_DATA:
+        return None
+    raise pickle.PicklingError(type(value))
+
+
+def _mutable_entries(cached: object) -> list[object]:
+    """A task that only fills a cache with a constant, such as a log's path, leaves nothing to save."""
+    held = gc.get_referents(cached)  # A bounded cache gives its entries, and any other only its table.
+    table = [it for it in held if isinstance(it, dict) and it is not vars(cached)][-1]
+    entries = [it for it in [*held, *table.values()] if type(it).__name__ != "_lru_list_elem"]
+    return [it for it in entries if it is not table and not _is_constant(it)]
+
+
+def _is_constant(value: object) -> bool:
+    if isinstance(value, io.TextIOWrapper | io.BufferedWriter):
+        return value.closed or is_appending(value.fileno())
+    return all(map(_is_constant, value)) if isinstance(value, tuple) else isinstance(value, _CONSTANTS)
+
+
+def _changes_in_memory(connection: Any) -> int:
+    """What an SQLite connection has committed to a file needs no handler."""
+    with contextlib.suppress(Exception):  # Another thread has made it.
+        cursor = sys.modules["sqlite3"].Cursor(connection)
+        if all(file for _, _, file in cursor.execute("pragma database_list").fetchall()):
+            return 0
+        return int(connection.total_changes + cursor.execute("pragma schema_version").fetchall()[0][0])
+    return int(connection.total_changes)
 
 
 def _named_by(function: FunctionType) -> list[object]:

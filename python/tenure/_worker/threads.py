@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures.thread import _WorkItem
 from types import FrameType
 from typing import Any
 
@@ -19,8 +20,21 @@ _PATIENCE_S = 60
 _BUSY_CPU_S = 0.5
 """A process that uses less CPU than this in `_IDLE_PATIENCE_S` is only polling."""
 
-_Work = threading.Thread | Future[Any]
 
+class _Call:
+    """A call in a thread pool, with the callbacks that the pool's thread runs after it."""
+
+    is_finished = False
+
+
+class _InPool(threading.local):
+    call: _Call | None = None
+
+
+_Work = threading.Thread | _Call
+
+_in_pool = _InPool()
+_starting: set[threading.Thread] = set()
 _of_running_task: set[_Work] = set()
 left: set[_Work] = set()
 """The threads that a script's exit would wait for, and the calls in thread pools."""
@@ -30,8 +44,11 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
     """A new thread, or a call in a thread pool, works for the same task as the thread that it comes from."""
     start = threading.Thread.start
     submit: Callable[..., Future[Any]] = ThreadPoolExecutor.submit
+    run_item: Callable[..., None] = _WorkItem.run
 
     def forget(work: _Work) -> None:
+        if isinstance(work, _Call):
+            work.is_finished = True
         _of_running_task.discard(work)
         if work in left:
             left.discard(work)
@@ -51,39 +68,65 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
                 forget(thread)
 
         vars(thread)["run"] = run_for_this_task
-        if not thread.daemon:
-            _note(thread)
-        turns.note_new_thread(thread)
-        start(thread)
+        _starting.add(thread)
+        try:
+            if not thread.daemon:
+                _note(thread)
+            turns.note_new_thread(thread)
+            start(thread)
+        finally:
+            _starting.discard(thread)
 
     @functools.wraps(submit)
     def submit_for_this_task(pool: ThreadPoolExecutor, function: Any, /, *args: Any, **kwargs: Any) -> Any:
         if type(pool).__name__ == "InterpreterPoolExecutor":  # It pickles its calls.
             return submit(pool, function, *args, **kwargs)
-        _note(future := submit(pool, _call_for, Worker.turn_of_thread(), function, args, kwargs))
-        future.add_done_callback(forget)
+        _note(call := _Call())
+        try:
+            future = submit(pool, _call_for, call, Worker.turn_of_thread(), function, args, kwargs)
+        except BaseException:
+            forget(call)
+            raise
+        # A call that is cancelled, or whose pool is broken, is done without having run.
+        future.add_done_callback(lambda _: None if _in_pool.call is call else forget(call))
         return future
 
+    @functools.wraps(run_item)
+    def run_with_callbacks(*args: Any) -> None:
+        try:
+            run_item(*args)
+        finally:
+            del args  # An error's traceback refers to this frame, and its future would then be in a cycle.
+            call, _in_pool.call = _in_pool.call, None
+            if call is not None:
+                forget(call)
+
+    _WorkItem.run = run_with_callbacks  # type: ignore[method-assign,assignment]
     threading.Thread.start = start_for_this_task  # type: ignore[method-assign,assignment]
     ThreadPoolExecutor.submit = submit_for_this_task  # type: ignore[method-assign,assignment]
 
 
-def _call_for(turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
+def _call_for(call: _Call, turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
+    _in_pool.call = call
     Worker.set_turn_of_thread(turn)
     return function(*args, **kwargs)
 
 
 def _note(work: _Work) -> None:
-    if threading.current_thread() in left:
+    parent = _in_pool.call or threading.current_thread()
+    if parent in left:
         left.add(work)
     elif not is_importing(sys._getframe()):
         _of_running_task.add(work)
+        if parent in left:  # Its task has ended meanwhile.
+            left.add(work)
 
 
 def note_end_of_task() -> None:
     if _of_running_task or left:
-        left.update(_of_running_task)
-        _of_running_task.clear()
+        while noted := _of_running_task.copy():  # Other threads may be adding to it.
+            left.update(noted)
+            _of_running_task.difference_update(noted)
         _forget_finished()
 
 
@@ -92,9 +135,9 @@ def _forget_finished() -> None:
 
 
 def _is_unfinished(work: _Work) -> bool:
-    if isinstance(work, Future):
-        return not work.done()
-    return work.is_alive() and not worker_exit._is_an_executors(work)
+    if isinstance(work, _Call):
+        return not work.is_finished
+    return (work in _starting or work.is_alive()) and not worker_exit._is_an_executors(work)
 
 
 def await_left() -> None:
