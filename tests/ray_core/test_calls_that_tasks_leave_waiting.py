@@ -12,7 +12,6 @@ from support.tasks import get
 OPEN_CASES = {
     "test_the_calls_of_a_task_that_fails_for_good_still_run[True]": "relay-1",
     "test_a_try_that_raises_gives_back_an_actors_lock[True]": "relay-2",
-    "test_a_threads_calls_keep_their_order_beside_a_later_task[True]": "relay-3",
 }
 
 

@@ -120,9 +120,10 @@ impl Node {
     }
 
     /// Call it before the process's owner submits a call of this actor.
-    pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId) {
-        let attempt = self.runner.running_attempt(process).map(|(slot, _)| slot);
-        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt) {
+    pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId, caller: Caller) {
+        let (attempt, task) = self.runner.running_attempt(process).unzip();
+        let task = task.filter(|_| caller == Caller::Task);
+        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task) {
             self.report_use_of_actor(process, actor);
         }
     }

@@ -41,7 +41,7 @@ impl Actors {
 pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
     let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
     let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
-    line.add(call, state.actors.submitting_attempt);
+    line.add(call, state.actors.origin);
     line.last_used = cx.now;
 }
 

@@ -3,21 +3,33 @@
 //! Invariant: **an epoch of an actor is sent a caller's calls in the order that they were made.** Only the first unsent call is
 //! ever sent. Calls that come back return to their places, and nothing is sent while an earlier one may still come back.
 //! That order does not bind separate tasks of one worker, since the earlier one's call may be waiting for the later one's result.
+//! But a call from a thread that the running task did not start passes none, since that thread may have made the earlier ones.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::hurrying::Standstill;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::signal::SlotId;
-use crate::{ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, Message, ProcessId, TaskSeq, Time};
+use crate::{
+    ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, Message, ProcessId, TaskId, TaskSeq, Time,
+};
 
 /// Beyond those that the actor runs at once, this many of one caller's calls may be at its host.
 const WINDOW: usize = 4096;
 
 /// A caller that lacks a working address asks this often. The owner tells it of any change, but a verdict may drop that word.
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(500);
+
+/// Where in its process a call comes from.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Origin {
+    /// The attempt that the process was running.
+    pub attempt: Option<SlotId>,
+    /// That attempt's task, if the calling thread descends from it.
+    pub task: Option<TaskId>,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Line {
@@ -39,8 +51,10 @@ pub(super) struct Line {
     pub ended: AttemptId,
     /// The first attempt that the host has handed back since a call was last sent. All later ones are on their way back too.
     pub handed_back: Option<AttemptId>,
-    /// The first call of each task that has followed another in the caller's worker, and the attempt that made the last call.
-    task_starts: BTreeSet<TaskSeq>,
+    /// The first call of each task that has followed another in the caller's worker.
+    /// With it is the call, if any, from which that task's may not pass earlier ones.
+    task_starts: BTreeMap<TaskSeq, Option<TaskSeq>>,
+    /// The attempt that was running at the last call.
     pub last_attempt: Option<SlotId>,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
@@ -67,7 +81,7 @@ impl Line {
             has_started: false,
             ended,
             handed_back,
-            task_starts: BTreeSet::new(),
+            task_starts: BTreeMap::new(),
             last_attempt: None,
             ready: BTreeSet::new(),
             ask_at,
@@ -122,24 +136,36 @@ impl Line {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
-    /// `attempt` is the one that the caller's process was running, if any.
-    pub fn add(&mut self, call: TaskSeq, attempt: Option<SlotId>) {
+    pub fn add(&mut self, call: TaskSeq, Origin { attempt, task }: Origin) {
         if self.is_empty() {
             self.task_starts.clear();
         } else if attempt.is_some() && attempt != self.last_attempt {
             let oldest = self.unsent.front().into_iter().chain(self.sent.iter().map(|(_, call)| call)).min();
             self.task_starts = self.task_starts.split_off(oldest.unwrap_or(&call));
-            self.task_starts.insert(call);
+            self.task_starts.insert(call, None);
+        }
+        if task.is_none()
+            && let Some(mut start) = self.task_starts.last_entry()
+        {
+            start.get_mut().get_or_insert(call);
         }
         self.last_attempt = attempt;
         self.unsent.push_back(call);
     }
 
-    /// The unsent calls of the last attempt's, from the first that lacks an input or a place in the window.
+    /// The unsent calls of the last attempt's, from the first that lacks an input or a place in the window, or may not pass one that does.
     pub fn held_up_of_last_attempt(&self, has_inputs: impl Fn(TaskSeq) -> bool) -> Vec<TaskSeq> {
-        let own = self.unsent.iter().copied().filter(|call| Some(call) >= self.task_starts.last());
+        let (start, in_order_from) = self.task_starts.last_key_value().unzip();
+        let can_go = |call, place| place < WINDOW && has_inputs(call);
+        let first_held =
+            self.unsent.iter().zip(self.sent.len()..).find(|&(&call, place)| !can_go(call, place));
+        let behind_from = in_order_from.and_then(|&from| Some(from?.max(*first_held?.0)));
+        let own = self.unsent.iter().copied().filter(|call| Some(call) >= start);
         let places = own.zip(self.sent.len()..);
-        places.skip_while(|&(call, place)| place < WINDOW && has_inputs(call)).map(|(call, _)| call).collect()
+        places
+            .skip_while(|&(call, place)| can_go(call, place) && behind_from.is_none_or(|from| call < from))
+            .map(|(call, _)| call)
+            .collect()
     }
 
     /// The call has its inputs, or has ended.
@@ -156,7 +182,9 @@ impl Line {
         }
         while let Some(&call) = self.ready.first() {
             if let Ok(place @ 1..) = self.unsent.binary_search(&call)
-                && self.task_starts.range(..=call).next_back() > Some(&self.unsent[place - 1])
+                && let Some((&start, in_order_from)) = self.task_starts.range(..=call).next_back()
+                && start > self.unsent[place - 1]
+                && in_order_from.is_none_or(|from| call < from)
                 && is_ready(call)
             {
                 return Some(place);

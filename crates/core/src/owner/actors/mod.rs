@@ -40,8 +40,8 @@ pub(super) struct Actors {
     ticked: Time,
     /// A retired actor's tasks and results outlast it. Its own actors must not, since they may hold each other for ever.
     lives_end_at: Option<Time>,
-    /// The one that the owner's process was running at its latest call.
-    submitting_attempt: Option<SlotId>,
+    /// That of the owner's latest call.
+    origin: line::Origin,
 }
 
 impl Actors {
@@ -103,8 +103,8 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
 
 impl Owner {
     /// Call it before submitting a call. Returns whether that may be this attempt's first of the actor.
-    pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>) -> bool {
-        self.state.actors.submitting_attempt = attempt;
+    pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>, task: Option<TaskId>) -> bool {
+        self.state.actors.origin = line::Origin { attempt, task };
         self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
     }
 
