@@ -9,6 +9,8 @@ The attempt is killed, but its node sends those calls later, after the next atte
 
 **The cause.** `kill` in `node/failures.rs` has the node inherit the killed worker's table, with its lines of calls. Calls are not an attempt's children, so `stop_next_child` in `node/descendants.rs` leaves them, and the next attempt does not wait for them.
 
-**The fix.** When an attempt ends and its task may run again, its calls are cancelled from the first that lacks an input or a place in the window. Earlier ones still go, so a task that logs and then raises loses no entry.
+**The fix.** When an attempt is lost, its calls are cancelled from the first that lacks an input or a place in the window. Earlier ones still go.
+
+**What stays open.** A try that raises by itself keeps its waiting calls, and a retry on another worker can pass them. Cancelling those too was tried, and caused [relay-1](relay-1-calls-of-a-last-try.md) and [relay-2](relay-2-clean-up-of-a-try.md). A fix needs the actor's node to order the calls of two processes. See `test_a_retrys_calls_follow_those_of_the_try_that_raised` in `tests/ray_core/test_calls_that_tasks_leave_waiting.py`.
 
 **The test.** See `test_a_lost_attempts_unsent_call_does_not_run_among_the_next_attempts` in `tests/ray_core/test_calls_of_lost_attempts.py`.

@@ -1,5 +1,6 @@
 """The calls that a task leaves waiting for an argument still run, and in their order."""
 
+import os
 import threading
 import time
 
@@ -9,10 +10,7 @@ import tenure
 from support.scenes.late_faults import comes_true
 from support.tasks import get
 
-OPEN_CASES = {
-    "test_the_calls_of_a_task_that_fails_for_good_still_run[True]": "relay-1",
-    "test_a_try_that_raises_gives_back_an_actors_lock[True]": "relay-2",
-}
+OPEN_CASES = {"test_a_retrys_calls_follow_those_of_the_try_that_raised[another]": "tally-13"}
 
 
 @tenure.remote(num_cpus=0)
@@ -93,6 +91,26 @@ def test_a_try_that_raises_gives_back_an_actors_lock(scene, tmp_path, has_waitin
             book.unlock.remote()
 
     assert get(record.remote(book, [late]))
+
+
+@pytest.mark.parametrize("worker", ["same", "another"])
+def test_a_retrys_calls_follow_those_of_the_try_that_raised(scene, tmp_path, worker):
+    book, late, gate = scene
+    tried = tmp_path / "tried"
+
+    @tenure.remote(max_retries=1, retry_exceptions=True, max_calls=int(worker == "another"))
+    def record(book, prices):
+        if not tried.exists():
+            tried.write_text(str(os.getpid()))
+            book.add.remote(prices[0])
+            raise ConnectionError
+        tenure.wait([added := book.add.remote("retry")], timeout=1 if worker == "same" else 30)
+        gate.touch()
+        tenure.get(added)
+        return "same" if tried.read_text() == str(os.getpid()) else "another"
+
+    assert get(record.remote(book, [late])) == worker
+    assert get(book.read.remote()) == ["price", "retry"]
 
 
 @pytest.mark.parametrize("has_later_task", [False, True])

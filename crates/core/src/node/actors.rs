@@ -5,7 +5,7 @@ use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    Outcome, OwnerId, ProcessId, Reply, TaskId, Violation, Wanter, require,
 };
 
 impl Node {
@@ -128,17 +128,28 @@ impl Node {
         }
     }
 
-    /// If the attempt's task may run again, the calls that it has left waiting must not run among the next attempt's.
-    pub(super) fn withdraw_calls_of(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
-        let may_run_again = self.runner.is_given_up(attempt)
+    /// The calls that a lost attempt has left waiting must not run among the next attempt's.
+    /// One that has raised by itself keeps them: no try may follow, and they may be its clean-up.
+    pub(super) fn leave_calls(
+        &mut self,
+        process: ProcessId,
+        attempt: SlotId,
+        task: TaskId,
+        ending: Option<&Ending>,
+    ) {
+        let is_lost = self.runner.is_given_up(attempt)
             || self.runner.has_met_passing_failure(attempt)
-            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { retry: false, .. }));
-        if may_run_again
+            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
+        if (is_lost || matches!(ending, Some(Ending::Raised { retry: true, .. })))
             && !self.runner.is_actor(process)
             && self.runner.cancellation_of(attempt).is_none()
             && let Some(owner) = self.owners.of(process)
         {
-            owner.withdraw_calls_of(attempt, &mut self.services);
+            if is_lost {
+                owner.withdraw_calls_of(attempt, &mut self.services);
+            } else {
+                owner.keep_calls_before_retry(attempt, task);
+            }
         }
     }
 

@@ -56,6 +56,8 @@ pub(super) struct Line {
     task_starts: BTreeMap<TaskSeq, Option<TaskSeq>>,
     /// The attempt that was running at the last call.
     pub last_attempt: Option<SlotId>,
+    /// The tasks whose last tries have raised with calls held up. The next try's calls may not pass those.
+    pub raised: BTreeSet<TaskId>,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
@@ -83,6 +85,7 @@ impl Line {
             handed_back,
             task_starts: BTreeMap::new(),
             last_attempt: None,
+            raised: BTreeSet::new(),
             ready: BTreeSet::new(),
             ask_at,
             unavailable_for,
@@ -139,12 +142,13 @@ impl Line {
     pub fn add(&mut self, call: TaskSeq, Origin { attempt, task }: Origin) {
         if self.is_empty() {
             self.task_starts.clear();
+            self.raised.clear();
         } else if attempt.is_some() && attempt != self.last_attempt {
             let oldest = self.unsent.front().into_iter().chain(self.sent.iter().map(|(_, call)| call)).min();
             self.task_starts = self.task_starts.split_off(oldest.unwrap_or(&call));
             self.task_starts.insert(call, None);
         }
-        if task.is_none()
+        if task.is_none_or(|task| self.raised.remove(&task))
             && let Some(mut start) = self.task_starts.last_entry()
         {
             start.get_mut().get_or_insert(call);

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::retries::rule;
 use super::state::OwnerState;
-use super::tasks::{Phase, ending};
+use super::tasks::{Phase, Tasks, ending};
 use super::{Owner, Owners};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
@@ -101,6 +101,10 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     calls::tick(state, gap, &mut services.cx);
 }
 
+fn held_up(line: &line::Line, tasks: &Tasks) -> Vec<TaskSeq> {
+    line.held_up_of_last_attempt(|call| matches!(tasks.phase(call), None | Some(Phase::AwaitingActor)))
+}
+
 impl Owner {
     /// Call it before submitting a call. Returns whether that may be this attempt's first of the actor.
     pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>, task: Option<TaskId>) -> bool {
@@ -112,9 +116,18 @@ impl Owner {
     pub fn withdraw_calls_of(&mut self, attempt: SlotId, services: &mut Services) {
         let OwnerState { actors, tasks, .. } = &self.state;
         let lines = actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
-        let has_inputs = |call| matches!(tasks.phase(call), None | Some(Phase::AwaitingActor));
-        for call in lines.flat_map(|line| line.held_up_of_last_attempt(has_inputs)).collect::<Vec<_>>() {
+        for call in lines.flat_map(|line| held_up(line, tasks)).collect::<Vec<_>>() {
             self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
+        }
+    }
+
+    /// The attempt has raised. If this process runs the task's next try, its calls wait for those that are held up.
+    pub fn keep_calls_before_retry(&mut self, attempt: SlotId, task: TaskId) {
+        let OwnerState { actors, tasks, .. } = &mut self.state;
+        for line in actors.lines.values_mut() {
+            if line.last_attempt == Some(attempt) && !held_up(line, tasks).is_empty() {
+                line.raised.insert(task);
+            }
         }
     }
 
