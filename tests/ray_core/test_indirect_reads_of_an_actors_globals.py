@@ -2,14 +2,12 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_an_arguments_expression_reads_the_actors_global[eval]": "relay-7",
-    "test_an_arguments_expression_reads_the_actors_global[pandas]": "relay-7",
-}
+OPEN_CASES = {"test_an_arguments_expression_reads_the_actors_global[copy]": "relay-7"}
 
 READS = {
     "name": "LIMIT",
     "eval": "eval('LIMIT')",
+    "copy": "dict(globals())['LIMIT']",
     "pandas": "len(pandas.DataFrame({'x': range(9)}).query('x < @LIMIT'))",
 }
 

@@ -5,6 +5,10 @@ Such a variable has three values: that of the actor's creation, the actor's own,
 """
 
 import builtins
+import functools
+import sys
+from collections import ChainMap
+from collections.abc import Callable
 from types import CodeType
 from typing import Any
 
@@ -67,11 +71,20 @@ class _Globals(dict[str, Any]):
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (), None, None, iter(self.items())
 
+    def copy(self) -> "_Globals":
+        """Pandas looks up a query's variables in a copy."""
+        other = _Globals(self)
+        other.changed_here = self.changed_here.copy()
+        return other
+
     def __getitem__(self, name: str) -> Any:
         value = self.get(name, modules.ABSENT)
         if name in _own and name not in self.changed_here and (name in _at_creation or not is_exempt(name)):
             value = self._latest(name, value)
-        return vars(builtins)[name] if value is modules.ABSENT else value
+        if value is not modules.ABSENT:
+            return value
+        builtin = vars(builtins)[name]
+        return functools.partial(_run_text, builtin) if name in ("eval", "exec") else builtin
 
     def _latest(self, name: str, sent: object) -> object:
         if (own := _digest_of_own(name)) == (first := _at_creation.get(name, 0)):
@@ -85,6 +98,18 @@ class _Globals(dict[str, Any]):
                 f"__main__.{name}",
             )
         return _own[name] if self._as_sent[name] == first else sent
+
+
+def _run_text(
+    run: Callable[..., Any], source: Any, /, globals: Any = None, locals: Any = None, **options: Any
+) -> Any:
+    """`eval` and `exec` read their globals' entries directly, but use `__getitem__` of their locals."""
+    if globals is None:
+        frame = sys._getframe(1)
+        globals, locals = frame.f_globals, frame.f_locals if locals is None else locals
+    if isinstance(globals, _Globals) and locals is not None:
+        locals = ChainMap(locals, globals)
+    return run(source, globals, locals, **options)
 
 
 def for_an_argument(copy: Namespace, code: CodeType) -> Namespace:
