@@ -36,6 +36,8 @@ pub struct Process {
     /// What its node has yet to hear.
     pub requests: Vec<Request>,
     pub turnstile: u64,
+    /// How many assignments it has claimed. Unlike the turnstile, a revocation does not move it.
+    pub claims: u64,
     pub life: Option<ActorId>,
     /// One hold each.
     pub actors: Vec<ResultId>,
@@ -62,6 +64,7 @@ impl Process {
             job,
             requests,
             turnstile,
+            claims: 0,
             life,
             actors,
             values,
@@ -201,6 +204,7 @@ impl Process {
         }
         assert!(self.life.is_none(), "{:?} is an actor, and is given {task:?}", self.id);
         self.turnstile += 1;
+        self.claims += 1;
         let views =
             inputs.into_iter().filter_map(|it| if let Argument::View(view) = it { Some(view) } else { None });
         self.load_arguments(task, &views.collect::<Vec<_>>(), scene);

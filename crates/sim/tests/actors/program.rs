@@ -68,13 +68,7 @@ impl Process {
         let call = self.submit(template, self.any_input(scene), carried, Some(actor), scene);
         scene.history.calls.insert(
             call,
-            Recorded {
-                actor,
-                max_retries,
-                made_at: scene.now,
-                callers_turn: self.turnstile,
-                runs: Vec::new(),
-            },
+            Recorded { actor, max_retries, made_at: scene.now, callers_turn: self.claims, runs: Vec::new() },
         );
         scene.history.unanswered.insert(call, scene.now);
         let result = call.first_output();
