@@ -13,7 +13,7 @@ CI refused the first stage for one case: a thread could see a module before it h
 | 73, commands | Twenty-three finds in submitted jobs and the history. The recorded check judges `kill`, `wait`, `drain` and `runs --prune`. | The rest of known-11, known-13, outcome-6 and cron-18, none with a test. Names are still resolved in three places. |
 | 74, other users | [Hashes and indexes](a-jobs-packages-as-pinned.md), operator-22, known-42, and the test of every feature under a umask of 0 | secret-1, which has no fix, and known-43, which stays. No tester has run the new places for code. |
 | 75, values | The worker's gate, repeated draws, builders, batches' items | known-27 to 29, builders-1 (a patch), and parts of values-24, callers-3, desk-17 and desk-23. The Python layer grew again, to about 45,000 lines. |
-| 76, actors | The state checks, shared names, keeping-6, the ledger finds | fallback-1, tally-10 and 15, relay-8, actors-10's licence. Only three scenes run in all four ways, and the main simulator has no generators. |
+| 76, actors | The state checks, shared names, keeping-6, the ledger finds | tally-13 for a try that raises, which the mend of relay-1 reopened. fallback-1, tally-10 and 15, relay-8, actors-10's licence. Only three scenes run in all four ways, and the main simulator has no generators. |
 | 77, attempts | What tasks leave in workers, known-46, outside-12, tools-17, attempts-9 and 18 | Parts of user-3, leads-9 and known-36. known-19, leads-8, attempts-4 and system-1 have arguments that no fix exists, which nobody else has checked. known-51, 59 and 66 to 69. The load of 2,000 files. |
 | 78, outside tools | Locks, outside-7, 14 and 17, user-8, the oldest kernel | outside-16, the rows with no test, the documents' contradictions, known-94 to 119, the oldest versions of dependencies. |
 | 79, checks | Eight runs of the recorded check were clean: `commands` with seeds 9101 and 9102, and `feature_nodes`, `feature_drivers`, `feature_mix`, `owners`, `drains` and `absences` with 9103. Later fixes came after them. | Its other themes, and all the other owed checks. One of three runs of seed 8302 broke D4 on an overloaded machine, before this stage's fixes. |
