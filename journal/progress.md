@@ -40,7 +40,8 @@ Nearly half of these 109 were regressions from our own fixes. Most are mended or
 
 ## Flaky tests
 
-- A full run beside other work, at a load of 140, was stopped early. It had five timeouts, and one expected failure that passed.
+- A full run on 8cc904f1 passed all 15,049 cases in 32 minutes.
+- An earlier one beside other work, at a load of 140, was stopped early. It had five timeouts, and one expected failure that passed.
 - A generator's rebuild once spilled too much. A late reader ended its pacing, which is fixed. That cause is inferred.
 - `a_last_try_ends_though_an_actor_has_the_other_nodes_licence` failed once in a developer's checkout, and then passed 115 times. That checkout may have lacked the fix, but nothing shows it.
 - `a_jobs_own_module_wins_over_a_preloaded_one` failed once in a process that it shared with other tests, which CI does not do.
