@@ -8,7 +8,7 @@ import builtins
 import functools
 import sys
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, ItemsView, Iterator, ValuesView
 from types import CodeType
 from typing import Any
 
@@ -63,13 +63,13 @@ class _Globals(dict[str, Any]):
     """Those of one argument. Every read is checked, since an actor may undo a change between two."""
 
     def __init__(self, copy: Namespace) -> None:
-        super().__init__(copy)
+        super().__init__(dict.items(copy))
         self.changed_here: set[str] = set()
         """What the argument's code changes is its own, such as a cache."""
         self._as_sent: dict[str, int] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return dict, (), None, None, iter(self.items())
+        return dict, (), None, None, iter(super().items())
 
     def copy(self) -> "_Globals":
         """Pandas looks up a query's variables in a copy."""
@@ -77,11 +77,24 @@ class _Globals(dict[str, Any]):
         other.changed_here = self.changed_here.copy()
         return other
 
-    def __getitem__(self, name: str) -> Any:
-        value = self.get(name, modules.ABSENT)
+    def __iter__(self) -> Iterator[str]:
+        """Unless this is overridden, `dict(...)`, `**` and `update` copy the entries unchecked."""
+        return super().__iter__()
+
+    def items(self) -> Any:
+        return ItemsView(self)
+
+    def values(self) -> Any:
+        return ValuesView(self)
+
+    def get(self, name: str, default: Any = None, /) -> Any:
+        value = super().get(name, modules.ABSENT)
         if name in _own and name not in self.changed_here and (name in _at_creation or not is_exempt(name)):
             value = self._latest(name, value)
-        if value is not modules.ABSENT:
+        return default if value is modules.ABSENT else value
+
+    def __getitem__(self, name: str) -> Any:
+        if (value := self.get(name, modules.ABSENT)) is not modules.ABSENT:
             return value
         builtin = vars(builtins)[name]
         return functools.partial(_run_text, builtin) if name in ("eval", "exec") else builtin
