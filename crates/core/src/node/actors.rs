@@ -5,7 +5,7 @@ use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, TaskId, Violation, Wanter, require,
+    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -115,6 +115,30 @@ impl Node {
                 let call = services.placement.calls.remove(from, attempt).expect("a call ends once");
                 self.owners.on_call_ended(from, (attempt, call), Some(end), services);
             }
+            ActorMessage::Left(task, calls) => {
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_calls_left(task.seq, calls);
+                }
+            }
+            ActorMessage::AskIfSent { calls, asker, address: ActorAddress { host, epoch, .. } } => {
+                if let Some(may_resend) =
+                    self.owners.get(calls.caller).map_or(Some(false), |it| it.has_sent(calls))
+                {
+                    let question = ActorMessage::AskIfStarted { calls, asker, epoch, may_resend };
+                    services.cx.send(host, Message::Actor(question));
+                }
+            }
+            ActorMessage::AskIfStarted { calls, asker, epoch, may_resend } => {
+                if self.runner.has_started(calls, epoch, may_resend) {
+                    let answer = ActorMessage::HaveStarted { calls, asker: asker.process };
+                    services.cx.send(asker.node, Message::Actor(answer));
+                }
+            }
+            ActorMessage::HaveStarted { calls, asker } => {
+                if let Some(owner) = self.owners.of(asker) {
+                    owner.on_earlier_calls_started(calls);
+                }
+            }
             ActorMessage::Name(message) => self.on_name_message(from, *message),
         }
     }
@@ -123,33 +147,37 @@ impl Node {
     pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId, caller: Caller) {
         let (attempt, task) = self.runner.running_attempt(process).unzip();
         let task = task.filter(|_| caller == Caller::Task);
-        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task) {
+        let left_calls = attempt.map_or(&[][..], |it| self.runner.calls_before(it));
+        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task, left_calls) {
             self.report_use_of_actor(process, actor);
         }
     }
 
     /// The calls that a lost attempt has left waiting must not run among the next attempt's.
     /// One that has raised by itself keeps them: no try may follow, and they may be its clean-up.
-    pub(super) fn leave_calls(
-        &mut self,
-        process: ProcessId,
-        attempt: SlotId,
-        task: TaskId,
-        ending: Option<&Ending>,
-    ) {
+    /// Either way, the next attempt's calls follow those that remain.
+    pub(super) fn leave_calls(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
         let is_lost = self.runner.is_given_up(attempt)
             || self.runner.has_met_passing_failure(attempt)
             || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
-        if (is_lost || matches!(ending, Some(Ending::Raised { retry: true, .. })))
+        if is_lost
             && !self.runner.is_actor(process)
             && self.runner.cancellation_of(attempt).is_none()
             && let Some(owner) = self.owners.of(process)
         {
-            if is_lost {
-                owner.withdraw_calls_of(attempt, &mut self.services);
-            } else {
-                owner.keep_calls_before_retry(attempt, task);
-            }
+            owner.withdraw_calls_of(attempt, &mut self.services);
+        }
+        if is_lost || matches!(ending, Some(Ending::Raised { .. })) {
+            self.report_left_calls(process);
+        }
+    }
+
+    /// Call it as the worker's attempt ends, while the worker still has its table.
+    pub(super) fn report_left_calls(&mut self, process: ProcessId) {
+        let Some((attempt, task)) = self.runner.running_attempt(process) else { return };
+        let calls = self.owners.of(process).map(|it| it.calls_left_by(attempt)).unwrap_or_default();
+        if !calls.is_empty() && self.runner.has_submitter(attempt) && !self.runner.is_actor(process) {
+            self.services.cx.send(attempt.submitter, Message::Actor(ActorMessage::Left(task, calls)));
         }
     }
 

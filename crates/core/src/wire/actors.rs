@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, Rank, ResultId, TaskId,
-    Wanter,
+    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, OwnerId, ProcessId, Rank, ResultId,
+    TaskId, TaskSeq, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,7 +64,44 @@ pub enum ActorMessage {
     MayRetry(AttemptId, bool),
     Ended(AttemptId, CallEnd),
 
+    // The attempts of one task (`owner/actors/earlier_tries.rs`)
+    /// To the task's owner, before the outcome of an attempt that another may follow.
+    Left(TaskId, Vec<LeftCalls>),
+    /// From a later attempt to their caller, which passes it on if it has sent them all.
+    AskIfSent {
+        calls: LeftCalls,
+        asker: OwnerId,
+        address: ActorAddress,
+    },
+    /// From that caller to the host. Answered by `HaveStarted`, but only if so.
+    AskIfStarted {
+        calls: LeftCalls,
+        asker: OwnerId,
+        epoch: AttemptId,
+        /// The caller would send again any that have been handed back.
+        may_resend: bool,
+    },
+    HaveStarted {
+        calls: LeftCalls,
+        asker: ProcessId,
+    },
+
     Name(Box<NameMessage>),
+}
+
+/// The calls to one actor that were unfinished when the attempt which had made them ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeftCalls {
+    pub actor: ActorId,
+    pub caller: OwnerId,
+    pub first: TaskSeq,
+    pub last: TaskSeq,
+}
+
+impl LeftCalls {
+    pub(crate) fn contains(&self, call: TaskSeq) -> bool {
+        (self.first..=self.last).contains(&call)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

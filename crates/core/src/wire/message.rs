@@ -438,10 +438,12 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
+    /// The calls that its earlier attempts have left, or an ancestor's. Its own calls follow those.
+    pub left_calls: Vec<crate::LeftCalls>,
 }
 
 impl Ancestry {
-    /// Neither list is longer.
+    /// Neither list of nodes is longer.
     pub(crate) const MOST_NODES: usize = 8;
 }
 

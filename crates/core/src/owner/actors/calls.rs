@@ -41,7 +41,7 @@ impl Actors {
 pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
     let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
     let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
-    line.add(call, state.actors.origin);
+    line.add(call, &state.actors.origin);
     line.last_used = cx.now;
 }
 
@@ -106,8 +106,11 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
         return true;
     }
     let is_dead = matches!(line.status, Some(ActorStatus::Dead(_)));
-    let is_ready = |call| is_dead || matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
-    let Some(place) = line.next_ready(is_ready) else { return false };
+    if let Some(address) = line.address() {
+        line.earlier_tries.ask_if_due(state.results.owner.process, address, cx);
+    }
+    let has_inputs = |call| matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
+    let Some(place) = line.next_ready(has_inputs) else { return false };
     let call = line.unsent[place];
     if is_dead || state.tasks.phase(call).is_none() {
         line.take_unsent(place);

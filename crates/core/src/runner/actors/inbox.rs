@@ -15,8 +15,9 @@ use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
 use crate::timing::{DISK_REST, DRIVER_GRACE_PERIOD};
 use crate::{
-    ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time, View,
+    ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, LeftCalls, Message,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time,
+    View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
@@ -277,6 +278,13 @@ impl Inbox {
         let next = self.waiting.values().filter_map(|queue| Some(queue.front()?.1.call.rank));
         let inherited = self.inheritance.map(|(rank, _)| rank).unwrap_or_default();
         self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(inherited, Rank::raised_to)
+    }
+
+    /// Whether the worker has yet to be given one of these calls.
+    pub fn awaits(&self, calls: LeftCalls, may_resend: bool) -> bool {
+        let mut waiting = self.waiting.get(&calls.caller).into_iter().flatten();
+        waiting.any(|(_, it)| calls.contains(it.call.task.seq))
+            || (may_resend && self.barred.contains(&calls.caller))
     }
 
     pub fn has_all_callers(&self) -> bool {

@@ -19,9 +19,9 @@ use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::{DORMANCY, SUSPECT_AFTER};
 use crate::{
-    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map,
-    Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role,
-    Sealed, TaskId, Time,
+    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, LeftCalls, Life,
+    Map, Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId,
+    Role, Sealed, TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -224,6 +224,17 @@ impl Runner {
             Some(inbox) => inbox.add(call, services),
             None => end(inbox::id_of(&call), CallEnd::NoActor, &mut services.cx),
         }
+    }
+
+    /// Whether this epoch of the actor has been given all of these calls that it ever will.
+    pub fn has_started(&self, calls: LeftCalls, epoch: AttemptId, may_resend: bool) -> bool {
+        let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
+        self.actors.inboxes.get(&life).map_or(!may_resend, |inbox| !inbox.awaits(calls, may_resend))
+    }
+
+    /// The calls that this attempt's must follow.
+    pub fn calls_before(&self, attempt: SlotId) -> &[LeftCalls] {
+        self.slots.get(attempt).and_then(|it| it.attempt.ancestry.as_ref()).map_or(&[], |it| &it.left_calls)
     }
 
     pub fn cancel_call(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
