@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from tenure._api.job_notes import SaveRequests
 from tenure._resume import documents
 from tenure._resume.documents import DamagedError
 from tenure._resume.index import Segment, copy_path, segment_path
@@ -26,6 +27,7 @@ class LeaseKeeper:
         self._unconfirmed: Segment | None = None
         """It is written again unchanged, since a write that seemed to fail may yet arrive."""
         self._written, self._checkpoints = 0, checkpoints
+        self._requests, self._request = SaveRequests.of_this_script(), 0
         self._wake = threading.Event()
         self._is_leaving = self._deletes_values = False
         self._gives_up_at = math.inf
@@ -76,7 +78,7 @@ class LeaseKeeper:
             self._on_superseded()
             return False
         self._write_index()
-        if is_last:
+        if is_last := is_last and (self._unconfirmed is None or time.monotonic() > self._gives_up_at):
             self._helper.stop()
             if self._deletes_values:
                 self._delete_values()
@@ -94,14 +96,17 @@ class LeaseKeeper:
     def _write_index(self) -> None:
         """All that has waited goes in one segment, so that slow storage does not fall ever further behind."""
         self._confirm()
-        if count := self._waiting.qsize():
+        if self._unconfirmed is None and (count := self._waiting.qsize()):
             self._unconfirmed = Segment()
             for _ in range(count):
                 self._unconfirmed.extend(self._waiting.get())
+            self._request = self._requests.ask() if self._requests else 0
             self._confirm()
 
     def _confirm(self) -> None:
-        if self._unconfirmed is not None:
+        if self._requests and not self._requests.is_answered(self._request, _RENEWAL_S / 2):
+            self._wake.set()  # It renews the lease, and then waits again.
+        elif self._unconfirmed is not None:
             for path in segment_path, copy_path:
                 documents.write(
                     self._run.storage, path(self._claim.folder, self._written), vars(self._unconfirmed)
