@@ -14,7 +14,12 @@ OPEN_CASES = {
     "test_a_server_does_no_work_for_an_attempt_that_has_been_lost": "system-1",
     "test_a_child_from_an_older_pool_of_multiprocessing_ends_with_its_parent": "attempts-13",
     "test_a_handler_that_saves_rows_writes_its_last_line_once": "desk-31",
-    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output": "desk-33",
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "desk-33",
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[command]": "desk-33",
+}
+
+EXPECTED_ERRORS = {
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "in a folder of its own",
 }
 
 
@@ -71,8 +76,12 @@ def test_a_handler_that_saves_rows_writes_its_last_line_once(script, tmp_path):
     assert sorted((tmp_path / "log").read_text().split()) == ["END", "a"]
 
 
-def test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output(tmp_path):
+@pytest.mark.parametrize("lister", ["python", "command"])
+def test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output(tmp_path, lister):
     (tmp_path / "part").touch()
     with tenure.output(tmp_path / "all") as draft:
-        draft.write_text(" ".join(os.listdir(draft.parent)))
+        names = (
+            os.listdir(draft.parent) if lister == "python" else [subprocess.getoutput(f"ls {draft.parent}")]
+        )
+        draft.write_text(" ".join(names))
     assert "part" in (tmp_path / "all").read_text().split()

@@ -12,16 +12,19 @@ import contextlib
 import errno
 import fcntl
 import filecmp
+import functools
 import os
 import re
 import shutil
 import stat
+import sys
+import threading
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PosixPath
 from typing import Any, Self
 
-from tenure._native import DRAFT_PREFIX, Worker, checksum
+from tenure._native import DRAFT_PREFIX, Worker, add_audit_hook, checksum
 
 _LOCK = f"{DRAFT_PREFIX}lock"
 """An empty file beside each draft, which is locked for as long as its writer lives."""
@@ -30,6 +33,51 @@ _ACL = "system.posix_acl_access"
 
 _own_folders: set[Path] = set()
 _draft_names: dict[Path, str] = {}
+
+
+class _Listings(threading.local):
+    def __init__(self) -> None:
+        self.are_own = False
+        self.from_above: set[Path] = set()
+        """The drafts' folders that this thread may come to in a walk from their outputs' folders."""
+
+
+_listings = _Listings()
+
+
+@contextlib.contextmanager
+def _listing_freely() -> Iterator[None]:
+    outer, _listings.are_own = _listings.are_own, True
+    try:
+        yield
+    finally:
+        _listings.are_own = outer
+
+
+@functools.cache
+def _watch_listings() -> None:
+    add_audit_hook(["os.listdir", "os.scandir"], _check_listing)
+
+
+def _check_listing(_event: str, args: tuple[Any, ...]) -> None:
+    """A block that merged what it finds in its draft's folder would publish a file with nothing in it."""
+    if not _draft_names or _listings.are_own or isinstance(args[0], int):
+        return
+    if sys._getframe(1).f_code.co_filename.startswith("<frozen importlib."):
+        return
+    try:
+        folder = Path(os.path.abspath(os.fsdecode(args[0] or ".")))
+    except OSError:  # The working directory has been removed.
+        return
+    walked = _listings.from_above
+    _listings.from_above = {it for it in [*_draft_names] if it in walked or it.parent == folder}
+    if (draft := _draft_names.get(folder)) and folder not in walked:
+        with os.scandir(around := folder.parents[1]) as entries:
+            if any(it.name != draft and not it.name.startswith(DRAFT_PREFIX) for it in entries):
+                raise RuntimeError(
+                    f"The draft that tenure.output gave for {draft} is in a folder of its own, so a listing "
+                    f"of that would miss the files beside the output. List {around} instead."
+                )
 
 
 class _DraftPath(PosixPath):
@@ -51,7 +99,9 @@ class _DraftPath(PosixPath):
         return self._with_neighbours(lambda folder: folder.rglob(*args, **kwargs))
 
     def _with_neighbours(self, search: Callable[[Path], Iterable[Path]]) -> Iterator[Path]:
-        yield from (it for it in search(Path(self)) if it.name != _LOCK)
+        with _listing_freely():
+            own = [it for it in search(Path(self)) if it.name != _LOCK]
+        yield from own
         if self in _draft_names:
             found = search(Path(self.parents[1]))
             yield from (it for it in found if not any(part.startswith(DRAFT_PREFIX) for part in it.parts))
@@ -63,7 +113,8 @@ class _DraftPath(PosixPath):
         draft = _draft_names.get(self.parent)
         if draft is None or self.name == ".." or _is_named_after(self.name, draft) or os.path.lexists(self):
             return self
-        return other if os.path.lexists(other := self.parents[2] / self.name) else self
+        other, is_pattern = self.parents[2] / self.name, "*" in self.name or "?" in self.name
+        return other if is_pattern or os.path.lexists(other) else self
 
 
 @contextlib.contextmanager
@@ -81,14 +132,14 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
     job, task = Worker.task_across_attempts() or (os.urandom(8).hex(), "0")
     folder = _make_folder(target, f"{job}-{task}-{os.urandom(8).hex()}")
     draft = folder / Path(path).name
-    _draft_names[folder] = draft.name
     try:
         with open(folder / _LOCK, "xb") as lock:
             with contextlib.suppress(OSError):  # Where nobody can lock it, nobody takes it for lost.
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             try:
                 _share_as_the_target(folder, target)
-                yield _DraftPath(draft)
+                with _lending(draft):
+                    yield _DraftPath(draft)
                 _publish(draft, target)
             except BaseException:
                 if not folder.exists():  # Another attempt has removed it, and the task must not see that.
@@ -98,7 +149,16 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
         if not os.path.isdir(draft):
             _remove(folder)
         _note(folder, is_unfinished=False)
-        del _draft_names[folder]
+
+
+@contextlib.contextmanager
+def _lending(draft: Path) -> Iterator[None]:
+    _watch_listings()
+    _draft_names[draft.parent] = draft.name
+    try:
+        yield
+    finally:
+        del _draft_names[draft.parent]
 
 
 def _check_target(target: Path) -> None:

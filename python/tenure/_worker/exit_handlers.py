@@ -12,7 +12,10 @@ import functools
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Iterator
+from types import FunctionType
+from typing import Any
 
 from tenure._native import Exiting, Worker
 from tenure._state.surroundings import file_guard
@@ -37,6 +40,7 @@ class _Repeat(threading.local):
 
 
 _repeat = _Repeat()
+_finalizable: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 handlers: list[_Handler] = []
 unused: list[_Handler] = []
 """Those of imports and set-ups after which no task has run yet."""
@@ -74,9 +78,27 @@ def repeating(module: str | None) -> Iterator[None]:
         yield
     finally:
         _repeat.module = outer
+        if module:
+            _note_finalizers(module)
         for handler in [it for it in handlers if it.module and it not in earlier]:
             handler.first_state = state_of(handler.call)
             unused.append(handler)
+
+
+def _note_finalizers(module: str) -> None:
+    """A script's exit calls the `__del__` of its modules' objects, after its handlers."""
+    for value in [*getattr(sys.modules.get(module), "__dict__", {}).values()]:
+        function = next((vars(it)["__del__"] for it in type(value).__mro__ if "__del__" in vars(it)), None)
+        is_of_job = isinstance(function, FunctionType) and not is_installed(function.__code__.co_filename)
+        if is_of_job and id(value) not in _finalizable and type(value).__weakrefoffset__:
+            _finalizable[id(value)] = value
+            call = functools.partial(_finalize, function, weakref.ref(value))
+            handlers.insert(0, _Handler(call, False, module))
+
+
+def _finalize(function: Any, reference: weakref.ref[object]) -> None:
+    if (value := reference()) is not None:
+        function(value)
 
 
 def note_start_of_task() -> None:
