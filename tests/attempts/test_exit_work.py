@@ -204,6 +204,7 @@ def test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job(script, 
             ROWS.append(row)
         """
     write_module(tmp_path, module)
+    (tmp_path / "rows").touch()
     script(JOB).succeed()
     assert (tmp_path / "rows").read_text() == "xxxxx"
 

@@ -72,6 +72,8 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
         try:
             if not thread.daemon:
                 _note(thread)
+            if type(thread).__module__ == "multiprocessing.dummy":
+                _trace_descent_in_thread_pools()
             turns.note_new_thread(thread)
             start(thread)
         finally:
@@ -106,7 +108,24 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
     ThreadPoolExecutor.submit = submit_for_this_task  # type: ignore[method-assign,assignment]
 
 
-def _call_for(call: _Call, turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
+@functools.cache
+def _trace_descent_in_thread_pools() -> None:
+    """For those of `multiprocessing`, which a worker does not import unless its tasks do."""
+    from multiprocessing.pool import ThreadPool
+
+    def for_this_task(submit: Callable[..., object]) -> Callable[..., object]:
+        @functools.wraps(submit)
+        def submit_for_this_task(pool: ThreadPool, /, func: Any, *args: Any, **kwargs: Any) -> object:
+            turn = Worker.turn_of_thread()
+            return submit(pool, lambda *it, **named: _call_for(None, turn, func, it, named), *args, **kwargs)
+
+        return submit_for_this_task
+
+    for name in ("apply_async", "_map_async", "imap", "imap_unordered"):
+        setattr(ThreadPool, name, for_this_task(getattr(ThreadPool, name)))
+
+
+def _call_for(call: _Call | None, turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
     _in_pool.call = call
     Worker.set_turn_of_thread(turn)
     return function(*args, **kwargs)
