@@ -132,12 +132,12 @@ impl Caps {
 pub(super) fn quota_and_use(slot: &Slot, slots: &Slots, pool: &Pool) -> Option<(u64, u64)> {
     let account = slot.class.capped.as_ref().filter(|_| slot.template.needs.cpu > 0)?;
     let quota = slots.demand.classes.caps.accounts.get(account).map_or(0, |it| it.cpu);
-    Some((quota, cpu_in_use(account, pool)))
+    Some((quota, cpu_in_use(account, slots.queue.accounts(), pool)))
 }
 
-pub(super) fn cpu_in_use(account: &str, pool: &Pool) -> u64 {
+pub(super) fn cpu_in_use(account: &str, accounts: &Accounts, pool: &Pool) -> u64 {
     let grants = pool.running.iter().filter_map(|&process| pool.get(process)?.grant.as_ref());
-    grants.filter(|it| *it.job.account == *account).map(|it| it.needs.cpu).sum()
+    grants.filter(|it| **accounts.resolve(&it.job.account) == *account).map(|it| it.needs.cpu).sum()
 }
 
 /// The CPU that the account could soon have here, if its quota allowed.
@@ -145,7 +145,9 @@ fn cpu_within_reach(account: &Arc<str>, pool: &Pool, cx: &Context) -> u64 {
     let priority = cx.accounts.terms(account, None).priority;
     let stays = |worker: &Worker| match cx.accounts.priority_of(&worker.job).cmp(&priority) {
         Ordering::Greater => true,
-        Ordering::Equal => worker.job.account != *account && worker.own_time(cx.now) >= LONG_TASK,
+        Ordering::Equal => {
+            cx.accounts.resolve(&worker.job.account) != account && worker.own_time(cx.now) >= LONG_TASK
+        }
         Ordering::Less => false,
     };
     pool.offer.cpu.saturating_sub(pool.held_by(stays).cpu)
@@ -197,7 +199,7 @@ impl Runner {
         let now = cx.now;
         uses.clear();
         accounts.retain(|account, it| {
-            let used = cpu_in_use(account, &self.pool);
+            let used = cpu_in_use(account, &cx.accounts, &self.pool);
             it.cap = cx.accounts.cap_of(account);
             it.review(used, self.pool.offer.cpu, now);
             let ((wanted, widest, _), held) = (it.peak, it.cpu.max(used));
