@@ -92,7 +92,7 @@ def _note_finalizers(module: str) -> None:
         is_of_job = isinstance(function, FunctionType) and not is_installed(function.__code__.co_filename)
         if is_of_job and id(value) not in _finalizable and type(value).__weakrefoffset__:
             _finalizable[id(value)] = value
-            call = functools.partial(_finalize, function, weakref.ref(value))
+            call: Any = functools.partial(_finalize, function, weakref.ref(value))
             handlers.insert(0, _Handler(call, False, module))
 
 
