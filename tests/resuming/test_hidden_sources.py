@@ -130,3 +130,56 @@ def test_a_name_follows_a_source_that_rewrites_a_file_and_returns_a_count(night,
     """)
     night.succeed(DESKS="a")
     assert night.succeed(DESKS="ab") == "1 shock"
+
+
+WRITERS = {
+    "actor_and_file": ("store.write.remote(rng.random())", "pathlib.Path(RUN + '.txt').read_text()"),
+    "named_actor": (
+        "store.write.remote(rng.random())",
+        "tenure.get(tenure.get_actor('store').read.remote())",
+    ),
+    "connection": (
+        "tenure.put(db.execute('update draws set shock = ?', [rng.random()]).rowcount)",
+        "sqlite3.connect(RUN + '.db').execute('select * from draws').fetchone()",
+    ),
+    "stream": ("tenure.put(stream.write(rng.randbytes(8)))", "pathlib.Path(RUN + '.bin').read_bytes()"),
+}
+
+
+@pytest.mark.parametrize(
+    ("writer", "wait"), [*((it, "tenure.get") for it in WRITERS), ("connection", ""), ("stream", "")]
+)
+def test_a_name_follows_a_source_that_writes_through_an_object_and_returns_a_count(night, writer, wait):
+    write, read = WRITERS[writer]
+    night.write(f"""{START}
+        import sqlite3
+        @tenure.remote
+        class Store:
+            def write(self, shock):
+                self.shock = shock
+                return pathlib.Path(RUN + ".txt").write_text(str(shock)) and 1
+            def read(self):
+                return self.shock
+        store, stream = Store.options(name="store").remote(), open(RUN + ".bin", "wb", 0)
+        db = sqlite3.connect(RUN + ".db", isolation_level=None)
+        db.execute("create table if not exists draws as select 0 as shock")
+        read = tenure.remote(lambda: {read})
+        {wait}(tenure.checkpoint("shock", lambda: {write}))
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote) for desk in env("DESKS")]))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+def test_a_name_follows_a_source_of_a_file_whose_saved_count_was_lost(night, tmp_path):
+    night.write(f"""{START}
+        draw = tenure.remote(lambda: pathlib.Path(RUN + ".txt").write_text(os.urandom(8).hex()))
+        read = tenure.remote(lambda: pathlib.Path(RUN + ".txt").read_text())
+        tenure.get(tenure.checkpoint("shock", draw.remote))
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote) for desk in env("DESKS")]))), "shock")
+    """)
+    night.succeed(DESKS="")
+    [file] = tmp_path.glob("run/*/values/*")
+    night.succeed(DESKS="a")
+    file.unlink()
+    assert night.succeed(DESKS="ab") == "1 shock"

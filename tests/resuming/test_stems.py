@@ -166,8 +166,3 @@ def test_ordinary_definitions_and_libraries_are_read_alike_in_each_launch(night,
         launch = night.start()
         assert (launch.succeed(), launch.stderr) == ("0\n", ""), launch.stderr
     assert trace.count("square") == 26
-
-
-OPEN_CASES = {
-    "test_an_input_that_cannot_be_read_is_named_at_once_and_costs_only_what_stems_from_it[handle_first]": "stems-1",
-}

@@ -30,7 +30,7 @@ from tenure._state import filling
 
 _MOST_BYTES = 64 << 10
 """The index has a patch for each name."""
-_SETTINGS = "the settings"
+_SETTINGS, _RESULT = "the settings", "the result"
 ABSENT, ANYTHING = "absent", ""
 
 _Key = tuple[object, int]
@@ -80,7 +80,7 @@ def restore(changes: Changes, names: Collection[str], before: Reach, read: Calla
         readings = {
             name: it for name, it in before.readings.items() if name in names or name not in changes.variables
         }
-        assigned, patches = _Unpickler(base64.b64decode(changes.patch), readings).load()
+        assigned, patches = load(changes.patch, readings)
         # Two variables may share an object, so all patches are read against what it has now.
         for target, contents in [(it, _patched(it, patch)) for name, it, patch in patches if name in names]:
             undoing.callback(_fill, target, _contents_of(target))
@@ -94,6 +94,20 @@ def restore(changes: Changes, names: Collection[str], before: Reach, read: Calla
             undoing.pop_all()
             return True
     return False
+
+
+def dump(value: object, before: Reach, after: Reach | None = None, result: object = None) -> str | None:
+    """`None` if it has no pickle, or has a new object that a variable of `after` has too."""
+    shared = {key for it in (after.readings.values() if after else ()) for key in it.mutable_objects()}
+    try:
+        _Pickler(file := _SmallFile(), before.readings, shared, result).dump(value)
+    except Exception:  # Whatever a reducer raises.
+        return None
+    return base64.b64encode(file.getvalue()).decode()
+
+
+def load(dumped: str, readings: Mapping[str, Reading], result: object = None) -> Any:
+    return _Unpickler(base64.b64decode(dumped), readings, result).load()
 
 
 def _has_other(old: Reading | None, new: Reading | None, *lists: str) -> bool:
@@ -127,10 +141,9 @@ def _dump(names: Collection[str], before: Reach, after: Reach) -> str | None:
                 assigned[name] = new.value
             if old and new:
                 patches += ((name, it, _patch_for(it, old)) for it in _changed_objects(old, new))
-        _Pickler(file := _SmallFile(), before.readings).dump((assigned, patches))
     except Exception:  # Whatever a reducer raises.
         return None
-    return base64.b64encode(file.getvalue()).decode()
+    return dump((assigned, patches), before)
 
 
 def _changed_objects(old: Reading, new: Reading) -> Iterator[object]:
@@ -215,27 +228,35 @@ class _SmallFile(io.BytesIO):
 
 
 class _Pickler(values.Pickler):
-    """An object that was there before the call goes by its key."""
+    """An object that was there before the call goes by its key. The call's own handle has one too."""
 
-    def __init__(self, file: io.BytesIO, readings: Mapping[str, Reading]) -> None:
+    def __init__(
+        self, file: io.BytesIO, readings: Mapping[str, Reading], shared: Container[int], result: object
+    ) -> None:
         super().__init__(file)
+        self._shared, self._result = shared, result
         self._readings, self._keys_of = readings, functools.cache(_keys_of)
 
     def persistent_id(self, obj: object) -> object:
+        if obj is self._result is not None:
+            return _RESULT
         for name, reading in self._readings.items():
             if id(obj) in reading.objects:
                 return name, *self._keys_of(reading)[id(obj)]
-        if _may_share_its_state(obj):
+        if id(obj) in self._shared or _may_share_its_state(obj):
             raise pickle.PicklingError("a copy of it would not do")
         return None
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, data: bytes, readings: Mapping[str, Reading]) -> None:
+    def __init__(self, data: bytes, readings: Mapping[str, Reading], result: object) -> None:
         super().__init__(io.BytesIO(data))
+        self._result = result
         self._readings, self._objects = readings, dict[str, dict[_Key, object]]()
 
     def persistent_load(self, pid: Any) -> object:
+        if pid == _RESULT:
+            return self._result
         if (reading := self._readings.get(name := pid[0])) is None:
             return None  # That variable is not being restored.
         if name not in self._objects:

@@ -9,7 +9,7 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import changes, draws, format_1, handles
+from tenure._resume import changes, draws, format_1, handles, seeding, tallies
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
@@ -20,7 +20,7 @@ from tenure._resume.notices import Reasons
 from tenure._resume.reads import Reads
 from tenure._resume.saver import Named, Saver, script_class
 from tenure._resume.stems import Stems
-from tenure._resume.tallies import Tallies, sizes_of
+from tenure._resume.tallies import Tallies
 
 
 class _Request(NamedTuple):
@@ -38,6 +38,8 @@ class _Called(NamedTuple):
     changes: Changes | None
     afterwards: Marked | None
     tallies: list[str]
+    additions: str | None
+    seeded: list[str] | None
     reach: Reach
     """As it is after the call."""
 
@@ -95,11 +97,14 @@ class Checkpoints:
         agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
         if stamp.is_format_1:
             reached = self._tallies.read_among(format_1.mutable_variables(reach))
+            reached += self._tallies.read_among(
+                reach.variables.tallies.keys() - reach.variables.only_in_workers, reach
+            )
             for it in reached or format_1.likely_changes(reach, self._comparer.is_unimported):
                 raise OutdatedError(f"the release that saved it has no record of what its call did to {it}")
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
-        drawn = {name: it for name, it in (entry.draws or {}).items() if name not in reach.self_seeded}
+        drawn = {name: it for name, it in (entry.draws or {}).items() if name not in (entry.seeded or ())}
         if not self._sequences.are_in_step(drawn, states):
             raise OutdatedError("it comes at another place in the sequence of a seeded generator")
         for name, change in self._changed_by(entry).items():
@@ -113,7 +118,7 @@ class Checkpoints:
                 f"{agreement.reordered} has a set whose order differs in each process. Use a sorted list, or "
                 "set PYTHONHASHSEED"
             )
-        if (source := self.reads.source_of(stamp)) is not None:
+        if (source := self.reads.source_of(stamp, reach)) is not None:
             raise OutdatedError(f"the script may have read {source!r}, which has been computed again")
         self._check_sources(reach.sources, saved)
         return agreement
@@ -137,17 +142,28 @@ class Checkpoints:
         entry = saved[0].entry
         if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
             return self._complete(request, saved, reach, entry.items[2], agreed)
-        if missing := self._tallies.read_among(entry.tallies) or self._restore(request, entry, reach, states):
+        added = self._tallies.read_among(entry.tallies, reach)
+        lost = added if added and not tallies.can_add(entry, added, reach) else []
+        if missing := lost or self._restore(request, entry, reach, states):
             self._repeated.warn(
                 entry.name, f"its change to {missing[0]} cannot be restored. {remedy(missing[0])}"
             )
             return self._repeat(request, saved, reach, agreed)
-        draws.repeat(entry.draws or {}, reach.generators, states, reach.self_seeded)
+        drawn = entry.draws or {}
+        # If the call did not seed a generator after all, that has no seed, and any state will do.
+        may_have_seeded = entry.seeded is None and seeding.codes_that_seed(reach.variables.in_the_driver)
+        self._sequences.repeat(
+            drawn, reach.generators, states, drawn if may_have_seeded else entry.seeded or ()
+        )
         self._tallies.note_call(entry.tallies, reach, is_skipped=True)
         if saved[0].stamp.is_format_1:
             self._tallies.unrecorded.update(format_1.mutable_variables(reach))
         self._comparer.note_skipped(entry.name, agreed)
-        return self._load(saved, reach, agreed)
+        result = self._load(saved, reach, agreed)
+        if added:
+            with self._tallies.threads_meanwhile():
+                tallies.add(entry, added, reach, result)
+        return result
 
     def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
         """Returns the variables if it cannot. A local one that has another state is left alone."""
@@ -171,7 +187,7 @@ class Checkpoints:
         if (
             (left := called.afterwards) is not None
             and not self._comparer.unlike_once_imported(agreed.unimported, called.reach)
-            and not self._tallies.read_among(called.tallies)
+            and not self._tallies.read_among(called.tallies, called.reach)
             and not any(map(self._loader.has_paths, saved))  # The call may have written those files again.
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
             and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
@@ -185,7 +201,7 @@ class Checkpoints:
         else:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
-        self.reads.note_name(entry.name, reach, sets_aside=False)
+        self.reads.note_name(entry.name, result, reach, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
 
@@ -219,7 +235,6 @@ class Checkpoints:
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
     def _call(self, request: _Request, reach: Reach) -> _Called:
-        sizes = sizes_of(reach)
         before, maps, known_modules = (
             draws.states_of(reach.generators),
             Maps(self._marks, reach.variables),
@@ -227,7 +242,13 @@ class Checkpoints:
         )
         token = completing.on_map.set(maps.note)
         try:
-            result = request.call()
+            with (
+                self._tallies.threads_meanwhile() as threads,
+                seeding.watching(reach.variables.in_the_driver, reach.generators, before) as seeded,
+            ):
+                sizes, result = tallies.sizes_of(reach), request.call()
+                grown = [name for name, it in tallies.sizes_of(reach).items() if it != sizes.get(name)]
+                added = tallies.additions_since(sizes, grown, reach)
         finally:
             completing.on_map.reset(token)
         if not isinstance(result, ObjectRef | Batch):
@@ -247,12 +268,21 @@ class Checkpoints:
                 self._reader.note_call(changed=changed.variables)
                 self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
-        tallies = [name for name, it in sizes_of(reach).items() if it != sizes.get(name)]
-        self._tallies.note_call(tallies, reach, is_skipped=False)
+        if imports:  # Nothing shows what the call has added to the variables of those.
+            grown += (
+                after.variables.tallies.keys()
+                - reach.variables.tallies.keys()
+                - after.variables.only_in_workers
+            )
+        self._tallies.note_call(grown, reach, is_skipped=False)
+        needed = {it: added[it] for it in self._tallies.read_among(added, reach)} if len(threads) == 1 else {}
+        additions = changes.dump(needed, reach, after if changed else None, result) if needed else None
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
-        drawn = draws.since(before, reach.generators)
-        return _Called(result, inputs, drawn, imports, items, changed, afterwards, tallies, after)
+        drawn = draws.since(before, reach.generators, seeded or ())
+        return _Called(
+            result, inputs, drawn, imports, items, changed, afterwards, grown, additions, seeded, after
+        )
 
     def _keep(
         self,
@@ -284,6 +314,8 @@ class Checkpoints:
                     called.imports,
                     called.changes,
                     called.tallies,
+                    called.additions,
+                    called.seeded,
                     is_put,
                     items,
                     is_nested,
@@ -292,7 +324,7 @@ class Checkpoints:
         old = self._index.latest(name) if sets_aside and None in results else []
         is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
         self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
-        self.reads.note_call(name, called.reach, sets_aside)
+        self.reads.note_call(name, result, called.reach, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

@@ -16,7 +16,7 @@ from tenure._native import Client, ObjectRef
 from tenure._resume import format_1, handles, manifest
 from tenure._resume.digests import Digest, Digests, Mark
 from tenure._resume.index import Found, Index, Stored
-from tenure._resume.inputs import ARGUMENT, FUNCTION, GENERATOR, HANDLES, STATE, Reach
+from tenure._resume.inputs import ARGUMENT, DRAWS, FUNCTION, GENERATOR, HANDLES, STATE, Reach
 from tenure._resume.maps import ITEMS
 from tenure._resume.notices import Reasons
 from tenure._resume.run import Run
@@ -66,7 +66,12 @@ class Comparer:
         It is told whether to wait for such values, which may come out the same.
         """
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
-        ignored = {ITEMS, AFTERWARDS, *reach.variables.tallies, *(GENERATOR + it for it in reach.self_seeded)}
+        ignored = {
+            ITEMS,
+            AFTERWARDS,
+            *reach.variables.tallies,
+            *(GENERATOR + it for it in entry.seeded or ()),
+        }
         unimported = self._of_unimported_modules(then)
         then = {name: it for name, it in then.items() if name not in unimported}
         if is_format_1 := found.stamp.is_format_1:
@@ -201,6 +206,8 @@ class Comparer:
         return digest
 
     def is_exempt(self, input_: str) -> bool:
+        if input_.startswith(DRAWS):
+            return _variable_of(input_) in self.despite
         return any(it in self.despite or declarations.is_local(it) for it in {input_, _variable_of(input_)})
 
     def _refusal(self, name: str, unlike: list[str]) -> ResumeError:
@@ -231,7 +238,7 @@ def _is_unstable(input_: str, *sides: Digests) -> bool:
 def _variable_of(input_: str) -> str:
     if input_.startswith(GENERATOR):
         return input_.removeprefix(GENERATOR).rpartition(" ")[0]
-    return input_.removeprefix(HANDLES)
+    return input_.removeprefix(HANDLES).removeprefix(DRAWS)
 
 
 def _cannot_compare(input_: str, unread: str) -> str:

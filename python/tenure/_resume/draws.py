@@ -7,7 +7,7 @@ would count that scenario twice.
 import base64
 import importlib
 import pickle
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from typing import Any
 
 from tenure._resume.digests import Digester, global_generators
@@ -23,9 +23,9 @@ def states_of(generators: Mapping[str, Any]) -> States:
     return {name: pickle.dumps(it.__getstate__(), 4) for name, it in generators.items()}
 
 
-def since(before: States, generators: Mapping[str, Any]) -> Draws | None:
+def since(before: States, generators: Mapping[str, Any], seeded: Container[str]) -> Draws | None:
     """For each that a call has drawn from, a digest of its state before, and its state now."""
-    changed = {name: it for name, it in states_of(generators).items() if it != before[name]}
+    changed = {name: it for name, it in states_of(generators).items() if it != before[name] or name in seeded}
     imported = {name: it for name, it in global_generators().items() if name not in generators}
     # NumPy's loses its seed sequence as it is seeded.
     changed |= states_of({name: it for name, it in imported.items() if it._bit_generator._seed_seq is None})
@@ -64,16 +64,17 @@ class Sequences:
             if name in self._seeded or before == _UNIMPORTED
         )
 
-
-def repeat(
-    draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str], self_seeded: set[str]
-) -> None:
-    """A generator that has another state than it had then is not seeded, and is left alone."""
-    for name, (before, after) in draws.items():
-        if now.get(name, _UNIMPORTED) == before or name in self_seeded:
-            if name not in generators:
-                importlib.import_module(name)
-            (global_generators() | dict(generators))[name].__setstate__(pickle.loads(base64.b64decode(after)))
+    def repeat(
+        self, draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str], seeded: Container[str]
+    ) -> None:
+        """A generator that has another state than it had then is left alone, unless the call `seeded` it."""
+        for name, (before, after) in draws.items():
+            if now.get(name, _UNIMPORTED) == before or (name in seeded and name in generators):
+                if name not in generators:
+                    importlib.import_module(name)
+                state = pickle.loads(base64.b64decode(after))
+                (global_generators() | dict(generators))[name].__setstate__(state)
+                self._seeded.add(name)
 
 
 def _digest(state: bytes) -> str:

@@ -74,6 +74,10 @@ class Entry(NamedTuple):
     has_paths: bool | None = None
     """Whether the value has a text that looks like a path, if that is known."""
     may_have_text: bool = True
+    additions: str | None = None
+    """What its call added to `tallies`, as a pickle in Base64, if that could be made."""
+    seeded: Sequence[str] | None = None
+    """The generators that its call seeded before it drew from them, if that is known."""
 
     @property
     def place(self) -> values.Place:

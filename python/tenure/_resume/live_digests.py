@@ -44,7 +44,7 @@ class LiveDigester(Digester):
         self.chunks: Chunks = {}
         self.references: list[int] = []
         """The `id` of an object for each time that another has it."""
-        self.is_basic = True
+        self.is_basic, self.skips_connections = True, False
         self.hidden: list[object] = []
         """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
         self.resources: list[object] = []
@@ -68,7 +68,8 @@ class LiveDigester(Digester):
         return {key: it for key, it in self._known.items() if key in lasting}
 
     def _parts(self, value: Any) -> Iterable[object]:
-        kind, parts = type(value), list(super()._parts(value))
+        is_skipped = self.skips_connections and _is_a_connection(value)
+        kind, parts = type(value), list([RESOURCE] if is_skipped else super()._parts(value))
         self.is_basic = self.is_basic and kind in _BASIC
         if kind is ObjectRef:
             return parts
@@ -150,6 +151,14 @@ class LiveDigester(Digester):
             return None
         marked = self._mark(digester.handles) if self._mark and digester.handles else None
         return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, marked)
+
+
+def _is_a_connection(value: object) -> bool:
+    """Or a library's client, pool or thread. Its state is elsewhere. A file or a cursor has a position."""
+    if reach.is_code(kind := type(value)) or is_own(kind.__module__) or hasattr(kind, "__next__"):
+        return False
+    can_end = any(hasattr(kind, it) for it in ("close", "dispose", "is_alive", "shutdown"))
+    return can_end and bool(Digester("").digest(value).unread)
 
 
 def _are_constants(parts: tuple[object, ...]) -> bool:

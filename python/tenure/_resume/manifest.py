@@ -59,6 +59,7 @@ class Manifest:
         self._additions: dict[str, str] = {}
         self._sent_modules = set[str]()
         self._unchecked_modules = set[str]()
+        self._late_files: dict[str, str] = {}
         self._searched: object = None
         self._imports_of_tasks = task_imports.TaskImports(os.path.dirname(script_path()))
 
@@ -76,6 +77,11 @@ class Manifest:
         self.entries |= {key: it for key, it in old.items() if _kind(key) in ("module", "worker_package")}
         # A package may be missing for one launch, as during its upgrade.
         self.entries = {key: it for key, it in old.items() if _kind(key) == "package"} | self.entries
+        self._late_files = {
+            key: it
+            for key, it in of_tasks.items()
+            if _kind(key) == task_imports.LATE_FILE and "module" not in self._despite
+        }
         self._unchecked_modules = {_name(it) for it in old if _kind(it) == "module"}
         self.check_modules()
 
@@ -94,6 +100,16 @@ class Manifest:
         if self._unchecked_modules and self._searched != (now := (sys.path.copy(), len(sys.modules))):
             self._unchecked_modules -= self._note_modules(self._unchecked_modules.copy())
             self._searched = now
+        if self._late_files:
+            self._compare(
+                {key: (it, self._imports_of_tasks.now(key, it)) for key, it in self._late_files.items()}
+            )
+
+    def check_found_files(self) -> None:
+        """A task is about to import one, whether or not this launch has written it."""
+        if self._late_files and (code := sender.current) is not None:
+            found = {_name(key): it for key, it in self._imports_of_tasks.files(code).items()}
+            self._compare({key: (it, found.get(_name(key), it)) for key, it in self._late_files.items()})
 
     def note_sent_modules(self) -> None:
         if (code := sender.current) is not None and len(code.frozen) != len(self._sent_modules):

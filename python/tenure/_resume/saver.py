@@ -48,6 +48,8 @@ class Named(NamedTuple):
     imports: Sequence[str]
     changes: Changes | None
     tallies: Sequence[str]
+    additions: str | None
+    seeded: Sequence[str] | None
     is_put: bool = False
     items: Items | None = None
     is_nested: bool = False
@@ -72,9 +74,10 @@ class Saver:
         append: Callable[[Segment], None],
         each_poll: Callable[[], None],
         warn_of_unread: Callable[[str, Digests], None],
+        note_save: Callable[[bool], None],
     ) -> None:
         self._client, self._folder, self._manifest = client, folder, manifest
-        self._append, self._each_poll = append, each_poll
+        self._append, self._each_poll, self._note_save = append, each_poll, note_save
         self._new = deque[Named]()
         self._ready = deque[Named]()
         self._common_inputs = set[str]()
@@ -175,6 +178,10 @@ class Saver:
                     if not has_warned:
                         has_warned, address = True, self._folder.address
                         warn(f"Cannot save checkpoints at {address}, and will try again: {outcome}")
+            if written or failed:
+                with self._submitting:
+                    if not self._is_stopped:
+                        self._note_save(bool(written))
             time.sleep(values.RETRY_S if failed else 0)
             unsaved = failed
         self._enter_late_inputs(segment, wait_for_late_s)
@@ -305,7 +312,9 @@ class Saver:
             entry = entry._replace(
                 changes=named.changes, tallies=named.tallies, has_paths=saved.has_paths[position]
             )
-            entry = entry._replace(may_have_text=position not in saved.textless)
+            entry = entry._replace(
+                may_have_text=position not in saved.textless, additions=named.additions, seeded=named.seeded
+            )
             entries.append(entry._replace(imports=named.imports, kind=kind, classes=sorted(needed)))
             if key not in self._common_inputs:
                 self._common_inputs.add(key)

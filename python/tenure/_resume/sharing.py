@@ -1,36 +1,66 @@
-"""Finds out at `init` whether nodes that run as another user could save anything in this launch's folder."""
+"""Finds out whether the nodes have this launch's folder, and whether their user could save anything in it."""
 
 import contextlib
 import os
 
 from tenure._decorator import remote
-from tenure._native import Client
-from tenure._resume.run import Claim, Run
-from tenure.exceptions import ResumeError, TenureError
+from tenure._native import Client, ObjectRef
+from tenure._resume.run import CLAIM_NAME
+from tenure.exceptions import GetTimeoutError, ResumeError, TenureError
 
-_PATIENCE_S = 5.0
-"""`init` does not wait longer for a worker. The saver warns if it cannot save."""
-
-
-def check_nodes_may_write(client: Client, run: Run, claim: Claim) -> None:
-    has_nodes = any(it["alive"] and it["id"] != client.node_id for it in client.nodes())
-    if not (address := run.storage.address).startswith("/") or not has_nodes:
-        return
-    asking, user = remote(num_cpus=0, verify=False, name="check_access")(_user_shut_out_of), None
-    with contextlib.suppress(TenureError):
-        [user] = client.get([asking.remote(f"{address}/{claim.folder}", os.geteuid())], _PATIENCE_S)
-    if user is not None:
-        run.renew(claim, lease.checkpoints if (lease := run.lease(claim)) else 0, is_released=True)
-        raise ResumeError(
-            f"The nodes run as user {user}, who may not write to the run at {address}, so nothing could be "
-            "saved. Keep runs in a folder of a group that has both users: install -d -g GROUP -m 2770 FOLDER"
-        )
+PATIENCE_S = 5.0
+"""`init` does not wait longer for a worker."""
 
 
-def _user_shut_out_of(folder: str, drivers_user: int) -> int | None:
+class Sharing:
+    def __init__(self, client: Client, address: str, folder: str) -> None:
+        self._client, self._address, self._folder = client, address, folder
+        self._answer: ObjectRef[str | None] | None = None
+        self._is_settled = not address.startswith("/")
+
+    def has_others(self) -> bool:
+        return any(it["alive"] and it["id"] != self._client.node_id for it in self._client.nodes())
+
+    def check(self, patience_s: float) -> None:
+        """Raises if a worker has found a problem by then."""
+        if self._is_settled:
+            return
+        if self._answer is None:
+            asking = remote(num_cpus=0, verify=False, name="check_access")(_problem_with)
+            self._answer = asking.remote(self._address, self._folder, os.geteuid())
+        try:
+            [problem] = self._client.get([self._answer], patience_s)
+        except GetTimeoutError:
+            return
+        except TenureError:
+            self._answer = None
+            return
+        self.settle()
+        if problem is not None:
+            raise ResumeError(problem)
+
+    def settle(self) -> None:
+        """Once a value has been saved, one node's problem is no reason to stop."""
+        self._is_settled, self._answer = True, None
+
+
+def _problem_with(address: str, folder: str, drivers_user: int) -> str | None:
+    has_a_run = False
+    with contextlib.suppress(OSError):
+        has_a_run = any(map(CLAIM_NAME.fullmatch, os.listdir(address)))
     try:
-        os.stat(folder)
+        os.stat(path := f"{address}/{folder}")
     except OSError as error:
+        if has_a_run and isinstance(error, FileNotFoundError):
+            return (
+                f"The node {os.uname().nodename} has a run at {address}, which is not the same folder as the "
+                "driver's. Mount the shared folder on both machines."
+            )
         if not isinstance(error, PermissionError):  # Such as a mount that is away, which may pass.
             return None
-    return None if os.geteuid() == drivers_user or os.access(folder, os.W_OK) else os.geteuid()
+    if os.geteuid() == drivers_user or os.access(path, os.W_OK):
+        return None
+    return (
+        f"The nodes run as user {os.geteuid()}, who may not write to the run at {address}, so nothing could "
+        "be saved. Keep runs in a folder of a group that has both users: install -d -g GROUP -m 2770 FOLDER"
+    )

@@ -12,7 +12,9 @@ from tenure._code import local
 from tenure._code.sender import Sender
 from tenure._native import file_checksum
 
-KINDS = "existence", "file"
+LATE_FILE = "late_file"
+"""The kind of one that was written after `init`, as a generated module is."""
+KINDS = "existence", "file", LATE_FILE
 _PRESENT, _ABSENT, _LATE = "present", "absent", "late"
 
 
@@ -26,25 +28,47 @@ class TaskImports:
 
     def entries(self, code: Sender) -> dict[str, str]:
         states = {it: _ABSENT for it in code.missed.copy() if it not in self._names}
+        for folder in code.searched_by_tasks.copy():
+            there = local.candidates_in(folder)
+            for name in code.missed.copy():
+                states[self._key(f"{folder}/{name}", "./")] = _LATE if name in there else _ABSENT
         states |= {it: _PRESENT if it in self._names else _LATE for it in code.frozen.copy()}
+        return {f"existence {name}": it for name, it in states.items()} | self.files(code)
+
+    def files(self, code: Sender) -> dict[str, str]:
+        """One that a task has written is a result, which may differ from name to name."""
         for path in set(code.found_by_tasks.copy()) - self._files.keys():
-            with contextlib.suppress(OSError):
-                self._files[path] = file_checksum(path) if os.path.getctime(path) < self._began else None
-        files = {path.removeprefix(f"{self._root}/"): it for path, it in self._files.items() if it}
-        return {f"existence {name}": it for name, it in states.items()} | {
-            f"file {path}": it for path, it in files.items()
+            self._files[path] = None if code.outputs.has_file(path) else file_checksum(path)
+        return {
+            f"{LATE_FILE if self.is_new(path) else 'file'} {self._key(path)}": it
+            for path, it in self._files.copy().items()
+            if it
         }
+
+    def is_new(self, name: str) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.getctime(os.path.join(self._root, name)) >= self._began
+        return False
 
     def now(self, key: str, then: str) -> str | None:
         kind, _, name = key.partition(" ")
+        path = os.path.join(self._root, name)
+        if kind == LATE_FILE:  # Until this launch writes it, it is what some other launch has left.
+            return (file_checksum(path) if self.is_new(name) else None) or then
         if kind == "file":  # Another machine may lack one that is outside the script's folder.
-            return file_checksum(os.path.join(self._root, name)) or (then if os.path.isabs(name) else None)
+            return file_checksum(path) or (then if os.path.isabs(name) else None)
+        if "/" in name:
+            folder, name = os.path.split(path)
+            return _PRESENT if then == _ABSENT and _has_code(name, [folder]) else then
         if then == _PRESENT and name not in self._names:
             return None
         return _PRESENT if then == _ABSENT and name in self._names and _has_code(name) else then
 
+    def _key(self, path: str, root: str = "") -> str:
+        return root + path.removeprefix(f"{self._root}/") if path.startswith(f"{self._root}/") else path
 
-def _has_code(name: str) -> bool:
+
+def _has_code(name: str, folders: list[str] | None = None) -> bool:
     """A folder of the job's results may happen to have a module's name."""
-    spec = PathFinder.find_spec(name)
+    spec = PathFinder.find_spec(name, folders)
     return spec is not None and bool(local.code_of(name, local.locations(spec)))

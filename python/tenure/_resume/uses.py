@@ -85,7 +85,9 @@ def _use_at(steps: list[dis.Instruction], at: int) -> Use:
     before, step, after = steps[at - 1 : at + 2]
     opposite = _READS if step.opname in _STORES else _STORES
     if any(it.opname in opposite and it.argval == step.argval and start_together(it, step) for it in steps):
-        return Use.ADD  # Only an augmented assignment reads and assigns one word of the source.
+        # Only an augmented assignment reads and assigns one word of the source.
+        operations = (it.argrepr for it in steps if it.opname == "BINARY_OP" and start_together(it, step))
+        return Use.ADD if next(operations, None) in ("+=", "-=") else Use.READ | Use.ASSIGN
     if step.opname in _STORES:
         return Use.ASSIGN
     if _is_method(after, "add", "append", "extend"):

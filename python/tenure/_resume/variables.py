@@ -14,6 +14,7 @@ from cloudpickle import cloudpickle
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
 from tenure._interpreter.bytecode import names_in
+from tenure._resume import progress
 from tenure._resume.digests import (
     Digest,
     Digests,
@@ -102,7 +103,12 @@ class Variables:
         self.places: dict[str, tuple[Place, object]] = {}
         """Each with its value."""
         self.tallies: dict[str, Place] = {}
-        """The lists, sets and numbers to which this code only adds. No result can depend on those."""
+        """The lists, sets and numbers to which this code only adds. Its result cannot depend on those."""
+        self.progress = set[str]()
+        """Those that no code at all reads, but to print them."""
+        self.only_in_workers = set[str]()
+        self.unreadable: Digests = {}
+        """The local ones from which the driver may draw, with nothing to show it."""
         self.uses = defaultdict[str, Use](lambda: Use(0))
         self.assigned = set[str]()
         """The last words of the variables and attributes that this code may assign."""
@@ -110,6 +116,8 @@ class Variables:
         """Those of the functions that may run there."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
         self._is_in_workers, self._apart_from = False, apart_from
+        self._of_locals, self._is_in_locals = list[Any](), False
+        """The code that only local variables lead to. Its own variables count as local too."""
         self._sizes: list[tuple[Sized, int]] = []
         """Those of the namespaces in which a new name may be a new variable."""
         self._modules: dict[str, ModuleType] = {}
@@ -118,9 +126,12 @@ class Variables:
         self._holders: dict[str, list[Any]] = {}
         self._follow(list(definitions))
         seen: dict[int, object] = {}
-        while self._pending or self._of_workers:
-            if not self._pending:
+        while self._pending or self._of_workers or self._of_locals:
+            if not self._pending and self._of_workers:
                 self._pending, self._of_workers, self._is_in_workers = self._of_workers, [], True
+            elif not self._pending:
+                self._pending, self._of_locals = self._of_locals, []
+                self._is_in_workers, self._is_in_locals = False, True
             if id(definition := self._pending.pop()) not in seen:
                 seen[id(definition)] = definition
                 self._visit(definition)
@@ -197,13 +208,18 @@ class Variables:
     def _visit_function(self, function: FunctionType) -> None:
         namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
         module = namespace.get("__name__")
-        self.functions.append(function)
+        self.functions += [] if self._is_in_locals else [function]
         self.in_the_driver += [] if self._is_in_workers else [function]
         self._attributes |= names_in(function.__code__)
         self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
         self._pending += (sys.modules[it] for it in imported if modules.is_job(it))
         self._sizes += ((it, len(it)) for it in [vars(function)] + [sys.modules] * bool(imported))
+        if Use.ADD in uses.of.values():
+            shown = progress.variables_in(function.__code__.co_filename)
+            self.progress.update(f"{own}.{it}" for it in uses.of if (it, False) in shown)
+            if module == "__main__":  # Other files can read a module's globals.
+                self.progress.update(f"{module}.{it}" for it in uses.of if (it, True) in shown)
         quoted.note(function)  # The pickler also sends the globals that strings name.
         for name in sorted({*uses.read_globals, *cloudpickle._extract_code_globals(function.__code__)}):
             self._add(f"{module}.{name}", Place(namespace, name), uses.of.get(name, Use.READ))
@@ -278,19 +294,30 @@ class Variables:
         if name in self.places:
             return
         value, is_of_a_call = place.read(), self._apart_from or isinstance(self._readings, LiveReadings)
-        if use is Use.ADD and is_of_a_call and _is_a(value, list, set, int, float):
+        if self._is_in_workers and name not in self.tallies:
+            self.only_in_workers.add(name)
+        # A set does not show that a call has added a member which it had, so that could not be repeated.
+        is_never_restored = self._is_in_workers or self._apart_from or name in self.progress
+        is_tally = _is_a(value, list, int, float) or (_is_a(value, set) and is_never_restored)
+        if use is Use.ADD and is_of_a_call and is_tally:
             self.tallies[name] = place
             return
         self.places[name] = place, value
         known = self._apart_from.readings.get(name) if self._apart_from else None
         if value is ABSENT or (known and known.value is value and not known.has_changed()):
             return
-        is_local = declarations.is_local(name)
+        is_local = self._is_in_locals or declarations.is_local(name)
         self.readings[name] = reading = self._readings.of(name, value, is_compared=not is_local)
         digest, definitions, marked = reading.digest, reading.definitions, reading.marked
         self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
         if is_local:
             self.local_generators += reading.generators
+            if isinstance(self._readings, LiveReadings) and not self._is_in_workers:
+                remote = {id(it.definition) for it in definitions if type(it) is OnlyInWorkers}
+                self._of_locals += (
+                    it for it in definitions if type(it) is not OnlyInWorkers and id(it) not in remote
+                )
+                self.unreadable |= {name: Digest("", unread=digest.unread)} if digest.unread else {}
             return
         if is_unstable or self._is_in_workers:
             # A worker's copy of a set has its own order, and that of a `TypedDict`'s keys reaches no value.
