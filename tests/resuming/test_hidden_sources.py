@@ -142,12 +142,17 @@ WRITERS = {
         "tenure.put(db.execute('update draws set shock = ?', [rng.random()]).rowcount)",
         "sqlite3.connect(RUN + '.db').execute('select * from draws').fetchone()",
     ),
+    "waiting_inside": (
+        "tenure.put(tenure.get(store.write.remote(rng.random())))",
+        "pathlib.Path(RUN + '.txt').read_text()",
+    ),
     "stream": ("tenure.put(stream.write(rng.randbytes(8)))", "pathlib.Path(RUN + '.bin').read_bytes()"),
 }
 
 
 @pytest.mark.parametrize(
-    ("writer", "wait"), [*((it, "tenure.get") for it in WRITERS), ("connection", ""), ("stream", "")]
+    ("writer", "wait"),
+    [*((it, "tenure.get") for it in WRITERS), ("connection", ""), ("stream", ""), ("waiting_inside", "")],
 )
 def test_a_name_follows_a_source_that_writes_through_an_object_and_returns_a_count(night, writer, wait):
     write, read = WRITERS[writer]
@@ -183,3 +188,16 @@ def test_a_name_follows_a_source_of_a_file_whose_saved_count_was_lost(night, tmp
     night.succeed(DESKS="a")
     file.unlink()
     assert night.succeed(DESKS="ab") == "1 shock"
+
+
+def test_a_name_that_only_computes_is_kept_after_a_source_has_asked_an_actor(night):
+    night.write(f"""{START}
+        import numpy as np
+        counter, called = tenure.remote(type("Counter", (), {{"read": lambda _: 7}})).remote(), []
+        def price():
+            called.append(1)
+            return same.remote(np.exp(0))
+        tenure.get(tenure.checkpoint("count", lambda: counter.read.remote()))
+        print(tenure.get(tenure.checkpoint("price", price)), called)
+    """)
+    assert [night.succeed(), night.succeed()] == ["1.0 [1]", "1.0 []"]

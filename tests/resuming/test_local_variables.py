@@ -42,7 +42,13 @@ def test_no_draw_from_a_local_variable_that_cannot_be_read_is_repeated(night, ca
 
 
 @pytest.mark.parametrize(
-    ("source", "db"), [("sqlite3.connect(':memory:')", "x"), ("Seeds()", "x.db")], ids=["alone", "held"]
+    ("source", "db"),
+    [
+        ("sqlite3.connect(':memory:')", "x"),
+        ("Seeds()", "x.db"),
+        ("threading.local(); x.db = sqlite3.connect(':memory:')", "x.db"),
+    ],
+    ids=["alone", "held", "of_a_thread"],
 )
 def test_a_local_connection_costs_no_saved_name(night, trace, source, db):
     write(night, source, f"{db}.execute('select 1').fetchone()")

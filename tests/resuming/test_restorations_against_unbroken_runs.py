@@ -171,3 +171,9 @@ def test_a_generated_module_that_a_refused_launch_has_left_does_not_refuse_the_n
         REFUSED,
         "[3, 3]",
     ]
+
+
+def test_a_generated_module_may_say_when_it_was_generated(night):
+    night.write(GENERATED)
+    night.succeed(NAMES="a", RATE="3  # On Monday")
+    assert night.succeed(NAMES="ab", RATE="3  # On Tuesday") == "[3, 3]"

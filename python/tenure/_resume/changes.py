@@ -18,19 +18,20 @@ from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from typing import Any
 
-from tenure._inspection import declarations, reach
+from tenure._inspection import declarations, modules, reach
 from tenure._resume import draws, handles, values
 from tenure._resume.digests import Digest, Marked, combine, global_generators, is_own
 from tenure._resume.index import Changes
 from tenure._resume.inputs import Reach
 from tenure._resume.live_digests import LiveDigester
 from tenure._resume.readings import Reading
-from tenure._resume.uses import Use
+from tenure._resume.uses import Use, uses_in
 from tenure._state import filling
 
 _MOST_BYTES = 64 << 10
 """The index has a patch for each name."""
 _SETTINGS, _RESULT = "the settings", "the result"
+IMPORT = "the import of "
 ABSENT, ANYTHING = "absent", ""
 
 _Key = tuple[object, int]
@@ -42,7 +43,7 @@ def states_of(now: Reach) -> dict[str, str]:
     return dict.fromkeys(now.variables.places, ABSENT) | states | {_SETTINGS: combine(now.settings).value}
 
 
-def between(before: Reach, after: Reach, imports: Iterable[str], despite: Container[str]) -> Changes | None:
+def between(before: Reach, after: Reach, imports: Collection[str], despite: Container[str]) -> Changes | None:
     then, now, new_modules = states_of(before), states_of(after), tuple(f"{it}." for it in imports)
     changed = {}
     for name in sorted(now):
@@ -58,7 +59,20 @@ def between(before: Reach, after: Reach, imports: Iterable[str], despite: Contai
         ):
             is_read = before.variables.uses.get(name) is not Use.ASSIGN
             changed[name] = [then.get(name, ABSENT) if is_read else ANYTHING, now[name]]
-    return Changes(changed, _dump(changed, before, after)) if changed else None
+    registering = {IMPORT + it: [ABSENT, "imported"] for it in imports if _imports_others(it, imports)}
+    changed |= registering
+    return Changes(changed, None if registering else _dump(changed, before, after)) if changed else None
+
+
+def _imports_others(module: str, new: Collection[str]) -> bool:
+    """Whether it imports one of the job's older modules, with which a plugin may have registered itself."""
+    namespace = modules.namespace_of(sys.modules.get(module))
+    with contextlib.suppress(Exception):  # It has no code, as a namespace package has none.
+        imported = uses_in(namespace["__loader__"].get_code(module)).modules_imported_from(
+            namespace["__package__"]
+        )
+        return any(it in sys.modules and it not in new and is_own(it) for it in imported)
+    return False
 
 
 def mark_of(changes: Changes, after: Reach, result: object) -> Marked:

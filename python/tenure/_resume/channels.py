@@ -4,8 +4,10 @@ Only a library that is known to do nothing but compute has none. A wrong guess h
 """
 
 import functools
+import io
 import os
 import re
+import sys
 import weakref
 from collections.abc import Iterable
 from types import FunctionType, ModuleType
@@ -14,13 +16,16 @@ from typing import Any
 from tenure._inspection import modules
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._resume import paths
-from tenure._resume.digests import RESOURCE, UNREADABLE, is_own
+from tenure._resume.digests import UNREADABLE, is_own
 from tenure._resume.inputs import Reach
 from tenure._resume.readings import Reading
 from tenure._resume.uses import uses_in
 
 FILES, DATABASES = "files", "databases"
 ALL = frozenset({FILES, DATABASES})
+_ACTORS = "actors"
+"""An actor may use any channel, but need not have done so before something has waited for it."""
+_WAITING = {"as_completed", "future", "get", "wait"}
 
 _COMPUTING = (
     "QuantLib abc argparse array bisect builtins calendar cmath collections contextlib copy copyreg csv "
@@ -37,6 +42,7 @@ _NAMES = {
     re.compile(r"sql|database"): {DATABASES},
     re.compile(r"^(get_actor|popen|system)$"): {*ALL},
 }
+_WRITING = re.compile(r"^(commit|dump|output)$|^(insert|save|sink_|upload|write)|^to_(csv|f|j|p|sql)|tofile")
 
 
 class Survey(paths.Finder):
@@ -56,10 +62,10 @@ class Survey(paths.Finder):
     def _parts(self, value: Any) -> Iterable[object]:
         parts, module = list(super()._parts(value)), str(type(value).__module__)
         self.channels |= _of_module(value.__module__ if type(value) is type(len) else module)
-        if parts and parts[0] is UNREADABLE:
-            self.channels |= _of_module(module) or ALL
-        elif parts and parts[0] is RESOURCE and module != "_thread":
-            self.channels.add(FILES)
+        if parts and parts[0] is UNREADABLE and module.startswith("tenure"):
+            self.channels.add(_ACTORS)
+        elif issubclass(type(value), io.IOBase) and not value.closed and value.writable():
+            self.channels.update([] if value is sys.stdout or value is sys.stderr else [FILES])
         return parts
 
 
@@ -70,15 +76,29 @@ def of(reach: Reach) -> set[str]:
     """Those of the call and its tasks."""
     found = _of(reach.functions + reach.variables.in_the_driver, reach.readings.values())
     texts = paths_of(reach)
-    if reach.inputs.pending or any("://" in it for it in texts):  # A handle may have anything.
+    # A handle may have anything.
+    if _ACTORS in found or reach.inputs.pending or any("://" in it for it in texts):
         return set(ALL)
     return found | ({FILES} if texts else set())
 
 
 def of_the_driver(reach: Reach) -> set[str]:
     """Those that the call may have used by the time that it returns."""
+    if any(map(_may_wait, functions := reach.variables.in_the_driver)):
+        return of(reach)
     readings = (it for name, it in reach.readings.items() if name not in reach.variables.only_in_workers)
-    return _of(reach.variables.in_the_driver, readings) if reach.variables.in_the_driver else set()
+    return _of(functions, readings) & ALL if functions else set()
+
+
+def _may_wait(function: FunctionType) -> bool:
+    names, tenure = names_in(function.__code__), sys.modules["tenure"]
+    ways = {id(it) for it in (tenure, tenure.as_completed, tenure.get, tenure.wait)}
+    has_a_way = {"future", "tenure"} & names or any(id(function.__globals__.get(it)) in ways for it in names)
+    return bool(has_a_way and names & _WAITING)
+
+
+def may_write(reach: Reach) -> bool:
+    return any(_WRITING.search(name) for it in reach.functions for name in names_in(it.__code__))
 
 
 def paths_of(reach: Reach) -> set[str]:
@@ -108,6 +128,6 @@ def _survey(reading: Reading) -> tuple[set[str], set[str]]:
 @functools.cache
 def _of_module(name: object) -> frozenset[str]:
     package = str(name).partition(".")[0].lstrip("_")
-    if name is None or package in _COMPUTING.split() or is_own(name):
+    if name is None or package in _COMPUTING.split() or package.startswith("swig_") or is_own(name):
         return frozenset()
     return frozenset({DATABASES}) if package == "sqlite3" else ALL

@@ -1,8 +1,10 @@
 """What `checkpoint` does with a name: it loads the saved value, calls the function, or does both."""
 
+import contextlib
 import functools
 import sys
-from collections.abc import Callable, Container, Mapping
+import threading
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from tenure._batches import completing
@@ -27,6 +29,11 @@ class _Request(NamedTuple):
     name: str
     call: Callable[[], object]
     read: Callable[[], Reach]
+    threads: set[int]
+    """Those that have been in a checkpoint meanwhile. With two, nothing shows which has changed what."""
+
+    def holding_back(self) -> "_Request":
+        return self._replace(call=functools.partial(completing.call_holding_back, self.call))
 
 
 class _Called(NamedTuple):
@@ -42,6 +49,27 @@ class _Called(NamedTuple):
     seeded: list[str] | None
     reach: Reach
     """As it is after the call."""
+
+
+class _Overlaps:
+    def __init__(self) -> None:
+        self._blocks: dict[object, set[int]] = {}
+        self._lock = threading.Lock()
+
+    @contextlib.contextmanager
+    def noting(self) -> Iterator[set[int]]:
+        """The set gains the threads that are in such a block during this one."""
+        key, threads = object(), {own := threading.get_ident()}
+        with self._lock:
+            for others in self._blocks.values():
+                others.add(own)
+                threads |= others
+            self._blocks[key] = threads
+        try:
+            yield threads
+        finally:
+            with self._lock:
+                del self._blocks[key]
 
 
 class Checkpoints:
@@ -61,17 +89,23 @@ class Checkpoints:
         self._sequences = draws.Sequences(index.draw_starts)
         self.reads = Reads(index, loader)
         self.puts = set[int]()
-        self._tallies = tallies
+        self._tallies, self._overlaps = tallies, _Overlaps()
+        self._changing_nothing = set[frozenset[object]]()
+        """The code of the calls of format 1 that have been made once to find that out."""
         self._repeated = Reasons("has its function called again")
+        self._unsaved = Reasons("will be computed again by a later launch")
         self._outdated = Reasons("is computed again")
 
     def load_or_call(
         self, name: str, function: Callable[..., Any], args: tuple[object, ...], kwargs: Mapping[str, object]
     ) -> Handle:
-        saved = self._index.latest(name)
         read = functools.partial(self._reader.read, function, args, kwargs)
-        request = _Request(name, functools.partial(function, *args, **kwargs), read)
-        self._tallies.check(name, reach := read())
+        with self._overlaps.noting() as threads:
+            return self._answer(_Request(name, functools.partial(function, *args, **kwargs), read, threads))
+
+    def _answer(self, request: _Request) -> Handle:
+        saved = self._index.latest(name := request.name)
+        self._tallies.check(name, reach := request.read())
         self._comparer.check_skipped(reach)
         variables = changes.states_of(reach) if self._index.draw_starts else {}
         states = self._sequences.look_at(reach.generators, variables)
@@ -104,7 +138,11 @@ class Checkpoints:
                 raise OutdatedError(f"the release that saved it has no record of what its call did to {it}")
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
-        drawn = {name: it for name, it in (entry.draws or {}).items() if name not in (entry.seeded or ())}
+        drawn = {
+            name: it
+            for name, it in (entry.draws or {}).items()
+            if name not in (entry.seeded or ()) and name.removesuffix(".mtrand") not in self._comparer.despite
+        }
         if not self._sequences.are_in_step(drawn, states):
             raise OutdatedError("it comes at another place in the sequence of a seeded generator")
         for name, change in self._changed_by(entry).items():
@@ -125,7 +163,9 @@ class Checkpoints:
 
     def _changed_by(self, entry: Entry) -> dict[str, list[str]]:
         changed = Changes(*entry.changes).variables if entry.changes else {}
-        return {name: it for name, it in changed.items() if name not in self._comparer.despite}
+        imported = (it for it in changed if it.startswith(changes.IMPORT) and it.split()[-1] in sys.modules)
+        ignored = {*imported, *(it for it in changed if it in self._comparer.despite)}
+        return {name: it for name, it in changed.items() if name not in ignored}
 
     def _check_sources(self, sources: list[frozenset[str]], saved: list[Found]) -> None:
         if (source := self._stems.changed(sources, {it.stamp for it in saved})) is not None:
@@ -142,6 +182,10 @@ class Checkpoints:
         entry = saved[0].entry
         if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
             return self._complete(request, saved, reach, entry.items[2], agreed)
+        if saved[0].stamp.is_format_1:
+            code = frozenset(it.__code__ for it in reach.variables.in_the_driver)
+            if code not in self._changing_nothing and not format_1.is_seen_to_change_nothing(entry, reach):
+                return self._try_out(request, saved, reach, agreed, code)
         added = self._tallies.read_among(entry.tallies, reach)
         lost = added if added and not tallies.can_add(entry, added, reach) else []
         if missing := lost or self._restore(request, entry, reach, states):
@@ -151,7 +195,7 @@ class Checkpoints:
             return self._repeat(request, saved, reach, agreed)
         drawn = entry.draws or {}
         # If the call did not seed a generator after all, that has no seed, and any state will do.
-        may_have_seeded = entry.seeded is None and seeding.codes_that_seed(reach.variables.in_the_driver)
+        may_have_seeded = seeding.may_be_unseen(reach.variables.in_the_driver, entry.seeded is not None)
         self._sequences.repeat(
             drawn, reach.generators, states, drawn if may_have_seeded else entry.seeded or ()
         )
@@ -161,8 +205,7 @@ class Checkpoints:
         self._comparer.note_skipped(entry.name, agreed)
         result = self._load(saved, reach, agreed)
         if added:
-            with self._tallies.threads_meanwhile():
-                tallies.add(entry, added, reach, result)
+            tallies.add(entry, added, reach, result)
         return result
 
     def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
@@ -182,8 +225,7 @@ class Checkpoints:
 
     def _repeat(self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
         """Calls the function for what it changes. If that is the same as before, the saved value stands."""
-        holding_back = functools.partial(completing.call_holding_back, request.call)
-        called = self._call(request._replace(call=holding_back), reach)
+        called = self._call(request.holding_back(), reach)
         if (
             (left := called.afterwards) is not None
             and not self._comparer.unlike_once_imported(agreed.unimported, called.reach)
@@ -192,8 +234,25 @@ class Checkpoints:
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
             and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
         ):
-            return self._load(saved, reach, agreed)
+            return self._load_after_a_call(saved, reach, agreed)
         return self._keep(request.name, called, sets_aside=True)
+
+    def _try_out(
+        self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement, code: frozenset[object]
+    ) -> Handle:
+        """Format 1 has no record of what a call changes, so only a call can show that."""
+        self._repeated.warn(request.name, "the release that saved it has no record of what its call changed")
+        called = self._call(request.holding_back(), reach)
+        if not called.changes and (called.draws or {}).keys() <= (saved[0].entry.draws or {}).keys():
+            self._changing_nothing.update([] if format_1.assigns_attributes(reach) else [code])
+            if not any(map(self._loader.has_paths, saved)):
+                return self._load_after_a_call(saved, reach, agreed)
+        return self._keep(request.name, called, sets_aside=True)
+
+    def _load_after_a_call(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
+        result = self._load(saved, reach, agreed)
+        self.reads.note_repeat(saved[0], reach)
+        return result
 
     def _load(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
         if (entry := saved[0].entry).items is None:
@@ -212,8 +271,7 @@ class Checkpoints:
         self, request: _Request, saved: list[Found], reach: Reach, length: int, agreed: Agreement
     ) -> Handle:
         """Only a call shows whether a batch still has the same items. It runs no part that is not needed."""
-        name, holding_back = request.name, functools.partial(completing.call_holding_back, request.call)
-        called = self._call(request._replace(call=holding_back), reach)
+        name, called = request.name, self._call(request.holding_back(), reach)
         if not isinstance(batch := called.result, Batch) or called.items is None or len(batch) != length:
             raise ValueError(
                 f"The checkpoint {name!r} was a batch of {length:,} items, and is now {batch!r}. "
@@ -243,7 +301,6 @@ class Checkpoints:
         token = completing.on_map.set(maps.note)
         try:
             with (
-                self._tallies.threads_meanwhile() as threads,
                 seeding.watching(reach.variables.in_the_driver, reach.generators, before) as seeded,
             ):
                 sizes, result = tallies.sizes_of(reach), request.call()
@@ -268,6 +325,7 @@ class Checkpoints:
                 self._reader.note_call(changed=changed.variables)
                 self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
+                changed = changed if len(request.threads) == 1 else changed._replace(patch=None)
         if imports:  # Nothing shows what the call has added to the variables of those.
             grown += (
                 after.variables.tallies.keys()
@@ -275,8 +333,14 @@ class Checkpoints:
                 - after.variables.only_in_workers
             )
         self._tallies.note_call(grown, reach, is_skipped=False)
-        needed = {it: added[it] for it in self._tallies.read_among(added, reach)} if len(threads) == 1 else {}
+        needed = (
+            {it: added[it] for it in self._tallies.read_among(added, reach)}
+            if len(request.threads) == 1
+            else {}
+        )
         additions = changes.dump(needed, reach, after if changed else None, result) if needed else None
+        for it in self._tallies.read_among(grown, reach) if additions is None else ():
+            self._unsaved.warn(request.name, f"what it adds to {it} cannot be saved. {remedy(it)}")
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
         drawn = draws.since(before, reach.generators, seeded or ())

@@ -10,6 +10,7 @@ import pickle
 from collections.abc import Container, Mapping
 from typing import Any
 
+from tenure._resume import entropy
 from tenure._resume.digests import Digester, global_generators
 
 States = dict[str, bytes]
@@ -27,8 +28,7 @@ def since(before: States, generators: Mapping[str, Any], seeded: Container[str])
     """For each that a call has drawn from, a digest of its state before, and its state now."""
     changed = {name: it for name, it in states_of(generators).items() if it != before[name] or name in seeded}
     imported = {name: it for name, it in global_generators().items() if name not in generators}
-    # NumPy's loses its seed sequence as it is seeded.
-    changed |= states_of({name: it for name, it in imported.items() if it._bit_generator._seed_seq is None})
+    changed |= states_of({name: it for name, it in imported.items() if not entropy.is_unseeded(it)})
     return {
         name: [_digest(before[name]) if name in before else _UNIMPORTED, base64.b64encode(it).decode()]
         for name, it in changed.items()
@@ -57,7 +57,10 @@ class Sequences:
         return now
 
     def are_in_step(self, draws: Draws, now: Mapping[str, str]) -> bool:
-        """If not, the names come in another order, and another of them would get these very draws."""
+        """If not, there is another seed, or the names come in another order and another gets these draws."""
+        for name, it in global_generators().items():
+            if name in draws and name not in self._seeded and not entropy.is_unseeded(it):
+                self._seeded.add(name)
         return all(
             now.get(name, _UNIMPORTED) == before
             for name, (before, _) in draws.items()
@@ -69,7 +72,9 @@ class Sequences:
     ) -> None:
         """A generator that has another state than it had then is left alone, unless the call `seeded` it."""
         for name, (before, after) in draws.items():
-            if now.get(name, _UNIMPORTED) == before or (name in seeded and name in generators):
+            if now.get(name, _UNIMPORTED) == before or (
+                name in seeded and name in (*generators, "numpy.random.mtrand")
+            ):
                 if name not in generators:
                     importlib.import_module(name)
                 state = pickle.loads(base64.b64decode(after))

@@ -62,7 +62,6 @@ class Launch:
             self._lease.append,
             self._review,
             comparer.warn_of_unread,
-            self._note_save,
         )
         tallies = Tallies(self._index.read_tallies, self._lease.append, self._despite.__contains__)
         self._checkpoints = Checkpoints(
@@ -97,8 +96,7 @@ class Launch:
         mounts.remember(run.storage.address)
         self._sharing = sharing.Sharing(self._client, run.storage.address, claim.folder)
         try:
-            if self._sharing.has_others():
-                self._sharing.check(sharing.PATIENCE_S)
+            self._sharing.check_at_the_start()
         except ResumeError:
             run.renew(claim, index.count, is_released=True)
             raise
@@ -127,6 +125,7 @@ class Launch:
                 )
             self._names.add(name)
         try:
+            self._sharing.ask()
             if self.is_resumed:
                 self._check_the_manifest()
             try:
@@ -183,14 +182,8 @@ class Launch:
         if self._comparer.has_a_task_refused():
             self._note_refusal()
         try:
+            self._sharing.check(0)
             self._manifest.note_sent_modules()
-        except ResumeError as error:
-            self._stop(str(error))
-
-    def _note_save(self, has_succeeded: bool) -> None:
-        """No node may have answered `init`."""
-        try:
-            self._sharing.settle() if has_succeeded else self._sharing.check(0)
         except ResumeError as error:
             self._stop(str(error))
 

@@ -72,7 +72,7 @@ class Manifest:
         self._compare({key: (old.get(key), self.entries.get(key)) for key in compared})
         of_tasks = {key: it for key, it in old.items() if _kind(key) in task_imports.KINDS}
         if "module" not in self._despite:
-            self._compare({key: (it, self._imports_of_tasks.now(key, it)) for key, it in of_tasks.items()})
+            self._compare({key: (it, self._imports_of_tasks.now(key, old)) for key, it in of_tasks.items()})
         self.entries |= of_tasks
         self.entries |= {key: it for key, it in old.items() if _kind(key) in ("module", "worker_package")}
         # A package may be missing for one launch, as during its upgrade.
@@ -102,7 +102,10 @@ class Manifest:
             self._searched = now
         if self._late_files:
             self._compare(
-                {key: (it, self._imports_of_tasks.now(key, it)) for key, it in self._late_files.items()}
+                {
+                    key: (it, self._imports_of_tasks.now(key, self._late_files))
+                    for key, it in self._late_files.items()
+                }
             )
 
     def check_found_files(self) -> None:

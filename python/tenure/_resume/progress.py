@@ -42,7 +42,7 @@ def variables_in(path: str) -> set[tuple[str, bool]]:
     parents = {child: it for it in nodes for child in ast.iter_child_nodes(it)}
 
     def around(node: ast.AST) -> Iterator[ast.AST]:
-        while not isinstance(node, ast.stmt):
+        while node in parents:
             yield (node := parents[node])
 
     bound = {it: _bound_in(it) for it in nodes if isinstance(it, _FUNCTIONS)}
@@ -52,7 +52,8 @@ def variables_in(path: str) -> set[tuple[str, bool]]:
         # A function's defaults and decorators are outside it.
         bodies = (it for part, it in itertools.pairwise([name, *outer]) if it in bound and _is_body(part, it))
         found.add(key := (name.id, not any(name.id in bound[it] for it in bodies)))
-        read.update([] if _is_harmless(name, outer) else [key])
+        statement = next(at for at, it in enumerate(outer) if isinstance(it, ast.stmt))
+        read.update([] if _is_harmless(name, outer[: statement + 1]) else [key])
     return found - read
 
 

@@ -31,7 +31,7 @@ class Reads:
         self._count = self._awaited = 0
         """How many names have come up, and how many of the first ones the script may have waited for."""
         self._numbers: dict[bytes, int] = {}
-        self._named = deque[tuple[int, str | None, Found, bool, set[str]]]()
+        self._named = deque[tuple[int, str | None, Found, bool | None, set[str]]]()
         """A number, the launch that replaced the value, that value, whether it has a path, and channels."""
         self._lock = threading.RLock()
         self._earliest: dict[tuple[str | None, str], Found] = {}
@@ -64,6 +64,13 @@ class Reads:
                     self._named.append((self._count, by, found, self._has_a_path(reach), channels.of(reach)))
                     self._note_read(by, found, channels.of_the_driver(reach))
 
+    def note_repeat(self, found: Found, reach: Reach) -> None:
+        """The saved value of the latest name stands, but its call has been made again."""
+        if channels.may_write(reach):
+            with self._lock:
+                self._named.append((self._count, None, found, None, channels.of(reach)))
+                self._note_read(None, found, channels.of_the_driver(reach))
+
     def note_wait(self, handles: object) -> None:
         """A checkpoint can stem only from those before it. Any other result may stem from all."""
         if self._awaited < (count := self._count) and (self._named or self._unsaved):
@@ -82,6 +89,8 @@ class Reads:
             while self._named and self._named[0][0] <= self._awaited:
                 _, by, found, has_a_path, ways = self._named.popleft()
                 self._note_read(by, found, ways)
+                if has_a_path is None:  # The script has the value that it had before.
+                    continue
                 known = self._earliest.get((by, _THE_SCRIPT))
                 if (known is None or found.stamp < known.stamp) and self._may_name_something(
                     found, has_a_path

@@ -74,10 +74,9 @@ class Saver:
         append: Callable[[Segment], None],
         each_poll: Callable[[], None],
         warn_of_unread: Callable[[str, Digests], None],
-        note_save: Callable[[bool], None],
     ) -> None:
         self._client, self._folder, self._manifest = client, folder, manifest
-        self._append, self._each_poll, self._note_save = append, each_poll, note_save
+        self._append, self._each_poll = append, each_poll
         self._new = deque[Named]()
         self._ready = deque[Named]()
         self._common_inputs = set[str]()
@@ -178,11 +177,9 @@ class Saver:
                     if not has_warned:
                         has_warned, address = True, self._folder.address
                         warn(f"Cannot save checkpoints at {address}, and will try again: {outcome}")
-            if written or failed:
-                with self._submitting:
-                    if not self._is_stopped:
-                        self._note_save(bool(written))
-            time.sleep(values.RETRY_S if failed else 0)
+            if failed:
+                time.sleep(values.RETRY_S)
+                self._each_poll()
             unsaved = failed
         self._enter_late_inputs(segment, wait_for_late_s)
         known = self._ready_digests([it.inputs.pending for group, _ in written for it in group], _INPUTS_S)

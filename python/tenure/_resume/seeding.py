@@ -15,13 +15,20 @@ from typing import Any
 from tenure._interpreter.bytecode import names_in, with_inner
 from tenure._resume import draws
 from tenure._resume.digests import global_generators
-from tenure._resume.uses import ATTRIBUTES, start_together, steps_of
+from tenure._resume.uses import calls_in
 
+_SETTING = {"seed_everything", "set_random_seed", "set_seed", "set_state", "setstate"}
 _COPYING = {"__getstate__", "deepcopy", "get_state", "getstate"}
 """With these, code can keep a state without a draw."""
 
 
-def codes_that_seed(functions: Iterable[FunctionType]) -> set[CodeType]:
+def may_be_unseen(functions: list[FunctionType], was_traced: bool) -> bool:
+    """Whether the call may have seeded a generator that `watching` has not named."""
+    is_indirect = any(_SETTING & names_in(it.__code__) for it in functions)
+    return is_indirect or (not was_traced and bool(_codes_that_seed(functions)))
+
+
+def _codes_that_seed(functions: Iterable[FunctionType]) -> set[CodeType]:
     outer = (it.__code__ for it in functions if "seed" in names_in(it.__code__))
     return {code for it in outer for code in with_inner(it) if _seedings_in(code)}
 
@@ -30,12 +37,12 @@ def codes_that_seed(functions: Iterable[FunctionType]) -> set[CodeType]:
 def watching(
     functions: list[FunctionType], generators: Mapping[str, Any], before: draws.States
 ) -> Iterator[list[str] | None]:
-    """The list gains their names. There is none while a debugger or another call has the trace function."""
-    codes, seeded = codes_that_seed(functions), list[str]()
-    if not codes or any(_COPYING & names_in(it.__code__) for it in functions):
+    """The list gains their names. There is none if it cannot tell, as under a debugger."""
+    codes, seeded = _codes_that_seed(functions), list[str]()
+    if not codes:
         yield seeded
         return
-    if sys.gettrace() is not None:
+    if sys.gettrace() is not None or any(_COPYING & names_in(it.__code__) for it in functions):
         yield None
         return
 
@@ -83,10 +90,4 @@ def _is_a_librarys(definition: object) -> bool:
 @functools.lru_cache(maxsize=4096)
 def _seedings_in(code: CodeType) -> dict[int, list[str]]:
     """By its offset, each call of a dotted name that ends in `seed`."""
-    calls, steps = {}, steps_of(code)
-    for at, step in enumerate(steps):
-        if step.opname in ("CALL", "CALL_KW"):
-            own = [it for it in steps[:at] if start_together(it, step) and it.opname != "KW_NAMES"]
-            if own and own[-1].argval == "seed" and all(it.opname in ATTRIBUTES for it in own[1:]):
-                calls[step.offset] = [it.argval for it in own]
-    return calls
+    return {at: it for at, it in calls_in(code).items() if it[-1] == "seed"}

@@ -6,42 +6,43 @@ import os
 from tenure._decorator import remote
 from tenure._native import Client, ObjectRef
 from tenure._resume.run import CLAIM_NAME
-from tenure.exceptions import GetTimeoutError, ResumeError, TenureError
+from tenure.exceptions import ResumeError, TenureError
 
-PATIENCE_S = 5.0
-"""`init` does not wait longer for a worker."""
+_PATIENCE_S = 5.0
+"""`init` does not wait longer for a worker. A later answer stops the launch."""
 
 
 class Sharing:
     def __init__(self, client: Client, address: str, folder: str) -> None:
         self._client, self._address, self._folder = client, address, folder
         self._answer: ObjectRef[str | None] | None = None
-        self._is_settled = not address.startswith("/")
+        self._has_asked = not address.startswith("/")
 
-    def has_others(self) -> bool:
-        return any(it["alive"] and it["id"] != self._client.node_id for it in self._client.nodes())
+    def check_at_the_start(self) -> None:
+        """With no node, the first checkpoint asks."""
+        nodes = {it["id"] for it in self._client.nodes() if it["alive"]}
+        self._has_asked |= nodes == {self._client.node_id}
+        if nodes:
+            self.ask()
+            self.check(_PATIENCE_S)
+
+    def ask(self) -> None:
+        if not self._has_asked:
+            self._has_asked = True
+            asking = remote(num_cpus=0, verify=False, name="check_access")(_problem_with)
+            self._answer = asking.remote(self._address, self._folder, os.geteuid())
 
     def check(self, patience_s: float) -> None:
         """Raises if a worker has found a problem by then."""
-        if self._is_settled:
+        if (answer := self._answer) is None:
             return
-        if self._answer is None:
-            asking = remote(num_cpus=0, verify=False, name="check_access")(_problem_with)
-            self._answer = asking.remote(self._address, self._folder, os.geteuid())
         try:
-            [problem] = self._client.get([self._answer], patience_s)
-        except GetTimeoutError:
-            return
+            [problem] = self._client.get([answer], patience_s)
         except TenureError:
-            self._answer = None
             return
-        self.settle()
+        self._answer = None
         if problem is not None:
             raise ResumeError(problem)
-
-    def settle(self) -> None:
-        """Once a value has been saved, one node's problem is no reason to stop."""
-        self._is_settled, self._answer = True, None
 
 
 def _problem_with(address: str, folder: str, drivers_user: int) -> str | None:

@@ -6,8 +6,7 @@ no checkpoint reads those.
 """
 
 import contextlib
-import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
 from tenure._resume import changes
@@ -67,25 +66,8 @@ class Tallies:
         self._read, self._append, self._is_exempt = read, append, is_exempt
         self._added_to: dict[str, Place] = {}
         self._incomplete = set[str]()
-        self._calls: dict[object, set[int]] = {}
-        self._lock = threading.Lock()
         self.unrecorded = set[str]()
         """The variables that skipped calls of format 1 could have changed."""
-
-    @contextlib.contextmanager
-    def threads_meanwhile(self) -> Iterator[set[int]]:
-        """Those that were in such a block during this one. With two, nothing shows which has added what."""
-        key, threads = object(), {own := threading.get_ident()}
-        with self._lock:
-            for others in self._calls.values():
-                others.add(own)
-                threads |= others
-            self._calls[key] = threads
-        try:
-            yield threads
-        finally:
-            with self._lock:
-                del self._calls[key]
 
     def read_among(self, names: Iterable[str], reach: Reach | None = None) -> list[str]:
         """Those that a checkpoint has read, or, with `reach`, that any code may read."""

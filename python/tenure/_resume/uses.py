@@ -18,6 +18,8 @@ from tenure._interpreter.bytecode import with_inner
 _READS_OF_GLOBALS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"
 _READS = *_READS_OF_GLOBALS, "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _STORES = "STORE_GLOBAL", "STORE_DEREF"
+_PACKING = "BUILD_", "CALL_INTRINSIC", "DICT_", "KW_NAMES", "LIST_", "LOAD_CONST"
+"""These gather a call's arguments."""
 ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
 
 
@@ -50,6 +52,7 @@ class Uses(NamedTuple):
         return sorted(names)
 
 
+@functools.lru_cache(maxsize=256)
 def steps_of(code: CodeType) -> list[dis.Instruction]:
     return [
         it for it in dis.get_instructions(code) if it.opname not in ("EXTENDED_ARG", "PRECALL", "PUSH_NULL")
@@ -60,6 +63,17 @@ def start_together(one: dis.Instruction, other: dis.Instruction) -> bool:
     """All the instructions that `a.b(...)` has for itself begin at the same place in the source."""
     first, second = (it.positions or dis.Positions() for it in (one, other))
     return first.col_offset is not None and first[::2] == second[::2]
+
+
+@functools.lru_cache(maxsize=4096)
+def calls_in(code: CodeType) -> dict[int, list[str]]:
+    """By its offset, the words of what each call calls. Anything but a name or an attribute is empty."""
+    calls, steps = {}, steps_of(code)
+    for at, step in enumerate(steps):
+        if step.opname in ("CALL", "CALL_FUNCTION_EX", "CALL_KW"):
+            own = (it for it in steps[:at] if start_together(it, step) and not it.opname.startswith(_PACKING))
+            calls[step.offset] = [it.argval if type(it.argval) is str else "" for it in own] or [""]
+    return calls
 
 
 @functools.lru_cache(maxsize=4096)

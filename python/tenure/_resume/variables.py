@@ -13,7 +13,7 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
-from tenure._interpreter.bytecode import names_in
+from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._resume import progress
 from tenure._resume.digests import (
     Digest,
@@ -55,6 +55,7 @@ _DERIVED = frozenset(
 )
 """The attributes of a class that follow from its text or from its others. All the rest are read."""
 _DERIVED_PREFIXES = "_abc_", "__pydantic_", "__tenure"
+_LOOKUPS = "__dict__", "attrgetter", "getattr", "getmembers", "methodcaller", "vars"
 _FUNCTIONS_OF_DESCRIPTORS = "fget", "fset", "fdel", "func", "__func__"
 
 
@@ -98,6 +99,8 @@ class Variables:
         self.local_generators: list[Any] = []
         self.marks: dict[str, Marked] = {}
         self.functions: list[FunctionType] = []
+        self.classes: list[Any] = []
+        self.roots = list(definitions)
         self.readings: dict[str, Reading] = {}
         """Those that are not compared have one too."""
         self.places: dict[str, tuple[Place, object]] = {}
@@ -124,7 +127,10 @@ class Variables:
         self._attributes, self._closures = set[str](), Counter[str]()
         self._labels: dict[int, str] = {}
         self._holders: dict[str, list[Any]] = {}
-        self._follow(list(definitions))
+        self._passed = [it for it in self.roots if issubclass(type(it), ModuleType)]
+        """The modules that are arguments, or parts of values."""
+        self._found_by_name: list[ModuleType] = []
+        self._follow(self.roots)
         seen: dict[int, object] = {}
         while self._pending or self._of_workers or self._of_locals:
             if not self._pending and self._of_workers:
@@ -213,7 +219,7 @@ class Variables:
         self._attributes |= names_in(function.__code__)
         self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
-        self._pending += (sys.modules[it] for it in imported if modules.is_job(it))
+        self._pending += (sys.modules[it] for it in imported if is_own(it))
         self._sizes += ((it, len(it)) for it in [vars(function)] + [sys.modules] * bool(imported))
         if Use.ADD in uses.of.values():
             shown = progress.variables_in(function.__code__.co_filename)
@@ -231,8 +237,42 @@ class Variables:
             self._add(f"{own}.__dict__.{name}", Place(vars(function), name), is_unstable=True)
         for name in uses.passed_globals:
             self._read_all_of(modules.namespace_of(namespace.get(name)), apart_from=self._attributes)
+        if names_in(function.__code__) & {"__import__", "import_module", "modules"}:
+            self._follow_modules_by_name(function)
         if {"globals", *(() if self._is_in_workers else ("eval", "exec"))}.intersection(uses.read_globals):
             self._read_all_of(namespace, apart_from=uses.of)
+
+    def _follow_modules_by_name(self, function: FunctionType) -> None:
+        """It may name any of the job's, unless it only has `sys.modules[__name__]`."""
+        names = names_in(function.__code__)
+        if not (imports := names & {"__import__", "import_module"}) and "sys" not in names:
+            return
+        found = [str(function.__globals__.get("__name__"))] if "__name__" in names else []
+        if imports or not found:
+            found += (it for it in sorted(sys.modules) if it != "__main__" and modules.is_job(it))
+            found += strings_in(function.__code__) & {"__main__"}
+            self._sizes.append((sys.modules, len(sys.modules)))
+        self._pending += (each := [sys.modules[it] for it in found if it in sys.modules])
+        self._found_by_name += each
+
+    def _follow_lookups(self) -> None:
+        """Code that looks attributes up by a text may reach any of those of a module that it was given."""
+        if "__subclasses__" in self._attributes:
+            self._pending += {
+                it: None for cls in self.classes for it in type.__subclasses__(cls) if it not in self.classes
+            }
+        if self._attributes.isdisjoint(_LOOKUPS):
+            return
+        while self._passed:
+            self._read_all_of(modules.namespace_of(self._passed.pop()), apart_from=())
+        # With the rest of the script, a function would reach the script's own results.
+        texts = {text for it in self.functions for text in strings_in(it.__code__)}
+        while self._found_by_name:
+            namespace = modules.namespace_of(self._found_by_name.pop())
+            of_script = namespace.items() if namespace.get("__name__") == "__main__" else ()
+            self._read_all_of(
+                namespace, [name for name, it in of_script if name not in texts and not _is_a_step(it)]
+            )
 
     def _read_all_of(self, namespace: dict[str, Any], apart_from: Iterable[str]) -> None:
         """Code that has a module itself, as `getattr` does, may read any of its variables."""
@@ -255,6 +295,7 @@ class Variables:
     def _visit_class(self, cls: type) -> None:
         own, members = f"{cls.__module__}.{cls.__qualname__}", vars(cls)
         self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(it.__module__))
+        self.classes.append(cls)
         self._sizes.append((members, len(members)))
         for name, value in list(members.items()):
             kind = type(value)
@@ -284,9 +325,10 @@ class Variables:
         self._pending += (it for it in functions if not _is_generated(getattr(it, "__wrapped__", it)))
 
     def _read_modules(self) -> None:
+        self._follow_lookups()
         for own, module in sorted(self._modules.items()):
-            names = self._attributes & modules.namespace_of(module).keys()
-            for name in sorted(it for it in names if not it.startswith("__")):
+            names = {"__getattr__", *self._attributes} & modules.namespace_of(module).keys()
+            for name in sorted(it for it in names if not it.startswith("__") or it == "__getattr__"):
                 self._add(f"{own}.{name}", Place(module, name))
 
     def _add(self, name: str, place: Place, use: Use = Use.READ, is_unstable: bool = False) -> None:
@@ -309,9 +351,10 @@ class Variables:
         is_local = self._is_in_locals or declarations.is_local(name)
         self.readings[name] = reading = self._readings.of(name, value, is_compared=not is_local)
         digest, definitions, marked = reading.digest, reading.definitions, reading.marked
+        compared = [*self.generators.values()] if self._is_in_locals and reading.generators else []
         self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
         if is_local:
-            self.local_generators += reading.generators
+            self.local_generators += (it for it in reading.generators if it not in compared)
             if isinstance(self._readings, LiveReadings) and not self._is_in_workers:
                 remote = {id(it.definition) for it in definitions if type(it) is OnlyInWorkers}
                 self._of_locals += (
@@ -326,7 +369,13 @@ class Variables:
         self.digests[name], self._holders[name] = digest, definitions
         if marked is not None:
             self.marks[name] = marked
+        self._passed += (it for it in definitions if issubclass(type(it), ModuleType) and it is not value)
         self._follow(definitions)
+
+
+def _is_a_step(value: object) -> bool:
+    """Whether it is a definition, and not one that makes checkpoints itself."""
+    return "checkpoint" not in names_in(value.__code__) if type(value) is FunctionType else callable(value)
 
 
 def _is_part_of_the_layout(cls: type, name: str, kind: type) -> bool:
