@@ -201,3 +201,16 @@ def test_a_name_that_only_computes_is_kept_after_a_source_has_asked_an_actor(nig
         print(tenure.get(tenure.checkpoint("price", price)), called)
     """)
     assert [night.succeed(), night.succeed()] == ["1.0 [1]", "1.0 []"]
+
+
+@pytest.mark.parametrize("launches", [["ab"], ["", "ab"]], ids=["at_once", "after_another_launch"])
+def test_a_name_follows_a_source_that_had_failed_to_write_its_file(night, launches):
+    night.write("""
+        write = tenure.remote(lambda: pathlib.Path(RUN + ".txt").write_text(str(1 / int(os.environ["UP"]))))
+        exists = tenure.remote(lambda: os.path.exists(RUN + ".txt"))
+        init()
+        tenure.wait([tenure.checkpoint("fx", write.remote)])
+        print(*tenure.get([tenure.checkpoint(desk, exists.remote) for desk in env("DESKS")]))
+    """)
+    night.succeed(UP="0", DESKS="a")
+    assert [night.succeed(UP="1", DESKS=it) for it in launches][-1] == "True True"

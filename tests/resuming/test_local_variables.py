@@ -17,6 +17,10 @@ SOURCES = {
     "quantlib": ("__import__('QuantLib').MersenneTwisterUniformRng(1)", "x.next().value()"),
     "thread_local": ("threading.local(); x.seeds = [1, 2, 3]", "x.seeds.pop()"),
     "beside_a_connection": ("Seeds()", "x.take()"),
+    "left_out_of_the_pickle": (
+        "Seeds(); x.seeds = (it for it in range(9)); Seeds.__getstate__ = lambda _: {}",
+        "next(x.seeds)",
+    ),
     "actor": ("tenure.remote(Seeds).remote()", "tenure.get(x.take.remote())"),
 }
 
@@ -58,4 +62,9 @@ def test_a_local_connection_costs_no_saved_name(night, trace, source, db):
 def test_no_draw_through_a_function_of_a_local_module_is_repeated(night, trace):
     night.write("import random\nRNG = random.Random(1)\ndef roll(): return RNG.random()", "dice.py")
     write(night, "__import__('dice'); tenure.local('dice')", "x.roll()")
+    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["2", "3"], 3)
+
+
+def test_a_local_object_that_only_refuses_to_be_pickled_is_restored(night, trace):
+    write(night, "Seeds(); Seeds.__reduce__ = None", "x.take()")
     assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["2", "3"], 3)

@@ -39,8 +39,7 @@ def test_a_job_keeps_its_status_after_its_backup_has_been_checked(office, backup
 def test_a_run_of_format_1_takes_no_seed_twice(tmp_path):
     copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1-seeds", tmp_path / "copy")
     argv = [sys.executable, copy / "script.txt"]
-    first = Program(argv, tmp_path / "first", NAMES="abc")
-    assert first.exit_code() == 1 and "Launch the script again" in first.stderr
+    assert Program(argv, tmp_path / "first", NAMES="abc").succeed() == "[1, 2, 3]\n"
     assert Program(argv, tmp_path / "second", NAMES="abc").succeed() == "[1, 2, 3]\n"
 
 

@@ -346,8 +346,3 @@ def test_a_batch_over_a_set_in_format_1_keeps_each_result_with_its_item(tmp_path
 @pytest.mark.parametrize("frame", ["read", "built"], ids=["from_a_file", "control"])
 def test_format_1_is_used_for_a_frame(tmp_path, frame):
     assert frame not in resume_the_sample(tmp_path, "1")["called"]
-
-
-OPEN_CASES = {
-    "test_sources_that_cannot_be_saved_still_run_side_by_side[in_one_loop]": "relaunch-7",
-}

@@ -42,7 +42,7 @@ _NAMES = {
     re.compile(r"sql|database"): {DATABASES},
     re.compile(r"^(get_actor|popen|system)$"): {*ALL},
 }
-_WRITING = re.compile(r"^(commit|dump|output)$|^(insert|save|sink_|upload|write)|^to_(csv|f|j|p|sql)|tofile")
+_WRITING = re.compile(r"^(commit|dump|output)$|^(insert|save|sink_|upload|write_)|^to_(csv|f|j|p|sql)|tofile")
 
 
 class Survey(paths.Finder):
@@ -98,7 +98,13 @@ def _may_wait(function: FunctionType) -> bool:
 
 
 def may_write(reach: Reach) -> bool:
-    return any(_WRITING.search(name) for it in reach.functions for name in names_in(it.__code__))
+    """To append to a log does not count."""
+    codes = [it.__code__ for it in reach.functions]
+    names = set[str]().union(*map(names_in, codes))
+    opens = "open" in names and any(
+        strings_in(it) & {"r+", "r+b", "w", "w+", "wb", "wt", "x", "xb"} for it in codes
+    )
+    return opens or any(map(_WRITING.search, names))
 
 
 def paths_of(reach: Reach) -> set[str]:

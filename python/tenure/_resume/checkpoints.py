@@ -85,7 +85,7 @@ class Checkpoints:
     ) -> None:
         self._index, self._reader, self._marks = index, reader, marks
         self._comparer, self._loader, self._saver = comparer, loader, saver
-        self._stems = Stems(index, marks, comparer.is_same)
+        self._stems = Stems(index, marks, comparer.is_same, comparer.is_worth_waiting_for)
         self._sequences = draws.Sequences(index.draw_starts)
         self.reads = Reads(index, loader)
         self.puts = set[int]()
@@ -234,7 +234,7 @@ class Checkpoints:
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
             and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
         ):
-            return self._load_after_a_call(saved, reach, agreed)
+            return self._load(saved, reach, agreed, is_called=True)
         return self._keep(request.name, called, sets_aside=True)
 
     def _try_out(
@@ -246,21 +246,16 @@ class Checkpoints:
         if not called.changes and (called.draws or {}).keys() <= (saved[0].entry.draws or {}).keys():
             self._changing_nothing.update([] if format_1.assigns_attributes(reach) else [code])
             if not any(map(self._loader.has_paths, saved)):
-                return self._load_after_a_call(saved, reach, agreed)
+                return self._load(saved, reach, agreed, is_called=True)
         return self._keep(request.name, called, sets_aside=True)
 
-    def _load_after_a_call(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
-        result = self._load(saved, reach, agreed)
-        self.reads.note_repeat(saved[0], reach)
-        return result
-
-    def _load(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
+    def _load(self, saved: list[Found], reach: Reach, agreed: Agreement, is_called: bool = False) -> Handle:
         if (entry := saved[0].entry).items is None:
             result: Handle = handles.after(agreed.verdict, self._loader.handle(saved[0]))
         else:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
-        self.reads.note_name(entry.name, result, reach, sets_aside=False)
+        self.reads.note_name(entry.name, result, reach, is_called, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
 
@@ -388,7 +383,7 @@ class Checkpoints:
         old = self._index.latest(name) if sets_aside and None in results else []
         is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
         self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
-        self.reads.note_call(name, result, called.reach, sets_aside)
+        self.reads.note_name(name, result, called.reach, True, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

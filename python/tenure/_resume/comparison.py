@@ -9,13 +9,13 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Container
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure._inspection import declarations
 from tenure._native import Client, ObjectRef
 from tenure._resume import format_1, handles, manifest
 from tenure._resume.digests import Digest, Digests, Mark
-from tenure._resume.index import Found, Index, Stored
+from tenure._resume.index import Found, Index, Stamp, Stored
 from tenure._resume.inputs import ARGUMENT, DRAWS, FUNCTION, GENERATOR, HANDLES, STATE, Reach
 from tenure._resume.maps import ITEMS
 from tenure._resume.notices import Reasons
@@ -26,6 +26,8 @@ AFTERWARDS = "after the call"
 """Stands among the inputs for what the call has changed."""
 
 _LEAST_PATIENCE_S = 60.0
+_SLACK_S = 8.0
+"""Two rounds of saving, since the index has the times of those and not of results."""
 
 
 class OutdatedError(Exception):
@@ -49,6 +51,7 @@ class Comparer:
         self._manifest, self._compares_code = code, not code.allows_other_code()
         self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
         """For how much longer this launch waits for digests. In that time it could compute all again."""
+        self._waited_s = 0.0
         self._new_verdicts = deque[ObjectRef[Digest]]()
         self._unsettled = set[ObjectRef[Digest]]()
         self._verdicts = client.completions(fetch=True)
@@ -133,6 +136,16 @@ class Comparer:
 
     def is_same(self, mark: Mark, then: Digest) -> bool:
         return not then.unread and self._awaited(mark).equals(then, self._compares_code)
+
+    def is_worth_waiting_for(self, source: ObjectRef[Any], stamp: Stamp) -> bool:
+        """Waits until it is ready, but no longer in all than the run went on after it had been ready there.
+
+        The script submits nothing meanwhile, and in that time it could compute what stems from the source.
+        """
+        start, at_stake_s = time.monotonic(), self._index.ran_s[-1] - self._index.ran_s[stamp.segment]
+        ready, _ = self._client.wait([source], 1, max(at_stake_s + _SLACK_S - self._waited_s, 0), False)
+        self._waited_s += time.monotonic() - start
+        return bool(ready)
 
     def warn_of_unread(self, name: str, digests: Digests) -> None:
         for input_, digest in digests.items():

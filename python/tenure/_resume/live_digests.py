@@ -96,6 +96,14 @@ class LiveDigester(Digester):
             return [RESOURCE, vars(value)]
         return [RESOURCE] if _is_a_connection(value) else []
 
+    def _left_unread(self, value: object) -> list[object]:
+        has_only_attributes = all(
+            is_own(it.__module__) and "__slots__" not in vars(it) for it in type(value).__mro__[:-1]
+        )
+        return (
+            [RESOURCE, type(value)] if self.is_local and has_only_attributes else super()._left_unread(value)
+        )
+
     def _attributes_left_out(self, value: object, pickled: list[Any]) -> list[object]:
         """The driver's own code has those too. One that cannot be read is taken to be a connection."""
         if type(attributes := namespace_of(value)) is not dict or any(it is attributes for it in pickled):
@@ -113,7 +121,7 @@ class LiveDigester(Digester):
         others = {
             name: it
             for name, it in attributes.items()
-            if id(it) not in kept and not Digester("").digest(it).unread
+            if id(it) not in kept and (hasattr(type(it), "__next__") or not Digester("").digest(it).unread)
         }
         self.hidden += others.values()
         self.shallow.append(attributes)

@@ -7,9 +7,11 @@ whose call can reach a path, since a later function may have that path too. Any 
 affects the later names with which it shares one of `channels`.
 """
 
+import functools
 import threading
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from tenure._batches import completing
 from tenure._interpreter.bytecode import names_in
@@ -25,55 +27,55 @@ _THE_SCRIPT = "the script"
 """A channel that every call has."""
 
 
+class _Rerun(NamedTuple):
+    name: str
+    stamp: Stamp
+    """That of its earlier result."""
+    by: str | None
+    """The launch that made the call again. This one is `None`."""
+
+
 class Reads:
     def __init__(self, index: Index, loader: Loader) -> None:
         self._index, self._loader = index, loader
         self._count = self._awaited = 0
         """How many names have come up, and how many of the first ones the script may have waited for."""
         self._numbers: dict[bytes, int] = {}
-        self._named = deque[tuple[int, str | None, Found, bool | None, set[str]]]()
-        """A number, the launch that replaced the value, that value, whether it has a path, and channels."""
+        self._unread = deque[tuple[int, _Rerun, set[str], Callable[[], bool]]]()
+        """Each with its number, its channels, and whether its value may name something."""
+        self._earliest: dict[tuple[str | None, str], _Rerun] = {}
+        """Of those that may have been read, by launch and channel."""
         self._lock = threading.RLock()
-        self._earliest: dict[tuple[str | None, str], Found] = {}
-        """Of those that may have been read, by the launch that replaced them and by channel.
 
-        This launch is `None`.
-        """
-        self._unsaved: tuple[int, str, Stamp] | None = None
-        """The first that every launch computes again, and that names a file."""
-
-    def note_call(self, name: str, result: Handle, reach: Reach, sets_aside: bool) -> None:
-        for it, stamp in self._index.unsaved.get(name, ()):
-            if self._unsaved is None and Digest.from_json(it.outcome) == NAMES_A_FILE:
-                self._unsaved = self._count + 1, name, stamp
-        self.note_name(name, result, reach, sets_aside)
-
-    def note_name(self, name: str, result: Handle, reach: Reach, sets_aside: bool) -> None:
+    def note_name(self, name: str, result: Handle, reach: Reach, is_called: bool, sets_aside: bool) -> None:
         if not self._index.entries:
             return
+        saved = self._index.entries.get(name, [])
         with self._lock:
             self._count += 1
             # An inner name may stem from the tasks of the call around it, whose name comes up later.
             if isinstance(result, ObjectRef) and completing.on_map.get() is None:
                 self._numbers[result.binary()] = self._count
-            if not sets_aside and name not in self._index.generations:
-                return
-            for found in self._index.entries.get(name, ()):
-                by = self._index.replaced_by.get((name, found.entry.generation))
-                if by or sets_aside:
-                    self._named.append((self._count, by, found, self._has_a_path(reach), channels.of(reach)))
-                    self._note_read(by, found, channels.of_the_driver(reach))
+            for found in saved:
+                if (by := self._index.replaced_by.get((name, found.entry.generation))) or sets_aside:
+                    may_name = functools.partial(self._may_name_something, found, self._has_a_path(reach))
+                    self._note_rerun(_Rerun(name, found.stamp, by), reach, may_name)
+                elif is_called and found.entry.items is None and channels.may_write(reach):
+                    self._note_rerun(_Rerun(name, found.stamp, None), reach, bool)
+            for unsaved, stamp in self._index.unsaved.get(name, ()):
+                by = None if is_called else saved[-1].stamp.launch
+                if Digest.from_json(unsaved.outcome) == NAMES_A_FILE:
+                    self._note_rerun(_Rerun(name, stamp, by), reach, lambda: True)
+                elif channels.may_write(reach):
+                    self._note_rerun(_Rerun(name, stamp, by), reach, bool)
 
-    def note_repeat(self, found: Found, reach: Reach) -> None:
-        """The saved value of the latest name stands, but its call has been made again."""
-        if channels.may_write(reach):
-            with self._lock:
-                self._named.append((self._count, None, found, None, channels.of(reach)))
-                self._note_read(None, found, channels.of_the_driver(reach))
+    def _note_rerun(self, rerun: _Rerun, reach: Reach, may_name_something: Callable[[], bool]) -> None:
+        self._unread.append((self._count, rerun, channels.of(reach), may_name_something))
+        self._note_read(rerun, channels.of_the_driver(reach))
 
     def note_wait(self, handles: object) -> None:
         """A checkpoint can stem only from those before it. Any other result may stem from all."""
-        if self._awaited < (count := self._count) and (self._named or self._unsaved):
+        if self._awaited < (count := self._count) and self._unread:
             each = handles if isinstance(handles, list | tuple) else [handles]
             numbers = (
                 self._numbers.get(it.binary(), count) if type(it) is ObjectRef else count for it in each
@@ -83,28 +85,21 @@ class Reads:
 
     def source_of(self, stamp: Stamp, reach: Reach) -> str | None:
         """One whose old value may have gone into a value that was saved there."""
-        if self._unsaved and self._unsaved[0] <= self._awaited and self._unsaved[2] <= stamp:
-            return self._unsaved[1]
         with self._lock:
-            while self._named and self._named[0][0] <= self._awaited:
-                _, by, found, has_a_path, ways = self._named.popleft()
-                self._note_read(by, found, ways)
-                if has_a_path is None:  # The script has the value that it had before.
-                    continue
-                known = self._earliest.get((by, _THE_SCRIPT))
-                if (known is None or found.stamp < known.stamp) and self._may_name_something(
-                    found, has_a_path
-                ):
-                    self._note_read(by, found, [_THE_SCRIPT])
-        for (by, channel), found in self._earliest.copy().items():
-            if found.stamp <= stamp and (by is None or stamp.is_before(by)) and self._has(reach, channel):
-                return found.entry.name
+            while self._unread and self._unread[0][0] <= self._awaited:
+                _, rerun, ways, may_name_something = self._unread.popleft()
+                known = self._earliest.get((rerun.by, _THE_SCRIPT))
+                is_named = (known is None or rerun.stamp < known.stamp) and may_name_something()
+                self._note_read(rerun, [_THE_SCRIPT] if is_named else ways)
+        for (by, channel), rerun in self._earliest.copy().items():
+            if rerun.stamp <= stamp and (by is None or stamp.is_before(by)) and self._has(reach, channel):
+                return rerun.name
         return None
 
-    def _note_read(self, by: str | None, found: Found, ways: Iterable[str]) -> None:
+    def _note_read(self, rerun: _Rerun, ways: Iterable[str]) -> None:
         for it in ways:
-            if found.stamp <= self._earliest.get((by, it), found).stamp:
-                self._earliest[by, it] = found
+            if rerun.stamp <= self._earliest.get((rerun.by, it), rerun).stamp:
+                self._earliest[rerun.by, it] = rerun
 
     def _has(self, reach: Reach, channel: str) -> bool:
         return (

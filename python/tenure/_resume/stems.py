@@ -14,8 +14,15 @@ from tenure._resume.index import Index, Items, Stamp
 
 
 class Stems:
-    def __init__(self, index: Index, marks: Marks, has_outcome: Callable[[Mark, Digest], bool]) -> None:
+    def __init__(
+        self,
+        index: Index,
+        marks: Marks,
+        has_outcome: Callable[[Mark, Digest], bool],
+        becomes_ready: Callable[[ObjectRef[Any], Stamp], bool],
+    ) -> None:
         self._index, self._marks, self._has_outcome = index, marks, has_outcome
+        self._becomes_ready = becomes_ready
         self._set_aside = set[str]()
         """The names whose saved values this launch does not use."""
         self._outcomes: dict[tuple[str, tuple[int, ...]], ObjectRef[Digest]] = {}
@@ -103,6 +110,7 @@ class Stems:
             return False
         return all(
             (now := self._outcomes.get((name, tuple(it.items or ())))) is not None
+            and self._becomes_ready(now, at)
             and self._has_outcome(now, Digest.from_json(it.outcome))
             for it, at in unsaved
             if at.launch == stamp.launch

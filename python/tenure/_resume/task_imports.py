@@ -17,7 +17,7 @@ from tenure._native import checksum
 
 LATE_FILE = "late_file"
 """The kind of one that was written after `init`, as a generated module is."""
-KINDS = "existence", "file", LATE_FILE
+KINDS = "existence", "file", "folder", LATE_FILE
 _PRESENT, _ABSENT, _LATE = "present", "absent", "late"
 
 

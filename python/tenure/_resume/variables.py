@@ -13,6 +13,7 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
+from tenure._inspection.reach import is_code
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._resume import progress
 from tenure._resume.digests import (
@@ -375,7 +376,9 @@ class Variables:
 
 def _is_a_step(value: object) -> bool:
     """Whether it is a definition, and not one that makes checkpoints itself."""
-    return "checkpoint" not in names_in(value.__code__) if type(value) is FunctionType else callable(value)
+    return (
+        "checkpoint" not in names_in(value.__code__) if type(value) is FunctionType else is_code(type(value))
+    )
 
 
 def _is_part_of_the_layout(cls: type, name: str, kind: type) -> bool:
