@@ -21,6 +21,7 @@ SOURCES = {
         "Seeds(); x.seeds = (it for it in range(9)); Seeds.__getstate__ = lambda _: {}",
         "next(x.seeds)",
     ),
+    "with_no_pickle": ("Seeds(); Seeds.__reduce__ = None", "x.take()"),
     "actor": ("tenure.remote(Seeds).remote()", "tenure.get(x.take.remote())"),
 }
 
@@ -65,6 +66,6 @@ def test_no_draw_through_a_function_of_a_local_module_is_repeated(night, trace):
     assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["2", "3"], 3)
 
 
-def test_a_local_object_that_only_refuses_to_be_pickled_is_restored(night, trace):
-    write(night, "Seeds(); Seeds.__reduce__ = None", "x.take()")
-    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["2", "3"], 3)
+def test_a_local_object_that_only_refuses_to_be_pickled_costs_no_saved_name(night, trace):
+    write(night, "Seeds(); Seeds.__reduce__ = None", "x.last")
+    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["1", "1"], 3)
