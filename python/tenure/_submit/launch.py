@@ -18,6 +18,7 @@ from pathlib import Path
 from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
+from tenure._resume import mounts
 from tenure._resume.run import LEASE_S, Claim
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
@@ -141,13 +142,13 @@ class Launch:
         saver.join()
         files.settle()
         note, notes_of_runs = driver.note(status), driver.notes_of_runs()
-        is_whole = scratch.exists()  # A node that stops moves this away before it removes any file.
+        is_whole = files.is_in_place()  # A node that stops moves it away before it removes any file.
         failures = self._save_for_good(files)
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
             return Outcome(1, "was stopped with its node"), True
-        if status == 0 and not (is_whole and (not failures or scratch.exists())):
+        if status >= 0 and not (is_whole and (not failures or files.is_in_place())):
             return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
@@ -194,7 +195,7 @@ class Launch:
         def save() -> dict[str, Exception]:
             deadline = None
             while (failures := self._save(files, math.inf)) and time.monotonic() < (deadline or math.inf):
-                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S * self._scratch.exists()
+                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S * files.is_in_place()
                 self._keep_lease()  # It raises during an outage, and then the time starts again.
                 time.sleep(TICK_S)
             if failures:
@@ -202,7 +203,7 @@ class Launch:
             return failures
 
         failures = despite_outages(self._job.id, save)
-        for name in failures if self._scratch.exists() else ():
+        for name in failures if files.is_in_place() else ():
             files.drop(name)
         for name, error in failures.items():
             self._output.say(f"The file {name!r} could not be saved: {error}")
@@ -219,6 +220,7 @@ class Launch:
         while True:
             try:
                 for address in runs:
+                    mounts.check(address)
                     open_address(address).names()
                 return Outcome(0, "succeeded", runs)
             except Exception as error:
@@ -288,7 +290,7 @@ def _misplaced(files: WrittenFiles, copied_links: dict[str, str]) -> Outcome | N
     for link in (it for name in files.names() for it in parcels.with_folders(name) if it in copied_links):
         return Outcome(
             1,
-            f"wrote through the link {link!r}, but {os.uname().nodename} does not share "
-            f"{copied_links[link]}; mount that there, and take these files from {files.storage.address}",
+            f"wrote through the link {link!r}, but {copied_links[link]}, "
+            f"and take these files from {files.storage.address}",
         )
     return None

@@ -1,0 +1,69 @@
+"""Submitted jobs while a shared folder is not mounted."""
+
+import time
+
+import pytest
+from test_absent_storage import Mount
+
+from support.processes import command
+from support.scenes.nights import REFUSED, answer
+from support.scenes.operators import office as office
+from support.trace import eventually
+
+AWAY = pytest.mark.parametrize("away", [True, pytest.param(False, id="control")])
+REPORT = "import tenure\ntenure.init(resume=True)\nopen('report.csv', 'w').write('priced')"
+
+
+def submit_twice(office, mount, away):
+    """The first night shows every process the mounted folder. Returns the second job, if it succeeds."""
+    office.head(f"--history={mount.path}/history")
+    office.node()
+    assert command("wait", office.submit("desk/risk.py", REPORT)).returncode == 0
+    mount.set(is_there=not away)
+    job = command("submit", f"{office.root}/desk/risk.py").stdout.strip()
+    return job if job and command("wait", job).returncode == 0 else None
+
+
+@AWAY
+def test_a_job_that_is_submitted_while_its_folder_is_away_keeps_its_report_or_is_refused(office, away):
+    job = submit_twice(office, mount := Mount(office.root), away)
+    mount.set(is_there=True)
+    assert (away and not job) or list(mount.path.glob(f"history/runs/{job}/*/files/*/report.csv"))
+
+
+@AWAY
+def test_a_submission_does_not_hide_from_other_runs_that_their_folder_is_away(office, night, away):
+    night.address = f"{(mount := Mount(office.root)).path}/nightly/run"
+    night.write("init()\nprint(tenure.get_runtime_context().resumed)")
+    night.succeed(TENURE_ADDRESS="")
+    submit_twice(office, mount, away)
+    assert answer(night) in ("True", REFUSED)
+
+
+@AWAY
+def test_a_success_closes_a_run_whose_folder_was_away_as_the_script_ended(office, away):
+    mount, root = Mount(office.root), office.root
+    office.head(f"--history={root}/history")
+    office.node()
+    source = f"""
+        import pathlib, time, tenure
+        root = pathlib.Path("{root}")
+        tenure.init(resume="{mount.path}/nightly")
+        download = tenure.remote(lambda: (root / "quote").read_text())
+        print("priced", tenure.get(tenure.checkpoint("quote", download.remote)))
+        tenure.shutdown()
+        (root / "priced").touch()
+        while not (root / "go").exists():
+            time.sleep(0.05)
+    """
+    office.write("quote", "monday")
+    monday = office.submit("desk/risk.py", source)
+    eventually((root / "priced").exists, "the price")
+    mount.set(is_there=not away)
+    office.go_on()
+    time.sleep(4)
+    mount.set(is_there=True)
+    assert command("wait", monday).returncode == 0
+    time.sleep(3)
+    office.write("quote", "tuesday")
+    assert "priced tuesday" in command("logs", "-f", office.submit("desk/risk.py", source)).stdout
