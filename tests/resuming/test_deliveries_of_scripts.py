@@ -273,3 +273,6 @@ def test_a_deleted_file_is_not_kept_by_a_drain(office, node, end):
     eventually((office.root / "deleted").exists, "the deletion")
     office.drain(node) if end == "drained" else command("wait", job)
     assert saved(office, "report") == []
+
+
+OPEN_CASES = {"test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[headless]": "cron-28"}

@@ -1,4 +1,4 @@
-"""A link that leads out of a submitted folder. It stays a link only on a node that surely shares its target."""
+"""A link that leads out of a submitted folder. It stays a link only where its target is surely shared."""
 
 import os
 from pathlib import Path
