@@ -11,11 +11,11 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import changes, draws, format_1, handles, seeding, tallies
+from tenure._resume import changes, channels, draws, format_1, handles, seeding, tallies
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
-from tenure._resume.inputs import InputReader, Inputs, Reach
+from tenure._resume.inputs import HANDLES, InputReader, Inputs, Reach
 from tenure._resume.loader import Loader
 from tenure._resume.maps import ITEMS, Maps
 from tenure._resume.notices import Reasons
@@ -85,7 +85,7 @@ class Checkpoints:
     ) -> None:
         self._index, self._reader, self._marks = index, reader, marks
         self._comparer, self._loader, self._saver = comparer, loader, saver
-        self._stems = Stems(index, marks, comparer.is_same, comparer.is_worth_waiting_for)
+        self._stems = Stems(index, marks, comparer.is_same, comparer.is_worth_waiting_for, loader.handle)
         self._sequences = draws.Sequences(index.draw_starts)
         self.reads = Reads(index, loader)
         self.puts = set[int]()
@@ -127,8 +127,15 @@ class Checkpoints:
         waits = entry.kind == "put" or (
             entry.items is not None and _items_in(self._intact(saved)) < entry.items[2]
         )
-        follows_a_change = functools.partial(self._stems.follows_a_replaced_value, stamp)
-        agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
+
+        def is_explained(inputs: list[str]) -> bool:
+            has_only_handles = all(it.startswith(HANDLES) for it in inputs)  # Tasks read without the script.
+            return self._stems.may_explain_a_difference(
+                stamp, bool if has_only_handles else self.reads.may_have_read
+            )
+
+        follows_a_change = self._stems.follows_a_replaced_value(stamp)
+        agreement = self._comparer.compare(saved[0], reach, is_explained if follows_a_change else None, waits)
         if stamp.is_format_1:
             reached = self._tallies.read_among(format_1.mutable_variables(reach))
             reached += self._tallies.read_among(
@@ -380,9 +387,13 @@ class Checkpoints:
                     is_nested,
                 )
             )
-        old = self._index.latest(name) if sets_aside and None in results else []
-        is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
-        self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
+        if sets_aside:
+            # Nothing shows whether what could not be saved is the same.
+            is_unknown = called.additions is None and self._tallies.read_among(called.tallies, called.reach)
+            effects = () if is_unknown else (called.changes and called.changes.variables, called.additions)
+            old = self._index.latest(name)[0].entry
+            self._stems.note_replacement(old, result, effects, channels.may_write(called.reach))
+        self._stems.note_call(name, results, sets_aside)
         self.reads.note_name(name, result, called.reach, True, sets_aside)
         self._marks.name(result, name, verdict)
         return result

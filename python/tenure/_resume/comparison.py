@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from tenure._inspection import declarations
 from tenure._native import Client, ObjectRef
-from tenure._resume import format_1, handles, manifest
+from tenure._resume import changes, format_1, handles, manifest
 from tenure._resume.digests import Digest, Digests, Mark
 from tenure._resume.index import Found, Index, Stamp, Stored
 from tenure._resume.inputs import ARGUMENT, DRAWS, FUNCTION, GENERATOR, HANDLES, STATE, Reach
@@ -61,12 +61,12 @@ class Comparer:
         self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
 
     def compare(
-        self, found: Found, reach: Reach, follows_a_change: Callable[[bool], bool], waits: bool
+        self, found: Found, reach: Reach, is_explained: Callable[[list[str]], bool] | None, waits: bool
     ) -> Agreement:
         """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once.
 
-        `follows_a_change` says whether a difference may stem from a value that has been computed again.
-        It is told whether to wait for such values, which may come out the same.
+        `is_explained` says whether a difference in some inputs may stem from a value that has been computed
+        again. It is `None` if there is no such value.
         """
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
         ignored = {
@@ -75,27 +75,34 @@ class Comparer:
             *reach.variables.tallies,
             *(GENERATOR + it for it in entry.seeded or ()),
         }
+        for name, (before, _) in (entry.changes[0] if entry.changes else {}).items():
+            ignored |= {name, HANDLES + name} if before == changes.ANYTHING else set()
         unimported = self._of_unimported_modules(then)
         then = {name: it for name, it in then.items() if name not in unimported}
         if is_format_1 := found.stamp.is_format_1:
             then |= format_1.implied_inputs(entry, reach)
         compares_code = self._compares_code and not is_format_1
         is_trusted = found.stamp.launch not in self._index.refused_launches
-        may_refuse = is_trusted and not is_format_1 and not follows_a_change(False)
+
+        def refuses(inputs: list[str]) -> bool:
+            return is_trusted and not (is_explained and is_explained(inputs))
+
+        may_refuse = None if is_format_1 else refuses
         pending = {name: it for name, it in inputs.pending.items() if not self.is_exempt(name)}
         now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
         then, now = ({name: it for name, it in side.items() if name not in ignored} for side in (then, now))
         if is_format_1 and is_trusted:  # Only built-in data is sure to have been read alike.
             basic = (it for it in sorted(then.keys() & now.keys() & reach.basic) if not self.is_exempt(it))
             unlike = [it for it in basic if then[it].value != now[it].value and not now[it].is_unstable]
-            if unlike and not follows_a_change(True):
+            if unlike and refuses(unlike):
                 raise self._refusal(entry.name, unlike)
         self._check(entry.name, then, now, compares_code, may_refuse)
         orders = (name for name, it in now.items() if then.get(name, it).order != it.order)
         reordered = next((it for it in orders if it not in self.despite), None)
         if not pending:
             return Agreement(None, reordered, unimported)
-        if may_refuse and not waits and not any(_is_unstable(it, then, now) for it in pending):
+        always_refuses = is_trusted and not is_format_1 and is_explained is None
+        if always_refuses and not waits and not any(_is_unstable(it, then, now) for it in pending):
             expected = [(then[it], self._refusal(entry.name, [it])) for it in pending]
             self._new_verdicts.append(
                 verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
@@ -186,7 +193,14 @@ class Comparer:
         late = self._index.late_inputs.get((found.stamp.launch, entry.name), {})
         return self._common[entry.common_inputs] | _parsed(entry.own_inputs | late)
 
-    def _check(self, name: str, then: Digests, now: Digests, compares_code: bool, may_refuse: bool) -> None:
+    def _check(
+        self,
+        name: str,
+        then: Digests,
+        now: Digests,
+        compares_code: bool,
+        refuses: Callable[[list[str]], bool] | None,
+    ) -> None:
         if then == now and not any(it.unread for it in now.values()):
             return
         pairs = {it: [side[it] for side in (then, now) if it in side] for it in sorted({*then, *now})}
@@ -198,7 +212,7 @@ class Comparer:
         plain = [
             it for it, sides in unlike.items() if _is_plain(it, sides) and not _is_unstable(it, then, now)
         ]
-        if may_refuse and plain:
+        if plain and refuses and refuses(plain):
             raise self._refusal(name, plain)
         for input_, sides in unlike.items():
             if unread := max(it.unread for it in sides):

@@ -40,7 +40,8 @@ class Reads:
         self._index, self._loader = index, loader
         self._count = self._awaited = 0
         """How many names have come up, and how many of the first ones the script may have waited for."""
-        self._numbers: dict[bytes, int] = {}
+        self._numbers: dict[bytes | str, int] = {}
+        """By handle, and by name."""
         self._unread = deque[tuple[int, _Rerun, set[str], Callable[[], bool]]]()
         """Each with its number, its channels, and whether its value may name something."""
         self._earliest: dict[tuple[str | None, str], _Rerun] = {}
@@ -48,11 +49,11 @@ class Reads:
         self._lock = threading.RLock()
 
     def note_name(self, name: str, result: Handle, reach: Reach, is_called: bool, sets_aside: bool) -> None:
-        if not self._index.entries:
+        if not self._index.entries and not self._index.unsaved:
             return
         saved = self._index.entries.get(name, [])
         with self._lock:
-            self._count += 1
+            self._numbers[name] = self._count = self._count + 1
             # An inner name may stem from the tasks of the call around it, whose name comes up later.
             if isinstance(result, ObjectRef) and completing.on_map.get() is None:
                 self._numbers[result.binary()] = self._count
@@ -75,13 +76,17 @@ class Reads:
 
     def note_wait(self, handles: object) -> None:
         """A checkpoint can stem only from those before it. Any other result may stem from all."""
-        if self._awaited < (count := self._count) and self._unread:
+        if self._awaited < (count := self._count):
             each = handles if isinstance(handles, list | tuple) else [handles]
             numbers = (
                 self._numbers.get(it.binary(), count) if type(it) is ObjectRef else count for it in each
             )
             with self._lock:
                 self._awaited = max([self._awaited, *numbers])
+
+    def may_have_read(self, name: str) -> bool:
+        """One that has not come up may be inside a call that is running, or that was skipped."""
+        return self._numbers.get(name, 1) <= self._awaited
 
     def source_of(self, stamp: Stamp, reach: Reach) -> str | None:
         """One whose old value may have gone into a value that was saved there."""

@@ -18,6 +18,7 @@ from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._resume import progress
 from tenure._resume.digests import (
     Digest,
+    Digester,
     Digests,
     Marked,
     OnlyInWorkers,
@@ -151,13 +152,19 @@ class Variables:
         reads_what_it_adds = any(Use.ADD in self.uses[it] for it in self.places)
         blind_to_order = Use.LOOK_UP if reads_what_it_adds else Use.LOOK_UP | Use.BE_APPENDED
         for name, digest in list(self.digests.items()):
-            if self.uses[name] is Use.ASSIGN:
+            if self.uses[name] is Use.ASSIGN and self._is_of_the_driver(name):
+                # A call that leaves it as it was may have assigned that very value, or nothing.
+                self.digests[name] = digest._replace(is_unstable=True)
+            elif self.uses[name] is Use.ASSIGN:
                 del self.digests[name]
                 self.marks.pop(name, None)
             elif self.uses[name] in blind_to_order and (
                 self.uses[name] is Use.BE_APPENDED or _is_a(self.places[name][1], set, frozenset)
             ):
                 self.digests[name] = digest._replace(order="")
+
+    def _is_of_the_driver(self, name: str) -> bool:
+        return isinstance(self._readings, LiveReadings) and name not in self.only_in_workers
 
     def of_script(self) -> Digests:
         """Closures travel with their functions as the script's variables do, whichever module made them."""
@@ -319,6 +326,17 @@ class Variables:
             for part in ("default", "default_factory"):
                 if _is_unseen_default(value := getattr(field, part), members.get(name, ABSENT)):
                     self._add(f"{own}.{name}.{part}", Place(field, part))
+            if hasattr(field, "annotation"):  # Pydantic builds the inner models, and runs the validators.
+                self._follow_types(field.annotation)
+                if field.metadata:
+                    self._add(f"{own}.{name}.metadata", Place(field, "metadata"))
+        if hasattr(cls, "__struct_defaults__"):  # It is msgspec's.
+            self._follow_types(cls.__annotations__)
+            self._add(f"{own}.__struct_defaults__", Place({"": cls.__struct_defaults__}, ""))
+
+    def _follow_types(self, annotations: object) -> None:
+        (digester := Digester("")).digest(annotations)
+        self._follow(digester.definitions)
 
     def _follow_methods(self, found: Iterable[object]) -> None:
         """A library generates some from the class's fields, which are read in their place."""
