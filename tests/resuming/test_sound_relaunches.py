@@ -153,6 +153,16 @@ UNCHANGED = {
         "market = Market(a=1, b=2, c=3, d=4)",
         "market.a",
     ),
+    "constrained_model": (
+        "import pydantic\nclass Leg(pydantic.BaseModel):\n"
+        "    size: pydantic.PositiveInt = 1; desk: str = pydantic.Field('fx', pattern='fx'); next: 'Leg | None' = None",
+        "Leg()",
+    ),
+    "struct": ("import msgspec\nclass Book(msgspec.Struct): trades: list = []", "Book()"),
+    "library_by_its_name": (
+        "import importlib",
+        "getattr(importlib.import_module('math'), 'pi'), 'a' in sys.modules",
+    ),
     "typed_dict": (
         "import typing\nclass Market(typing.TypedDict): a: int; b: int; c: int; d: int",
         "Market(a=1, b=2, c=3, d=4)",

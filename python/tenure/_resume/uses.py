@@ -9,6 +9,7 @@ import enum
 import functools
 import importlib.util
 import itertools
+import re
 from types import CodeType
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from tenure._interpreter.bytecode import with_inner
 _READS_OF_GLOBALS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"
 _READS = *_READS_OF_GLOBALS, "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _STORES = "STORE_GLOBAL", "STORE_DEREF"
+_IMPORTING = "__import__", "import_module"
 _PACKING = "BUILD_", "CALL_INTRINSIC", "DICT_", "KW_NAMES", "LIST_", "LOAD_CONST"
 """These gather a call's arguments."""
 ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
@@ -43,6 +45,8 @@ class Uses(NamedTuple):
     """Variables and attributes."""
     imported: list[str]
     """A relative name starts with its dots."""
+    looked_up: list[str]
+    """How the names start of the modules that it finds by a text, as far as it shows that. Or `__name__`."""
 
     def modules_imported_from(self, package: str | None) -> list[str]:
         names = set[str]()
@@ -92,7 +96,18 @@ def uses_in(code: CodeType) -> Uses:
         _arguments(bare, *_READS_OF_GLOBALS),
         _arguments(steps, *_STORES, "STORE_ATTR"),
         sorted({"." * level + name for level, name in imports}),
+        sorted({it for at in range(len(steps)) if (it := _looked_up_at(steps, at)) is not None}),
     )
+
+
+def _looked_up_at(steps: list[dis.Instruction], at: int) -> str | None:
+    is_the_table = (steps[at - 1].argval, steps[at].argval) == ("sys", "modules")
+    if not steps[at].opname.startswith("LOAD_") or not (is_the_table or steps[at].argval in _IMPORTING):
+        return None
+    given = steps[at + 1 + _is_method(steps[at + 1], "get")]
+    if given.opname == "LOAD_CONST" and type(given.argval) is str:
+        return "" if given.argval.startswith(".") else re.split("[%{]", given.argval)[0]
+    return None if given.opname == "CONTAINS_OP" else "__name__" * (given.argval == "__name__")
 
 
 def _use_at(steps: list[dis.Instruction], at: int) -> Use:

@@ -245,21 +245,17 @@ class Variables:
             self._add(f"{own}.__dict__.{name}", Place(vars(function), name), is_unstable=True)
         for name in uses.passed_globals:
             self._read_all_of(modules.namespace_of(namespace.get(name)), apart_from=self._attributes)
-        if names_in(function.__code__) & {"__import__", "import_module", "modules"}:
-            self._follow_modules_by_name(function)
+        if uses.looked_up:
+            self._follow_modules_by_name(
+                tuple(str(module) if it == "__name__" else it for it in uses.looked_up)
+            )
         if {"globals", *(() if self._is_in_workers else ("eval", "exec"))}.intersection(uses.read_globals):
             self._read_all_of(namespace, apart_from=uses.of)
 
-    def _follow_modules_by_name(self, function: FunctionType) -> None:
-        """It may name any of the job's, unless it only has `sys.modules[__name__]`."""
-        names = names_in(function.__code__)
-        if not (imports := names & {"__import__", "import_module"}) and "sys" not in names:
-            return
-        found = [str(function.__globals__.get("__name__"))] if "__name__" in names else []
-        if imports or not found:
-            found += (it for it in sorted(sys.modules) if it != "__main__" and modules.is_job(it))
-            found += strings_in(function.__code__) & {"__main__"}
-            self._sizes.append((sys.modules, len(sys.modules)))
+    def _follow_modules_by_name(self, starts: tuple[str, ...]) -> None:
+        found = [it for it in sorted(sys.modules) if it.startswith(starts) and is_own(it)]
+        found = [it for it in found if it != "__main__" or it in starts]
+        self._sizes.append((sys.modules, len(sys.modules)))
         self._pending += (each := [sys.modules[it] for it in found if it in sys.modules])
         self._found_by_name += each
 
@@ -332,7 +328,10 @@ class Variables:
                     self._add(f"{own}.{name}.metadata", Place(field, "metadata"))
         if hasattr(cls, "__struct_defaults__"):  # It is msgspec's.
             self._follow_types(cls.__annotations__)
-            self._add(f"{own}.__struct_defaults__", Place({"": cls.__struct_defaults__}, ""))
+            defaults = (
+                it.factory if type(it).__name__ == "Factory" else it for it in cls.__struct_defaults__
+            )
+            self._add(f"{own}.__struct_defaults__", Place({"": tuple(defaults)}, ""))
 
     def _follow_types(self, annotations: object) -> None:
         (digester := Digester("")).digest(annotations)
