@@ -149,3 +149,23 @@ def test_a_skipped_call_that_seeds_after_other_calls_leaves_the_generator_seeded
     """)
     night.succeed(NAMES="ab")
     assert night.succeed(NAMES="abc") == night.succeed(NAMES="abc", RUN=f"{night.address}-unbroken")
+
+
+def test_a_skipped_call_leaves_the_warning_filter_that_it_had_set(night):
+    night.write("""
+        import warnings
+        def load():
+            return tenure.put(warnings.simplefilter("error"))
+        def converges():
+            try:
+                return tenure.put(not warnings.warn("The fit has not converged."))
+            except Warning:
+                return tenure.put(False)
+        init()
+        tenure.get(tenure.checkpoint("load", load))
+        print(tenure.get([tenure.checkpoint(it, converges) for it in env("NAMES")]))
+    """)
+    assert [night.succeed(NAMES=it) for it in ("a", "ab")] == ["[False]", "[False, False]"]
+
+
+OPEN_CASES = {"test_a_skipped_call_leaves_the_warning_filter_that_it_had_set": "changes-2"}

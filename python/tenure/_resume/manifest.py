@@ -15,6 +15,7 @@ from zipimport import zipimporter
 
 from tenure._code import local, packages, sender
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._environments import lock
 from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum, file_checksum
 from tenure._resume import task_imports
@@ -31,6 +32,17 @@ _WITH_VERSIONS = ("python", "package", "worker_package")
 def packages_here() -> dict[str, str]:
     found = packages.Inventory.of_this_process().distributions
     return {name: it.version for name, it in found.items() if name != "tenure"}
+
+
+def _locked_builds() -> dict[str, str]:
+    """A package may be built again with no new version. A wheel for another platform is no difference."""
+    builds = {}
+    for it in lock.current:
+        files = it.get("wheels") or [it.get("sdist") or it.get("archive") or {}]
+        hashes = sorted(each[:16] for file in files for each in file.get("hashes", {}).values())
+        if build := it.get("vcs", {}).get("commit-id") or " or ".join(hashes):
+            builds[f"locked_package {it['name']}"] = build
+    return builds
 
 
 def refusal(run: Run, problem: str, names: Collection[str]) -> ResumeError:
@@ -51,6 +63,7 @@ class Manifest:
             "python": "{}.{}".format(*sys.version_info),
             **{f"env_vars {name}": _checksums_of(it) for name, it in env.env_vars.items()},
             **{f"package {name}": it for name, it in packages_here().items()},
+            **_locked_builds(),
         }
         for archive in env.archives():
             kind = "working_dir" if archive is env.working_dir else "py_modules"
@@ -178,7 +191,7 @@ class Manifest:
             key: (old, new)
             for key, (old, new) in sorted(pairs.items())
             if not _are_alike(old, new)
-            and _kind(key) not in self._despite
+            and _kind(key).replace("locked_", "worker_") not in self._despite
             and _name(key) not in self._despite
         }
         if differing:
