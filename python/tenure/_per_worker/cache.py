@@ -22,7 +22,7 @@ from tenure._per_worker.building import Built, Plan, apply, by_place
 from tenure._per_worker.definitions import Definitions, Variable
 from tenure._per_worker.recipe import Recipe
 from tenure._per_worker.ties import Changes, name_of
-from tenure._script_globals import arguments, namespaces
+from tenure._script_globals import arguments
 from tenure._state.surroundings import leftovers, quantlib
 from tenure._values import classes
 
@@ -77,7 +77,7 @@ class _Loan:
         self._loaded, self._state = loaded.running_function()
         self._own, self._of_arguments = loaded.variables_of_running_task()
         if self._loaded not in _functions:
-            _functions[self._loaded] = _Function(arguments.current or _script_for_builders())
+            _functions[self._loaded] = _Function(arguments.current or arguments.Script.of([]))
         self._function, self._names = _functions[self._loaded], names
         self._own |= self._function.script.names
         self._taken: dict[bytes, Built] = {}
@@ -234,12 +234,6 @@ class _ActorsLoan(_Loan):
         self._function.changes.clear()
         self._function.uses[_Place(name, (), 0, frozenset())] = built, plan.definitions
         return built
-
-
-def _script_for_builders() -> arguments.Script:
-    """For a function that mentions only code, and so shares no globals with its other arguments."""
-    namespace = namespaces.of_the_running_task or {"__name__": "__main__"}
-    return arguments.Script(namespace, {it for it in namespace if not it.startswith("__")}, [])
 
 
 def _is_an_actor() -> bool:

@@ -15,13 +15,21 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, reach, refusal
 from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
+from tenure._script_globals import namespaces
 from tenure._script_globals.namespaces import Namespace, fingerprint_of, is_code
 from tenure._values import classes
 from tenure._values.watch import Watch
 
 _OWN = "__tenure_globals__"
+_LINKS = "__tenure_links__"
 _ABSENT = object()
 _BUILTINS = vars(builtins)
+
+
+def receive_links(links: dict[str, list[str]]) -> None:
+    """A step in the pickle of a function. See `anchors.other_names`."""
+    for function in namespaces.loading or ():
+        function.__globals__[_LINKS] = links
 
 
 class _Baseline(NamedTuple):
@@ -42,6 +50,8 @@ class TasksGlobals:
         self._earliest: dict[str, object] = {}
         self._baselines: dict[str, _Baseline] = {}
         self._results: list[_Globals] = []
+        for name in set[str]().union(*namespace.get(_LINKS, {}).values()):
+            self.baseline_of(name)
 
     def enter(self) -> None:
         assert classes.running is not None
@@ -71,7 +81,22 @@ class TasksGlobals:
             value = self.namespace[name]
             if not (reach.is_constant(type(value)) or is_code(value)) or self.assigns(name):
                 own.expect(name, self)
+        for name in (links := self.namespace.get(_LINKS, {})).keys() & cloudpickle._extract_code_globals(
+            code
+        ):
+            if name not in own.checks and not declarations.is_local(f"__main__.{name}"):
+                own.checks[name], own.__class__ = (
+                    functools.partial(self._check_parts, name, links[name]),
+                    _Checked,
+                )
         return own
+
+    def _check_parts(self, holder: str, names: list[str]) -> None:
+        for name in names:
+            if self.baseline_of(name).fingerprint != self._earliest[name] and not declarations.is_local(
+                f"__main__.{name}"
+            ):
+                _refuse(name, f"that task's {holder}, with another copy of it")
 
     def assigns(self, name: str) -> bool:
         return name in self._assigned or name in _union(globals_assigned_by, self.code - self._own_code)
@@ -188,12 +213,16 @@ class _Variable:
             self._baseline = now
 
     def _refuse(self) -> NoReturn:
-        refusal.refuse(
-            f"This task has changed __main__.{self.name}, and then run code that came with another task's "
-            "result, which has that task's value. Pass the value as an argument, or move that code to a "
-            f'module. If each may have its own, add tenure.local("__main__.{self.name}").',
-            [f"__main__.{self.name}"],
-        )
+        _refuse(self.name, "that task's value")
+
+
+def _refuse(name: str, what: str) -> NoReturn:
+    refusal.refuse(
+        f"This task has changed __main__.{name}, and then run code that came with another task's "
+        f"result, which has {what}. Pass the value as an argument, or move that code to a "
+        f'module. If each may have its own, add tenure.local("__main__.{name}").',
+        [f"__main__.{name}"],
+    )
 
 
 def _union(names_in: Callable[[CodeType], Iterable[str]], code: Iterable[CodeType]) -> set[str]:
