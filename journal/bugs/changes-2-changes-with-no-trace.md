@@ -7,8 +7,8 @@ the call lacked that change.
 
 **The cause.** A call's changes are the differences in its variables and in the settings that tasks are sent. None of these three is one.
 
-**The fix.** A variable that a call may assign, and has left as it was, is now among its inputs. There was no time for the filters and the path.
-Comparing them around each call, and making such a call again, should do.
+**The fix.** A variable that a call may assign, and has left as it was, is now among its inputs.
+The filters and the path are compared around a call that names them, and a call that has changed one is made again.
 
 **The test.** Run `pytest tests/resuming/test_restarts_after_midnight.py -k already_had_then`. `leaves_the_warning_filter` in
-`test_changes_by_calls.py` is expected to fail.
+`test_changes_by_calls.py` shows the filters.

@@ -168,4 +168,10 @@ def test_a_skipped_call_leaves_the_warning_filter_that_it_had_set(night):
     assert [night.succeed(NAMES=it) for it in ("a", "ab")] == ["[False]", "[False, False]"]
 
 
-OPEN_CASES = {"test_a_skipped_call_leaves_the_warning_filter_that_it_had_set": "changes-2"}
+def test_a_skipped_call_leaves_the_folder_that_it_had_put_on_the_path(night):
+    night.write("""
+        init()
+        tenure.get(tenure.checkpoint("load", lambda: tenure.put(sys.path.append(RUN + "-plugins"))))
+        print(RUN + "-plugins" in sys.path)
+    """)
+    assert [night.succeed(), night.succeed()] == ["True"] * 2

@@ -14,11 +14,13 @@ import itertools
 import operator
 import pickle
 import sys
+import warnings
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from typing import Any
 
 from tenure._inspection import declarations, modules, reach
+from tenure._interpreter.bytecode import names_in
 from tenure._resume import draws, handles, values
 from tenure._resume.digests import Digest, Marked, combine, global_generators, is_own
 from tenure._resume.index import Changes
@@ -43,7 +45,20 @@ def states_of(now: Reach) -> dict[str, str]:
     return dict.fromkeys(now.variables.places, ABSENT) | states | {_SETTINGS: combine(now.settings).value}
 
 
-def between(before: Reach, after: Reach, imports: Collection[str], despite: Container[str]) -> Changes | None:
+def of_the_interpreter(now: Reach) -> dict[str, object]:
+    """Its lists that the driver's code may change by name. A library's import may change them too."""
+    names = set[str]().union(*(names_in(it.__code__) for it in now.variables.in_the_driver))
+    lists: dict[str, object] = {}
+    if names & {"filterwarnings", "resetwarnings", "simplefilter"}:
+        lists["warnings.filters"] = list(warnings.filters)
+    if names >= {"sys", "path"}:
+        lists["sys.path"] = [*dict.fromkeys(sys.path)]
+    return lists
+
+
+def between(
+    before: Reach, after: Reach, imports: Collection[str], others: Iterable[str], despite: Container[str]
+) -> Changes | None:
     then, now, new_modules = states_of(before), states_of(after), tuple(f"{it}." for it in imports)
     changed = {}
     for name in sorted(now):
@@ -59,9 +74,10 @@ def between(before: Reach, after: Reach, imports: Collection[str], despite: Cont
         ):
             is_read = before.variables.uses.get(name) is not Use.ASSIGN
             changed[name] = [then.get(name, ABSENT) if is_read else ANYTHING, now[name]]
-    registering = {IMPORT + it: [ABSENT, "imported"] for it in imports if _imports_others(it, imports)}
-    changed |= registering
-    return Changes(changed, None if registering else _dump(changed, before, after)) if changed else None
+    unrestorable = {IMPORT + it: [ABSENT, "imported"] for it in imports if _imports_others(it, imports)}
+    unrestorable |= {it: [ABSENT, "changed"] for it in others if it not in despite}
+    changed |= unrestorable
+    return Changes(changed, None if unrestorable else _dump(changed, before, after)) if changed else None
 
 
 def _imports_others(module: str, new: Collection[str]) -> bool:

@@ -300,6 +300,7 @@ class Checkpoints:
             Maps(self._marks, reach.variables),
             len(sys.modules),
         )
+        lists = changes.of_the_interpreter(reach)
         token = completing.on_map.set(maps.note)
         try:
             with (
@@ -319,11 +320,12 @@ class Checkpoints:
         new = [*sys.modules][known_modules:] if len(sys.modules) > known_modules else []
         imports = [it for it in new if modules.is_job(it)]
         inputs, after, changed, afterwards = reach.inputs, reach, None, None
-        if imports or not self._reader.is_current(reach):
+        others = [name for name, it in changes.of_the_interpreter(reach).items() if it != lists[name]]
+        if imports or others or not self._reader.is_current(reach):
             self._reader.note_call(imported=imports)
             self._comparer.check_skipped(after := request.read())
             inputs = inputs.with_those_of_imports(after.inputs) if imports else inputs
-            if changed := changes.between(reach, after, imports, self._comparer.despite):
+            if changed := changes.between(reach, after, imports, others, self._comparer.despite):
                 self._reader.note_call(changed=changed.variables)
                 self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
