@@ -183,10 +183,17 @@ impl Runner {
     }
 
     /// Whether a blocked task may have its CPU back. With no head its node cannot get more quota, and it cannot move.
-    /// So it may then go on beyond the quota, if none of its account's other tasks is running here.
+    /// So it may then go on beyond the quota, if none of its account's other tasks is running here. The same goes if actors
+    /// have the quota, since it may be what ends them. A quota of all that the account could have here limits nothing.
     pub(super) fn may_resume_within_cap(&self, slot: &Slot, cx: &Context) -> bool {
         quota_and_use(slot, &self.slots, &self.pool).is_none_or(|(quota, used)| {
-            used + slot.template.needs.cpu <= quota || (used == 0 && !cx.is_roster_current)
+            let (cpu, account) = (slot.template.needs.cpu, cx.accounts.resolve(&slot.template.job.account));
+            let is_own_actor = |it: &Worker| it.is_actor && cx.accounts.resolve(&it.job.account) == account;
+            let could_hang = || {
+                used == self.pool.held_by(is_own_actor).cpu
+                    || quota >= cpu_within_reach(account, &self.pool, cx)
+            };
+            used + cpu <= quota || (used == 0 && !cx.is_roster_current) || (cpu <= quota && could_hang())
         })
     }
 
