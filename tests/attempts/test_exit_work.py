@@ -220,7 +220,23 @@ def test_a_thread_outlasts_the_crash_of_a_later_task(trace):
     assert is_alive
 
 
+def test_a_log_file_for_each_task_costs_no_search_of_the_heap(script, tmp_path):
+    (tmp_path / "book.py").write_text(f"""if True:
+        import logging, sys
+        __tenure_local__ = ["SEARCHES"]
+        SEARCHES = []
+        sys.addaudithook(lambda event, _: event == "gc.get_objects" and SEARCHES.append(1))
+        def record(row):
+            logging.basicConfig(filename=f"{tmp_path}/{{row}}.log", force=True)
+            return len(SEARCHES)
+        """)
+    script(
+        JOB + "assert len({tenure.get(tenure.remote(book.record).remote(it)) for it in 'abc'}) == 1"
+    ).succeed()
+
+
 OPEN_CASES = {
+    "test_a_log_file_for_each_task_costs_no_search_of_the_heap": "quants-17",
     "test_two_long_streams_in_one_file_can_be_read": "remains-2",
     "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job[task]": "user-3",
     "test_a_thread_outlasts_the_crash_of_a_later_task": "leads-9",

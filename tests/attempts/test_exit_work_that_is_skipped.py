@@ -193,3 +193,32 @@ def test_a_worker_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
         tenure.shutdown()
         """).succeed()
     assert len((tmp_path / "rows").read_text().split()) == 25
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("maker", ["import", "task"])
+def test_a_worker_runs_the_finalizers_that_a_scripts_exit_would(script, tmp_path, maker):
+    (log := tmp_path / "log").touch()
+    (tmp_path / "desk.py").write_text(f"""if True:
+        import weakref
+        __tenure_local__ = ["ROWS"]
+        ROWS = []
+        def save(rows):
+            with open({str(log)!r}, "a") as log:
+                print(*rows, file=log)
+        def register():
+            weakref.finalize(save, save, ROWS)
+            weakref.finalize(save, save, ["unwanted"]).atexit = False
+            weakref.finalize(save, save, ["detached"]).detach()
+        if {maker == "import"}:
+            register()
+        def note(row):
+            ROWS.append(row)
+            weakref.finalize(lambda: None, save, ["freed"])
+            if {maker == "task"}:
+                register()
+        """)
+    script(
+        "import tenure, desk\ntenure.init(num_cpus=1)\ntenure.get(tenure.remote(desk.note).remote('row'))"
+    ).succeed()
+    assert log.read_text().split() == ["freed", "row"]

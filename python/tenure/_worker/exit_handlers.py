@@ -67,6 +67,15 @@ def watch() -> None:
         unregister(function)
         handlers[:] = [it for it in handlers if it.call.func != functools.partial(function).func]
 
+    make: Callable[..., None] = weakref.finalize.__init__
+
+    def make_and_note(self: Any, target: object, function: Any, /, *args: Any, **kwargs: Any) -> None:
+        make(self, target, function, *args, **kwargs)
+        if _is_of_job(getattr(function, "__func__", function)):
+            call: Any = functools.partial(_run_finalizer, self)
+            handlers.append(_Handler(call, False, _repeat.module))
+
+    weakref.finalize.__init__ = make_and_note  # type: ignore[method-assign]
     Worker.replace_built_in(atexit, "register", register_and_note)
     Worker.replace_built_in(atexit, "unregister", unregister_and_forget)
 
@@ -85,12 +94,26 @@ def repeating(module: str | None) -> Iterator[None]:
             unused.append(handler)
 
 
+def _is_of_job(function: object) -> bool:
+    return isinstance(function, FunctionType) and not is_installed(function.__code__.co_filename)
+
+
+def _run_finalizer(finalizer: Any) -> None:
+    if finalizer.atexit:
+        finalizer()
+
+
+def note_end_of_task() -> None:
+    unused.clear()
+    if spent := {it for it in handlers if it.call.func is _run_finalizer and not it.call.args[0].alive}:
+        handlers[:] = [it for it in handlers if it not in spent]
+
+
 def _note_finalizers(module: str) -> None:
     """A script's exit calls the `__del__` of its modules' objects, after its handlers."""
     for value in [*getattr(sys.modules.get(module), "__dict__", {}).values()]:
         function = next((vars(it)["__del__"] for it in type(value).__mro__ if "__del__" in vars(it)), None)
-        is_of_job = isinstance(function, FunctionType) and not is_installed(function.__code__.co_filename)
-        if is_of_job and id(value) not in _finalizable and type(value).__weakrefoffset__:
+        if _is_of_job(function) and id(value) not in _finalizable and type(value).__weakrefoffset__:
             _finalizable[id(value)] = value
             call: Any = functools.partial(_finalize, function, weakref.ref(value))
             handlers.insert(0, _Handler(call, False, module))

@@ -88,6 +88,8 @@ class _StatePickler(pickle.Pickler):
             cells = [it.cell_contents for it in value.__closure__ or ()]
             own = None if is_installed(value.__code__.co_filename) else [vars(value), value.__kwdefaults__]
             return list, (), [cells, _named_by(value), value.__defaults__, own]
+        if isinstance(value, weakref.finalize):
+            return list, (), [(value.peek() or ())[1:]]
         if isinstance(value, logging.Logger):
             return list, (), [[it for it in value.handlers if _is_of_job(type(it))]]
         if isinstance(value, functools._lru_cache_wrapper) and _is_of_job(value):
