@@ -291,7 +291,7 @@ def _move_into_place(draft: Path, target: Path, block: _Block) -> None:
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
-    if (log := draft.with_name(f"{draft.name}-wal")).exists() and log.stat().st_size:
+    if os.path.exists(log := f"{draft}-wal") and os.path.getsize(log):
         message = "a database's last rows are still in its log. Close it within the block of tenure.output"
         raise OSError(errno.EBUSY, message, str(target))
     for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
