@@ -214,3 +214,20 @@ def test_a_name_follows_a_source_that_had_failed_to_write_its_file(night, launch
     """)
     night.succeed(UP="0", DESKS="a")
     assert [night.succeed(UP="1", DESKS=it) for it in launches][-1] == "True True"
+
+
+def test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write(night):
+    night.write(f"""
+        os.chdir(os.path.dirname(RUN)){START}
+        def draw():
+            os.symlink(str(rng.random()), "next")
+            return tenure.put(os.rename("next", "shock") or 1)
+        tenure.get(tenure.checkpoint("shock", draw))
+        desks = [tenure.checkpoint(it, lambda: tenure.put(os.readlink("shock"))) for it in env("DESKS")]
+        print(len(set(tenure.get(desks))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+OPEN_CASES = {"test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write": "cron-33"}
