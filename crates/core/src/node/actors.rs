@@ -39,6 +39,7 @@ impl Node {
                 services.cx.reply(process, Reply::whether(request, may_return(owner, &services.cx)))
             }
             ActorRequest::Serve { concurrency, shared_name } => {
+                self.reads.on_serving(process);
                 self.runner.on_serving(process, concurrency, shared_name.map(|it| *it), &mut services.cx)
             }
             ActorRequest::Retry(request, turn) => {
@@ -84,6 +85,11 @@ impl Node {
                     services.leases.remove_child(actor);
                 }
             }
+            ActorMessage::HurryStart(actor, rank) => {
+                if let Some(owner) = self.owners.get(actor.owner) {
+                    owner.hurry_start(actor, rank, &mut services.cx);
+                }
+            }
             ActorMessage::Find { actor, caller, ended } => {
                 self.owners.find_actor(actor, sender(caller), ended, services)
             }
@@ -96,9 +102,7 @@ impl Node {
             ActorMessage::Cancel { life, caller, attempt } => {
                 self.runner.cancel_call(life, sender(caller), attempt, services)
             }
-            ActorMessage::Inherit { life, inherits_custom } => {
-                self.runner.let_actor_inherit(life, inherits_custom, &services.cx)
-            }
+            ActorMessage::Inherit { life, rank } => self.runner.let_actor_inherit(life, rank, &services.cx),
             ActorMessage::Lend { life, input } => self.runner.lend_for_input(life, input, &mut services.cx),
             ActorMessage::AskToRetry(attempt) => {
                 let may = services.placement.calls.task_of(from, attempt).is_some_and(|call| {
@@ -118,6 +122,18 @@ impl Node {
             ActorMessage::Left(task, calls) => {
                 if let Some(owner) = self.owners.get_mut(task.owner) {
                     owner.on_calls_left(task.seq, calls);
+                }
+            }
+            ActorMessage::LeftByChild(child, calls) => {
+                if let Some((parent, _)) = services.leases.parent_of(child)
+                    && let Some(all) = self.runner.descendants_calls(parent)
+                {
+                    all.extend(calls);
+                }
+            }
+            ActorMessage::Withdraw(calls) => {
+                if let Some(owner) = self.owners.get_mut(calls.caller) {
+                    owner.withdraw_left_calls(calls, services);
                 }
             }
             ActorMessage::AskIfSent { calls, asker, address: ActorAddress { host, epoch, .. } } => {
@@ -157,27 +173,46 @@ impl Node {
     /// One that has raised by itself keeps them: no try may follow, and they may be its clean-up.
     /// Either way, the next attempt's calls follow those that remain.
     pub(super) fn leave_calls(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
-        let is_lost = self.runner.is_given_up(attempt)
-            || self.runner.has_met_passing_failure(attempt)
-            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
-        if is_lost
+        if self.will_be_repeated(attempt, ending)
             && !self.runner.is_actor(process)
-            && self.runner.cancellation_of(attempt).is_none()
             && let Some(owner) = self.owners.of(process)
         {
             owner.withdraw_calls_of(attempt, &mut self.services);
         }
-        if is_lost || matches!(ending, Some(Ending::Raised { .. })) {
-            self.report_left_calls(process);
-        }
+        self.report_left_calls(process, ending);
+    }
+
+    fn will_be_repeated(&self, attempt: SlotId, ending: Option<&Ending>) -> bool {
+        let is_lost = self.runner.is_given_up(attempt)
+            || self.runner.has_met_passing_failure(attempt)
+            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
+        is_lost && self.runner.cancellation_of(attempt).is_none()
     }
 
     /// Call it as the worker's attempt ends, while the worker still has its table.
-    pub(super) fn report_left_calls(&mut self, process: ProcessId) {
-        let Some((attempt, task)) = self.runner.running_attempt(process) else { return };
-        let calls = self.owners.of(process).map(|it| it.calls_left_by(attempt)).unwrap_or_default();
-        if !calls.is_empty() && self.runner.has_submitter(attempt) && !self.runner.is_actor(process) {
-            self.services.cx.send(attempt.submitter, Message::Actor(ActorMessage::Left(task, calls)));
+    pub(super) fn report_left_calls(&mut self, process: ProcessId, ending: Option<&Ending>) {
+        let running = self.runner.running_attempt(process).filter(|_| !self.runner.is_actor(process));
+        let Some((attempt, task)) = running else { return };
+        let is_lost = self.will_be_repeated(attempt, ending);
+        let mut left = self.runner.descendants_calls(attempt).map(std::mem::take).unwrap_or_default();
+        let cx = &mut self.services.cx;
+        for &calls in left.iter().filter(|_| is_lost) {
+            cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));
+        }
+        let mut held_up = left.clone();
+        if let Some(owner) = self.owners.of(process) {
+            let own = owner.calls_left_by(attempt);
+            held_up.extend(own.iter().filter(|&&calls| owner.is_any_held_up(calls)));
+            left.extend(own);
+        }
+        if left.is_empty() || !self.runner.has_submitter(attempt) {
+            return;
+        }
+        if is_lost || matches!(ending, Some(Ending::Raised { .. })) {
+            cx.send(attempt.submitter, Message::Actor(ActorMessage::Left(task, left)));
+        }
+        if !is_lost && !held_up.is_empty() && task.owner.process != ProcessId::DRIVER {
+            cx.send(attempt.submitter, Message::Actor(ActorMessage::LeftByChild(task, held_up)));
         }
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, OwnerId, ProcessId, Rank, ResultId,
-    TaskId, TaskSeq, Wanter,
+    TaskId, TaskSeq, Time, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub enum ActorMessage {
     Kill(ActorId, Killing),
     /// A process has found or called the actor. It has the driver's task from which that process's own descends, if any.
     UsedBy(ActorId, Option<TaskId>),
+    /// A blocked holder of named resources waits for a call, and the actor is not up.
+    HurryStart(ActorId, Rank),
     /// Answered at once by `Found`. Unless that names a later epoch than `ended`, another follows when the status changes.
     Find {
         actor: ActorId,
@@ -52,9 +54,9 @@ pub enum ActorMessage {
     /// A blocked holder of named resources waits for a call, so the tasks that the actor waits for may borrow too.
     Inherit {
         life: Life,
-        inherits_custom: bool,
+        rank: Rank,
     },
-    /// A call waits for this input to be rebuilt, which may take what the actor holds.
+    /// A call waits for this input to be made, which may take what the actor holds.
     Lend {
         life: Life,
         input: ResultId,
@@ -67,6 +69,10 @@ pub enum ActorMessage {
     // The attempts of one task (`owner/actors/earlier_tries.rs`)
     /// To the task's owner, before the outcome of an attempt that another may follow.
     Left(TaskId, Vec<LeftCalls>),
+    /// To the task's owner, if that is a worker: an attempt has returned with these calls held up. Its parent answers for them.
+    LeftByChild(TaskId, Vec<LeftCalls>),
+    /// To their caller: an ancestor of the attempt that made them is lost.
+    Withdraw(LeftCalls),
     /// From a later attempt to their caller, which passes it on if it has sent them all.
     AskIfSent {
         calls: LeftCalls,
@@ -179,6 +185,8 @@ pub enum CallEnd {
     HandedBack,
     /// It has not run again, since this process has had a later call of its caller's, which a second run might undo.
     Overtaken,
+    /// It is a generator, and was closed because other calls were waiting behind it while its caller was silent.
+    Unread,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -242,8 +250,10 @@ pub enum NameMessage {
         name: ActorName,
         actor: ActorId,
         life: Life,
+        asked: Time,
     },
-    Confirmed(Life),
+    /// By the host's clock, until when the driver cannot have lost its names.
+    Confirmed(Life, Time),
     /// From a register to an actor's owner, perhaps for the sake of this driver's poll. Answered by `Checked`.
     Check {
         name: ActorName,

@@ -187,10 +187,16 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
     } else {
         let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
         let hosts = line.address().into_iter().chain(line.sent_to).map(|it| it.host);
-        let is_guess = line.unavailable_for >= UNAVAILABLE_AFTER
+        let is_guess =
+            line.unavailable_for >= UNAVAILABLE_AFTER && line.status != Some(ActorStatus::Restarting);
+        let is_faulted = line.unavailable_for >= UNAVAILABLE_AFTER
             || hosts.chain([node]).any(|it| is_silent(it, &services.cx));
         let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
-        failing::failure(state, call, node, cause)
+        let mut failure = failing::failure(state, call, node, cause);
+        if is_faulted {
+            answers::mark_as_faulted(&mut failure, state);
+        }
+        failure
     };
     failing::fail(state, call, failure, services);
 }

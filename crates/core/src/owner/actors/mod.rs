@@ -24,12 +24,13 @@ use super::retries::rule;
 use super::state::OwnerState;
 use super::tasks::{Phase, Tasks, ending};
 use super::{Owner, Owners};
+use crate::context::Context;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Cancellation, Killing, LeftCalls,
-    NodeId, OwnerId, Role, TaskId, TaskSeq, Time,
+    Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -131,6 +132,18 @@ impl Owner {
         }
     }
 
+    /// Cancels those of them that are unsent.
+    pub fn withdraw_left_calls(&mut self, calls: LeftCalls, services: &mut Services) {
+        let unsent = self.state.actors.lines.get(&calls.actor).into_iter().flat_map(|line| &line.unsent);
+        for call in unsent.copied().filter(|&call| calls.contains(call)).collect::<Vec<_>>() {
+            self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
+        }
+    }
+
+    pub fn is_any_held_up(&self, calls: LeftCalls) -> bool {
+        !held_up(&self.state.actors.lines[&calls.actor], &self.state.tasks).is_empty()
+    }
+
     /// The attempt's unfinished calls, for each actor.
     pub fn calls_left_by(&self, attempt: SlotId) -> Vec<LeftCalls> {
         let lines = self.state.actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
@@ -170,6 +183,15 @@ impl Owner {
 
     pub fn on_actor_up(&mut self, actor: TaskSeq, address: ActorAddress, services: &mut Services) {
         lives::on_up(&mut self.state, actor, address, &mut services.cx);
+    }
+
+    /// An actor never gives back what it holds, so one that needs named resources must not become an heir itself.
+    pub fn hurry_start(&self, actor: ActorId, rank: Rank, cx: &mut Context) {
+        let Some(life) = self.state.tasks.get(actor.seq).filter(|it| it.run.is_some()) else { return };
+        let itself = life.template.needs.named.is_empty().then(|| actor.first_output());
+        for result in life.inputs().iter().copied().chain(itself) {
+            cx.send(result.owner.node, Message::Hurry { result, rank });
+        }
     }
 
     pub fn on_actor_named(&mut self, actor: TaskSeq) {

@@ -134,7 +134,7 @@ pub(in crate::owner) fn failure(
         is_provisional,
         is_shelved: false,
         is_stalled: false,
-        is_disturbed: false,
+        ended_call: None,
         absent_lender: None,
         call: None,
     })
