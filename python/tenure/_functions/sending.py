@@ -229,7 +229,10 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     pickler = _TaskPickler(file := io.BytesIO(), protocol=5)
     function, mention = sending.function, None
     if sending.given and sending.has_state:
-        mention = puts.function_that_mentions(sending.given)
+        # A task may have filled one with a connection or the like.
+        mention = puts.function_that_mentions(
+            puts.that_can_travel(sending.given) if loaded.is_worker else sending.given
+        )
         function = Loads(operator.getitem, (Loads(puts.note_given, mention), function), 1)
     if of_aliases := sending.aliases and puts.function_that_mentions(sending.aliases):
         function = Loads(operator.getitem, (of_aliases, function), 1)

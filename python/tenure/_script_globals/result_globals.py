@@ -7,6 +7,7 @@ Otherwise the result keeps its own, and **reading that after the task has change
 
 import builtins
 import functools
+import inspect
 from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
@@ -79,7 +80,9 @@ class TasksGlobals:
         own.code.add(code)
         for name in self.namespace.keys() & cloudpickle._extract_code_globals(code):
             value = self.namespace[name]
-            if not (reach.is_constant(type(value)) or is_code(value)) or self.assigns(name):
+            if type(value) is reach.Cached and not self.assigns(name):
+                own.checks[name], own.__class__ = functools.partial(own.share_cache, name, value), _Checked
+            elif not (reach.is_constant(type(value)) or is_code(value)) or self.assigns(name):
                 own.expect(name, self)
         for name in (links := self.namespace.get(_LINKS, {})).keys() & cloudpickle._extract_code_globals(
             code
@@ -140,6 +143,13 @@ class _Globals(dict[str, Any]):
     def expect(self, name: str, task: TasksGlobals) -> None:
         if name not in self.expected and name not in self.checks:
             self.expected[name], self.__class__ = _Variable(name, self, task), _Checked
+
+    def share_cache(self, name: str, tasks: Any) -> None:
+        """Otherwise the result would keep what the task has cleared from that function's cache."""
+        self.checks.pop(name, None)
+        code = [getattr(inspect.unwrap(it), "__code__", it) for it in (self.get(name, tasks), tasks)]
+        if code[0] == code[1]:
+            self[name] = tasks
 
     def release(self) -> None:
         self.expected, self.checks, self.__class__ = {}, {}, _Globals
