@@ -16,6 +16,7 @@ from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules, refusal
 from tenure._native import Signs, has_cut_code_short
 from tenure._state.surroundings import moment, options, quantlib, seeds, variables
+from tenure._values import streams
 
 _WARNING_COUNT = 32
 
@@ -42,7 +43,10 @@ class _Baseline:
 
     def __init__(self, reader: digests.Reader) -> None:
         self.reader, self._job = reader, modules.job_modules()
-        declared = declarations.with_those_of(self._job).joined(declarations.Declared(local=frozenset(_own)))
+        declared = declarations.with_those_of(self._job)
+        # `seeds` watches generators, but for those that are sent. Each task must have those as they were sent.
+        local = frozenset(_own).union(() if declared.send else streams.CLASS_NAMES)
+        declared = declared.joined(declarations.Declared(local=local))
         self._scope = declarations.scope(declared, ())._replace(is_for_calls=False)
         self._signs: Signs | None = None
         self._check_count = 0
@@ -153,9 +157,8 @@ def confirm() -> None:
     global _has_confirmed
     if found := check():
         report(found[0], found[0])
-    if found or not _has_confirmed:
-        _has_confirmed = True
-        seeds.confirm_made()
+    is_first, _has_confirmed = not _has_confirmed, True
+    seeds.confirm_made(may_have_changed=is_first or bool(found))
 
 
 def report(what: str, name: str) -> None:
