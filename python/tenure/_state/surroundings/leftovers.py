@@ -44,7 +44,7 @@ class _Baseline:
     def __init__(self, reader: digests.Reader) -> None:
         self.reader, self._job = reader, modules.job_modules()
         declared = declarations.with_those_of(self._job)
-        # `seeds` watches generators, but for those that are sent. Each task must have those as they were sent.
+        # `seeds` watches generators, but for those that are sent. Each task needs those as they were.
         local = frozenset(_own).union(() if declared.send else streams.CLASS_NAMES)
         declared = declared.joined(declarations.Declared(local=local))
         self._scope = declarations.scope(declared, ())._replace(is_for_calls=False)
