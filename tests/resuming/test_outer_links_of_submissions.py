@@ -3,6 +3,7 @@
 import pytest
 from test_inner_links_of_submissions import outcome
 
+from support.processes import command
 from support.scenes.operators import office as office
 
 
@@ -31,3 +32,27 @@ def test_a_report_goes_through_its_link_or_the_job_fails_though_that_folder_has_
     """
     status, _ = outcome(office, set_up, "open('reports/var.csv', 'w').write('tuesday')")
     assert status != 0 or (reports / "var.csv").read_text() == "tuesday"
+
+
+@pytest.mark.parametrize("old", ["shutil.rmtree", pytest.param("os.listdir", id="control")])
+def test_a_link_follows_a_moved_link_though_its_old_target_has_been_cleared(office, old):
+    office.head()
+    office.node()
+    market = office.root / "market"
+    for day in "mon", "tue":
+        office.write(f"market/{day}/curves/eur", day)
+    (market / "current").symlink_to("mon")
+    (office.root / "desk").mkdir()
+    (office.root / "desk/curves").symlink_to(market / "current/curves")
+    source = f"""
+        import os, shutil
+        if os.readlink("{market}/current") == "mon":
+            os.remove("{market}/current")
+            os.symlink("tue", "{market}/current")
+            {old}("{market}/mon")
+            os.kill(os.getpid(), 9)
+        print("read", open("curves/eur").read(), open("{market}/current/curves/eur").read())
+        """
+    job = office.submit("desk/risk.py", source, f"--run={office.root}/run")
+    assert command("wait", job).returncode == 0
+    assert "read tue tue" in command("logs", "-f", job).stdout

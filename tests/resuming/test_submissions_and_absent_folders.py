@@ -1,5 +1,6 @@
 """Submitted jobs while a shared folder is not mounted."""
 
+import json
 import time
 
 import pytest
@@ -67,3 +68,40 @@ def test_a_success_closes_a_run_whose_folder_was_away_as_the_script_ended(office
     time.sleep(3)
     office.write("quote", "tuesday")
     assert "priced tuesday" in command("logs", "-f", office.submit("desk/risk.py", source)).stdout
+
+
+@pytest.mark.parametrize("is_away", [True, pytest.param(False, id="control")])
+def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(office, is_away):
+    office.head()
+    office.node()
+    root = office.root
+    source = f"""
+        import os, time, tenure
+        tenure.init(resume="{root}/own")
+        open("{root}/started", "w").close()
+        while not os.path.exists("{root}/go"):
+            time.sleep(0.05)
+        with open("risk.log", "w") as log:
+            log.write("pricing")
+        tenure.get([tenure.checkpoint(str(it), tenure.put, it) for it in range(5)])
+        tenure.shutdown()
+        open("{root}/left", "w").close()
+        raise SystemExit(3)
+        """
+    job = office.submit("desk/risk.py", source, f"--run={root}/filer/run")
+    eventually((root / "started").exists, "the script")
+    time.sleep(2)
+    if is_away:
+        (root / "filer").rename(root / "away")
+        (root / "filer").touch()
+    office.go_on()
+    eventually((root / "left").exists, "the driver's end")
+    if is_away:
+        (root / "filer").unlink()
+        (root / "away").rename(root / "filer")
+    assert command("wait", job).returncode == 3
+    [run] = json.loads(command("runs", f"{root}/own", "--json").stdout)["runs"]
+    assert run["checkpoints"] == 5, command("logs", "-f", job).stdout
+
+
+OPEN_CASES = {"test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away[True]": "handover-5"}

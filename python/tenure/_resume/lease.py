@@ -18,6 +18,7 @@ from tenure._resume.notices import warn
 from tenure._resume.run import Claim, Run
 
 _RENEWAL_S = 1.0
+_QUIET_WAIT_S = 12.0
 
 
 class LeaseKeeper:
@@ -30,7 +31,7 @@ class LeaseKeeper:
         self._requests, self._request = SaveRequests.of_this_script(), 0
         self._wake = threading.Event()
         self._is_leaving = self._deletes_values = False
-        self._gives_up_at = math.inf
+        self._gives_up_at = self._warns_at = math.inf
         self._helper = LeaseHelper(run.storage.address, claim.folder, checkpoints)
         self._thread = threading.Thread(target=self._keep, name="tenure-lease", daemon=True)
         self._thread.start()
@@ -101,11 +102,17 @@ class LeaseKeeper:
             for _ in range(count):
                 self._unconfirmed.extend(self._waiting.get())
             self._request = self._requests.ask() if self._requests else 0
+            self._warns_at = time.monotonic() + _QUIET_WAIT_S
             self._confirm()
 
     def _confirm(self) -> None:
         if self._requests and not self._requests.is_answered(self._request, _RENEWAL_S / 2):
             self._wake.set()  # It renews the lease, and then waits again.
+            if time.monotonic() > self._warns_at:
+                self._warns_at = math.inf
+                warn(
+                    "No name is saved until the script's files are. Its job's storage is slow, full or away."
+                )
         elif self._unconfirmed is not None:
             for path in segment_path, copy_path:
                 documents.write(

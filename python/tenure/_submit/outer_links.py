@@ -28,9 +28,13 @@ class OuterLink(NamedTuple):
 
     def target_here(self) -> str | None:
         """`None` if it must be a copy on this machine."""
-        if self.has_code or not self._is_shared():
-            return None
         is_path_shared = is_same(_folder_of_last_link(self.path), self.last_link_identity)
+        # That link may have moved on, and its old target may be gone.
+        is_on_its_volume = (
+            is_path_shared and _volume_of(identity(self.path)) == _volume_of(self.target_identity) != ""
+        )
+        if self.has_code or not (is_on_its_volume or self._is_shared()):
+            return None
         return self.path if is_path_shared or os.path.realpath(self.path) == self.target else self.target
 
     def why_copied(self) -> str:
@@ -54,6 +58,10 @@ def _first_path_outside(link: Path, folder: Path) -> str:
             path = Path(os.path.normpath(first.parent / first.readlink() / path.relative_to(first)))
     is_right = not path.is_relative_to(folder) and os.path.realpath(path) == os.path.realpath(link)
     return str(path) if is_right else os.path.realpath(link)
+
+
+def _volume_of(its_identity: str | None) -> str:
+    return (its_identity or "").rpartition("/")[0]
 
 
 def _folder_of_last_link(path: str) -> str:
