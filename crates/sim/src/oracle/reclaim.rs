@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Extent, NodeId, OwnerId, ResultId, Time};
+use tenure_core::{Extent, NodeId, OwnerId, ResultId, ResultKind, Time};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
@@ -69,6 +69,7 @@ impl Oracle {
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);
         referenced.extend(self.input_snapshots_of(pending));
+        self.add_copies_of_exceptions(&mut referenced);
         referenced
     }
 
@@ -83,7 +84,24 @@ impl Oracle {
         })
     }
 
+    fn add_copies_of_exceptions(&self, results: &mut FxHashSet<ResultId>) {
+        for (&copy, entry) in &self.results {
+            if entry
+                .stands_for
+                .is_some_and(|it| it.seq.kind() == ResultKind::Exception && results.contains(&it))
+            {
+                results.insert(copy);
+            }
+        }
+    }
+
     fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
+        // Each owner whose task has inherited an exception may have its own copy.
+        if result.seq.kind() == ResultKind::Exception
+            && self.results[&result].values.iter().any(|it| it.inner.is_empty())
+        {
+            return true;
+        }
         let life = self.history.life(result.owner);
         // A node also inherits the table of a worker that had crashed just before it was killed.
         let ended = if life.is_inherited { life.table_closed } else { life.died };
@@ -248,6 +266,7 @@ impl Oracle {
                 live.extend(self.input_snapshots_of(std::slice::from_ref(call)));
             }
         }
+        self.add_copies_of_exceptions(&mut live);
         live
     }
 

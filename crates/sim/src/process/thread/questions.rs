@@ -160,6 +160,7 @@ impl Thread {
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
                         self.abort(Abort::Raised);
                         if let Some(exception) = failure.exception() {
+                            scene.oracle.shown_exception(exception, &failure);
                             let get = |request| Request::Get { request, results: vec![exception] };
                             self.questions.push((client.ask(get, scene.env), Question::Exception(exception)));
                         }
@@ -247,7 +248,7 @@ impl Thread {
         };
         scene.env.coverage.count("get: exception");
         let mut pinned = Vec::new();
-        let value = client.read(exception, &views[0], &mut pinned, scene)?;
+        let value = client.read(scene.oracle.original_of(exception), &views[0], &mut pinned, scene)?;
         client.unpin(pinned, scene);
         if !value.inner.is_empty() {
             self.hold(value.inner.clone(), Cover::Value(exception), Keep::Nothing, client, scene.env);
