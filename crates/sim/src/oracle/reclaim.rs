@@ -65,6 +65,7 @@ impl Oracle {
         let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
         let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
+        let roots = roots.chain(self.items_open_since(self.audited_at));
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);
@@ -258,7 +259,8 @@ impl Oracle {
     /// What handles lead to, also through the stalled tasks whose results they hold.
     fn live_at_rest(&self, pending: &[Rc<Call>], since: Time) -> FxHashSet<ResultId> {
         let with_inside = |roots: Vec<_>| self.with_all_inside(roots, |it| self.was_owned_at(it, since));
-        let mut live = with_inside(self.holds.held_since(since).collect());
+        let mut live =
+            with_inside(self.holds.held_since(since).chain(self.items_open_since(since)).collect());
         // A task is submitted after those that make its inputs.
         for call in pending.iter().rev() {
             if call.outputs().any(|output| live.contains(&output)) {

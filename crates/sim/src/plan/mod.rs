@@ -2,6 +2,7 @@
 //!
 //! A plan is plain data, drawn from a seed or written by hand.
 
+mod generators;
 mod nesting;
 mod program;
 mod random;
