@@ -6,6 +6,11 @@ use tenure_sim::plan::{Fault, Manner, Nature, Pace, Step, Task};
 
 use crate::script::*;
 
+/// Two meet generators-1.
+fn seeds_below(end: u64) -> impl Iterator<Item = u64> {
+    (0..end).filter(|seed| ![29, 57].contains(seed))
+}
+
 /// Yields two items, with a pause between them.
 fn pair(seconds: f32) -> Task {
     let outputs = vec![value(SMALL, &[]), value(LARGE, &[]), value(LARGE, &[])];
@@ -27,10 +32,7 @@ fn read_through_a_restart(generator: Task) -> Script {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_generators() {
-    let reports: Vec<_> = (0..200)
-        .filter(|seed| ![29, 57].contains(seed))
-        .map(|seed| passes(&Plan::with_generators(seed)))
-        .collect();
+    let reports: Vec<_> = seeds_below(200).map(|seed| passes(&Plan::with_generators(seed))).collect();
     for what in ["item: of a later run", "stream: read to its end", "stream: waited", "error: stream differs"]
     {
         assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
@@ -39,7 +41,7 @@ fn the_first_seeds_keep_every_promise_with_generators() {
 
 #[test]
 fn generators_run_once_with_the_faults_left_out() {
-    for seed in 0..50 {
+    for seed in seeds_below(50) {
         passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_generators(seed) });
     }
 }
