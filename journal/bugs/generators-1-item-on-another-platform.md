@@ -6,4 +6,6 @@
 
 **Cause.** Only the path of a task's outputs calls `try_another_platform`. The path of items does not.
 
-**Test.** The simulator's `a_lost_item_waits_for_its_own_kind_of_platform_to_restart` is expected to panic. Seeds 29 and 57 are left out of the first seeds with generators until this is fixed.
+**Fix.** An item that differs on another kind rules that kind out, in a rebuild and in a retry, and the attempt is stopped. So a generator that really is random now runs once on each kind, and may wait 15 s, before it fails.
+
+**Test.** The simulator's `a_lost_item_waits_for_its_own_kind_of_platform_to_restart` failed before the fix. `a_retry_waits_for_the_kind_of_platform_that_made_its_first_items` covers the retry.

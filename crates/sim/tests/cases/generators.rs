@@ -6,11 +6,6 @@ use tenure_sim::plan::{Fault, Manner, Nature, Pace, Step, Task};
 
 use crate::script::*;
 
-/// Two meet generators-1.
-fn seeds_below(end: u64) -> impl Iterator<Item = u64> {
-    (0..end).filter(|seed| ![29, 57].contains(seed))
-}
-
 /// Yields two items, with a pause between them.
 fn pair(seconds: f32) -> Task {
     let outputs = vec![value(SMALL, &[]), value(LARGE, &[]), value(LARGE, &[])];
@@ -32,7 +27,7 @@ fn read_through_a_restart(generator: Task) -> Script {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_generators() {
-    let reports: Vec<_> = seeds_below(200).map(|seed| passes(&Plan::with_generators(seed))).collect();
+    let reports: Vec<_> = (0..200).map(|seed| passes(&Plan::with_generators(seed))).collect();
     for what in ["item: of a later run", "stream: read to its end", "stream: waited", "error: stream differs"]
     {
         assert!(reports.iter().any(|report| report.coverage.total(what) > 0), "no seed saw {what:?}");
@@ -41,7 +36,7 @@ fn the_first_seeds_keep_every_promise_with_generators() {
 
 #[test]
 fn generators_run_once_with_the_faults_left_out() {
-    for seed in seeds_below(50) {
+    for seed in 0..50 {
         passes(&Plan { faults: Vec::new(), pace: Pace::default(), ..Plan::with_generators(seed) });
     }
 }
@@ -52,14 +47,22 @@ fn a_stream_never_mixes_two_attempts_that_differ() {
         .check(|report| saw(report, "error: stream differs", 1..));
 }
 
-/// Open: generators-1.
 #[test]
-#[should_panic(expected = "UnlikePlatform")]
 fn a_lost_item_waits_for_its_own_kind_of_platform_to_restart() {
     let mut script = read_through_a_restart(pair(0.0));
     script.0.nodes[2].platform.cpu = 1;
     script.check(|report| {
         saw(report, "item: of a later run", 1..);
+        saw(report, "error", ..1);
+    });
+}
+
+#[test]
+fn a_retry_waits_for_the_kind_of_platform_that_made_its_first_items() {
+    let mut script = read_through_a_restart(pair(12.0));
+    script.0.nodes[2].platform.cpu = 1;
+    script.check(|report| {
+        saw(report, "stream: read to its end", 1..);
         saw(report, "error", ..1);
     });
 }
