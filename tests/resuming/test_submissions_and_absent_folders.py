@@ -1,9 +1,11 @@
 """Submitted jobs while a shared folder is not mounted."""
 
 import json
+import subprocess
 import time
 
 import pytest
+from cluster import program
 from test_absent_storage import Mount
 
 from support.processes import command
@@ -105,3 +107,30 @@ def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(offi
 
 
 OPEN_CASES = {"test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away[True]": "handover-5"}
+
+
+@pytest.mark.lengthy
+@pytest.mark.parametrize("count", [2000, pytest.param(1, id="control")])
+def test_a_leaving_script_keeps_its_names_though_it_has_written_many_files(office, count):
+    """To show the bug, storing the files must take over 15 s."""
+    office.head()
+    office.node()
+    source = f"""
+        import pathlib, tenure
+
+        def stage(desk):
+            for trade in range({count}):
+                pathlib.Path(f"{{desk}}-{{trade}}.csv").write_text("1")
+            return tenure.put(desk)
+
+        tenure.init(resume=True)
+        tenure.get([tenure.checkpoint(str(it), stage, it) for it in range(5)])
+        tenure.shutdown()
+        open("{office.root}/left", "w").close()
+        raise SystemExit(3)
+        """
+    job = office.submit("desk/risk.py", source, f"--run={office.root}/run")
+    eventually((office.root / "left").exists, "the driver's end")
+    subprocess.run([program("tenure"), "wait", job], timeout=300, check=False)
+    [run] = json.loads(command("runs", f"{office.root}/run", "--json").stdout)["runs"]
+    assert run["checkpoints"] == 5

@@ -24,7 +24,7 @@ was_killed = False
 """Whether `tenure kill` has ended a session of this process."""
 
 _WORD_OF_KILL = "killed"
-_POLL_S = 0.01
+_POLL_S, _RECENT_S = 0.01, 2.0
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
 
@@ -121,6 +121,16 @@ class SaveRequests:
                     return False
                 time.sleep(_POLL_S)
         return True
+
+    def is_being_served(self) -> bool:
+        """Whether the supervisor has just saved a file."""
+        with contextlib.suppress(OSError):
+            return abs(time.time() - self._answered.stat().st_mtime) < _RECENT_S
+        return False
+
+    def note_progress(self) -> None:
+        with contextlib.suppress(OSError):
+            os.utime(self._answered)
 
     def open(self) -> None:
         for path in self._asked, self._answered:

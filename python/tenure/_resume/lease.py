@@ -47,6 +47,8 @@ class LeaseKeeper:
         self._deletes_values, self._is_leaving = deletes_values, True
         self._wake.set()
         self._thread.join(patience_s)
+        while self._thread.is_alive() and (left_s := self._gives_up_at - time.monotonic()) > 0:
+            self._thread.join(left_s)
 
     def _keep(self) -> None:
         is_failing = False
@@ -108,6 +110,8 @@ class LeaseKeeper:
     def _confirm(self) -> None:
         if self._requests and not self._requests.is_answered(self._request, _RENEWAL_S / 2):
             self._wake.set()  # It renews the lease, and then waits again.
+            if self._requests.is_being_served() and not self._deletes_values:
+                self._gives_up_at = max(self._gives_up_at, time.monotonic() + _QUIET_WAIT_S)
             if time.monotonic() > self._warns_at:
                 self._warns_at = math.inf
                 warn(

@@ -187,7 +187,7 @@ class Launch:
         if files.names() == files.saved:
             return {}
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
-        return files.save(limit_bytes)
+        return files.save(limit_bytes, self._requests.note_progress)
 
     def _save_for_good(self, files: WrittenFiles) -> int:
         """Returns how many could not be saved."""
