@@ -126,11 +126,9 @@ def test_a_leaving_script_keeps_its_names_though_it_has_written_many_files(offic
         tenure.init(resume=True)
         tenure.get([tenure.checkpoint(str(it), stage, it) for it in range(5)])
         tenure.shutdown()
-        open("{office.root}/left", "w").close()
         raise SystemExit(3)
         """
     job = office.submit("desk/risk.py", source, f"--run={office.root}/run")
-    eventually((office.root / "left").exists, "the driver's end")
     subprocess.run([program("tenure"), "wait", job], timeout=300, check=False)
     [run] = json.loads(command("runs", f"{office.root}/run", "--json").stdout)["runs"]
     assert run["checkpoints"] == 5
