@@ -25,6 +25,8 @@ Downloads pass those that wait, or two busy nodes would not take each other's mi
 
 The new timing made seed 134 with doubts fail. A full store refused a small output, and the attempt's child was rightly stopped. The oracle saw only the refusals that a worker reports, so it now also looks at whether that node's disk was full.
 
+That fix could make a node spin for ever. On a failing disk, an applicant that awaited mirrors and one that awaited the disk each let the other go first. Nobody now awaits mirrors while the disk refuses writes. Seed 37 with `--small-drivers` showed it, and is among the tested seeds.
+
 ## What is left
 
 - **No other node has room.** That has no fix. Values that exceed the memory of all nodes must be on some disk, and if only one disk takes them, its damage destroys the only bytes.

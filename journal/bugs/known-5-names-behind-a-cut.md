@@ -9,7 +9,7 @@ Dropped values are weighed against the share by themselves.
 
 **Cost.** During a silence, names may take a further quarter of the owner's disk. A rebuild that reads such a value may wait for up to 8 s.
 
-**Tests.** The simulator's `two_levels_down` was expected to fail, and passes. `though_a_recipe_retains_it` and `though_held_values_fill` are new.
+**Tests.** The simulator's `two_levels_down` was expected to fail, and passes. `though_held_values_fill` fails without the fix. `though_a_recipe_retains_it` passes without it too, so no test proves that part.
 
 ## What is left has no fix
 

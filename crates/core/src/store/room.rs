@@ -149,7 +149,7 @@ impl Room {
                 })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
                 return None;
-            } else if can_fit && self.awaits_mirrors(&self.line[0]) {
+            } else if can_fit && !objects.is_disk_full(cx.now) && self.awaits_mirrors(&self.line[0]) {
                 // Otherwise two nodes that wait so would not take each other's mirrors.
                 let later = self.line.iter().position(|it| !self.awaits_mirrors(it))?;
                 self.move_to_front(later);
