@@ -6,6 +6,6 @@ A tester of clients and connectors found it at e592424b. It is a regression. Its
 
 **The cause.** Each task has its caller's state, so a change to a module ends with its task. The check of draws did not know SciPy's engines.
 
-**The fix.** An engine is watched as any generator is, and `reset` and `fast_forward` count as seeds. A counter and a flag are still open. They look like any other change that a task leaves, and NumPy has no hook by which to see a seed. Refusing every such change would refuse every cache.
+**The fix.** An engine is watched as any generator is, and `reset` counts as a seed. A counter and a flag are still open. They look like any other change that a task leaves, and NumPy has no hook by which to see a seed. Refusing every such change would refuse every cache.
 
 **The test.** Run `pytest tests -k a_modules_sequence_does_not_start_again`.

@@ -6,6 +6,6 @@ A tester of clients and connectors found it at e592424b. It is a regression. Its
 
 **The cause.** The draw counted as a change to the module, so the worker was replaced.
 
-**The fix.** That check leaves generators to the check of draws, which watches one again after a task has seeded it. A job that uses `send` keeps the old behaviour, since each task must have a sent generator as it was sent.
+**A try that was undone.** 697761d9 left generators out of that check. A worker then kept a task's seed, and missed its driver's, which gave wrong numbers silently (shocks-1). The error is the lesser bug.
 
 **The test.** Run `pytest tests -k one_workers_tasks_may_draw`.

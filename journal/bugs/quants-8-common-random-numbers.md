@@ -6,6 +6,6 @@ A tester of clients and connectors found it at e592424b. It is a regression. Its
 
 **The cause.** All were taken for copies of one stream.
 
-**The fix.** An assignment to an item or an attribute counts as a seed. A sequence counts only once it has spawned, and an object's equal generators are numbered.
+**The fix.** Counting an assignment to an item as a seed hid real repeats (shocks-3), so that case is still refused. A sequence counts only once it has spawned, and an object's equal generators are numbered.
 
 **The test.** Run `pytest tests -k common_random_numbers_are_not_refused`.

@@ -1,4 +1,4 @@
-# shocks-1: A task misses the driver's new seed (open)
+# shocks-1: A task misses the driver's new seed
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It came back with 697761d9: e592424b is right or raises, and 0.2.0 is wrong. Its kind is "wrong answer" (model-labelled).
 
@@ -9,3 +9,5 @@ A tester of the fixes to values, generators and exit handlers found it at 9b41c7
 **A proposed fix.** Replace the worker once a task has seeded or assigned a generator, and refuse a later draw if the driver has another one. Or undo the fix of quants-15, which was a plain error.
 
 **The test.** Run `pytest --runxfail tests -k draws_from_the_drivers_new_seed`.
+
+**The fix.** The fix of quants-15 is undone, so a task that changes a module's generator is its worker's last again. The test now passes.

@@ -1,4 +1,4 @@
-# shocks-3: A setter hides a generator that is made on first use (open)
+# shocks-3: A setter hides a generator that is made on first use
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It came with 697761d9: e592424b raises. Its kind is "wrong answer" (model-labelled).
 
@@ -9,3 +9,5 @@ A tester of the fixes to values, generators and exit handlers found it at 9b41c7
 **A proposed fix.** Require the key or the attribute that holds the generator.
 
 **The test.** Run `pytest --runxfail tests -k goes_on_with_the_sequence`.
+
+**The fix.** That part of the fix of quants-8 is undone. The test now passes.

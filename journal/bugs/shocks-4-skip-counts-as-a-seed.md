@@ -1,4 +1,4 @@
-# shocks-4: Skipping points counts as a seed (open)
+# shocks-4: Skipping points counts as a seed
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It came with 697761d9: e592424b raises for a `LatinHypercube`. Its kind is "wrong answer" (model-labelled).
 
@@ -9,3 +9,5 @@ A tester of the fixes to values, generators and exit handlers found it at 9b41c7
 **A proposed fix.** Count only `reset`.
 
 **The test.** Run `pytest --runxfail tests -k goes_on_with_the_sequence`.
+
+**The fix.** Only `reset` counts as a seed. The test now passes.

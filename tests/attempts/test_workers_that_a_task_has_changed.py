@@ -45,8 +45,9 @@ def test_a_pool_whose_initializer_takes_a_slot_needs_one_for_each_worker(script,
         "MEMO = {}\ndef start(slots): slots.get_nowait()\ndef price(at): return MEMO.setdefault(at, at)"
     )
     script("""
-        import multiprocessing, tenure, model
-        with multiprocessing.get_context("fork").Manager() as manager:
+        import multiprocessing.managers, tenure, model
+        fork = multiprocessing.get_context("fork")
+        with multiprocessing.managers.SyncManager(("127.0.0.1", 0), ctx=fork) as manager:
             tenure.init(num_cpus=1)
             slots = manager.Queue()
             slots.put(0), slots.put(1)

@@ -100,8 +100,9 @@ TRUNCATIONS = {
 OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[ctypes]": "known-6"}
 
 
-@pytest.mark.parametrize("way", TRUNCATIONS)
+@pytest.mark.parametrize("way", [*TRUNCATIONS, "trade-journal"])
 def test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names(script, tmp_path, way):
+    way, name = (way, "report") if way in TRUNCATIONS else ("arrow", way)
     (tmp_path / "model.py").write_text(f"import ctypes, os, pyarrow\n{TRUNCATIONS[way]}")
     source = """
         import os, pathlib, tenure, model
@@ -112,8 +113,8 @@ def test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names(scri
         except tenure.exceptions.StateError as error:
             assert "model.__import__" in str(error)
         """
-    script(source, REPORT=str(tmp_path / "report")).succeed()
-    assert (tmp_path / "report").read_text() == "row"
+    script(source, REPORT=str(tmp_path / name)).succeed()
+    assert (tmp_path / name).read_text() == "row"
 
 
 SOUND_IMPORTS = {

@@ -90,10 +90,6 @@ def test_a_module_that_is_imported_afresh_has_its_own_scenario(check, way):
 
 
 OPEN_CASES = {
-    "test_a_task_draws_from_the_drivers_new_seed[new generator-draw]": "shocks-1",
-    "test_a_task_draws_from_the_drivers_new_seed[in place-calibrate]": "shocks-1",
-    "test_a_second_task_goes_on_with_the_sequence_or_raises[table with a setter]": "shocks-3",
-    "test_a_second_task_goes_on_with_the_sequence_or_raises[engine that skips]": "shocks-4",
     "test_a_module_that_is_imported_afresh_has_its_own_scenario[class]": "shocks-10",
     "test_a_module_that_is_imported_afresh_has_its_own_scenario[mock]": "shocks-10",
 }

@@ -233,13 +233,12 @@ def test_one_process_does_not_repeat_its_own_draws(run, case):
     run(source)
 
 
-def test_a_tasks_seed_for_a_modules_generator_costs_no_worker_and_repeats_no_later_draws(run):
+def test_a_tasks_seed_for_a_modules_generator_repeats_no_later_draws(run):
     model = (
         "RNG = np.random.RandomState(1)\ndef step(at): return RNG.random() if at % 2 else RNG.seed(5) or at"
     )
     source = """
         import model
-        assert len(set(in_turn(lambda _: model.step(0) or os.getpid()))) == 1
         task = tenure.remote(max_calls=2)(model.step)
         differ_or_raise(lambda: [tenure.get(task.remote(at)) for at in range(4)])
         """
@@ -258,7 +257,13 @@ def test_tasks_may_go_to_their_own_places_in_a_sobol_sequence(run):
     )
 
 
+EXPECTED_ERRORS = {
+    "test_one_workers_tasks_may_draw_from_a_modules_generator": "StateError",
+    "test_common_random_numbers_are_not_refused": "StateError",
+}
 OPEN_CASES = {
+    "test_one_workers_tasks_may_draw_from_a_modules_generator[the module's own]": "quants-15",
+    "test_common_random_numbers_are_not_refused[each task seeds one in a dict]": "quants-8",
     "test_a_modules_sequence_does_not_start_again_for_each_task[counter of seeds]": "quants-1",
     "test_a_modules_sequence_does_not_start_again_for_each_task[seeded once]": "quants-1",
     "test_a_modules_sequence_does_not_start_again_for_each_task[uneven draws]": "quants-2",

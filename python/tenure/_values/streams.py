@@ -248,10 +248,9 @@ def watch_seeds() -> None:
 
 
 def _watch_positions(engine: Any) -> None:
-    """A task that goes to a position of its own in the sequence has as good as seeded it."""
-    for method in engine.reset, engine.fast_forward:
-        if type(method) is FunctionType and method.__module__.startswith("scipy."):
-            _report_calls_of(method)
+    """A task that resets the sequence has as good as seeded it."""
+    if type(method := engine.reset) is FunctionType and method.__module__.startswith("scipy."):
+        _report_calls_of(method)
 
 
 @functools.cache

@@ -155,7 +155,7 @@ impl Watch {
             return true;
         }
         let is_harm = matches!(purpose, Use::Destroy)
-            && !OF_DATABASES.iter().any(|it| real.as_os_str().as_bytes().ends_with(it.as_bytes()))
+            && !is_of_a_database(&real)
             && !may_destroy.contains(&real)
             && !self.made.contains(&real)
             && fs::metadata(&real).is_ok_and(|it| it.is_file() && it.len() > 0);
@@ -169,6 +169,12 @@ impl Watch {
 /// Its real path, without following the last part.
 fn located(path: &Path) -> Option<PathBuf> {
     Some(fs::canonicalize(Path::new(".").join(path).parent()?).ok()?.join(path.file_name()?))
+}
+
+fn is_of_a_database(path: &Path) -> bool {
+    let mut databases =
+        OF_DATABASES.iter().filter_map(|it| path.as_os_str().as_bytes().strip_suffix(it.as_bytes()));
+    databases.any(|it| Path::new(OsStr::from_bytes(it)).is_file())
 }
 
 /// Whichever process closes a database last removes these, once their data is in the database itself.

@@ -16,7 +16,6 @@ from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules, refusal
 from tenure._native import Signs, has_cut_code_short
 from tenure._state.surroundings import moment, options, quantlib, seeds, variables
-from tenure._values import streams
 
 _WARNING_COUNT = 32
 
@@ -43,10 +42,7 @@ class _Baseline:
 
     def __init__(self, reader: digests.Reader) -> None:
         self.reader, self._job = reader, modules.job_modules()
-        declared = declarations.with_those_of(self._job)
-        # `seeds` watches generators, but for those that are sent. Each task needs those as they were.
-        local = frozenset(_own).union(() if declared.send else streams.CLASS_NAMES)
-        declared = declared.joined(declarations.Declared(local=local))
+        declared = declarations.with_those_of(self._job).joined(declarations.Declared(local=frozenset(_own)))
         self._scope = declarations.scope(declared, ())._replace(is_for_calls=False)
         self._signs: Signs | None = None
         self._check_count = 0

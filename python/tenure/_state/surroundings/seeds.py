@@ -103,8 +103,6 @@ _of_imports = reach.Objects()
 """The modules' generators that no task has made, and those that this worker was the first to make."""
 _empty_caches: list[Any] = []
 """The modules' cached functions that have yet to be called. One may make a generator."""
-_seeded: dict[str, object] = {}
-"""Those that the running task has seeded. They are watched again for the next."""
 _drawn_copies = set[tuple[str, str]]()
 """The origins and first states of the copies that the running task has drawn from."""
 _global_streams: dict[str, Stream] = {}
@@ -229,7 +227,6 @@ def _note_draws(*, goes_on: bool = False) -> None:
         generator = watched[name]
         if name not in _granted and generator.has_moved():
             if not generator.has_drawn():
-                _seeded[name] = generator.generator
                 _release(name)
             else:
                 _drawn.setdefault(name, name not in _first_states)
@@ -337,13 +334,8 @@ def _is_made_at_each_call(name: str) -> bool:
 
 
 def _assigns_before_reading(code: CodeType, name: str) -> bool:
-    """Whether its first use of the global assigns that, or one of its items or attributes."""
-    steps = list(dis.get_instructions(code)) if name in code.co_names else []
-    first = next((at for at, it in enumerate(steps) if it.argval == name), len(steps))
-    match [it.opname for it in steps[first : first + 3]]:
-        case ["STORE_GLOBAL", *_] | ["LOAD_GLOBAL", "STORE_ATTR", _] | ["LOAD_GLOBAL", _, "STORE_SUBSCR"]:
-            return True
-    return False
+    uses = (it.opname for it in dis.get_instructions(code) if it.argval == name)
+    return name in code.co_names and next(uses, "") == "STORE_GLOBAL"
 
 
 def _refuse(what: str, variable: str) -> None:
@@ -361,11 +353,6 @@ def end_task() -> None:
         _granted.clear()
         _note_draws()
         _drawn.clear()
-    while _seeded:
-        name, generator = _seeded.popitem()
-        if name not in global_generators():
-            _first_states.pop(name, None)
-            _watch(name, generator)
     if copied_generators.known:
         _drawn_copies.clear()
         copied_generators.end_task()
