@@ -15,10 +15,12 @@ _misled: list[str] = []
 
 
 def begin_building() -> None:
-    assert classes.running is not None
     seeds.is_actor = True
+    task = classes.running
+    assert task is not None
+    task.of_the_function = task.origins | task.of_the_function
     own_globals.note_creation(namespaces.of_the_running_task)
-    own_classes.note_creation(list(classes.running.of_the_function))
+    own_classes.note_creation(list(task.of_the_function))
 
 
 def begin_serving() -> None:
