@@ -67,6 +67,3 @@ CONSUMER = """
 @pytest.mark.parametrize("item", ["Trade()", "price"], ids=["an instance", "control: a function"])
 def test_each_item_of_a_queue_has_the_globals_of_its_own_put(cluster, pair, item):
     assert other_driver(cluster, CONSUMER.format(item=item)) == ["101", "102", "103"]
-
-
-OPEN_CASES = {"test_each_item_of_a_queue_has_the_globals_of_its_own_put[an instance]": "docket-9"}

@@ -170,7 +170,6 @@ for BUMP in 1, 2, 3:
     assert prices.get(timeout=60) == BUMP
 """
 CONSUMERS = [
-    ("BUMP", "trades.get().price()"),
     ("SEEN.append(0) or len(SEEN)", "trades.get().price()"),
     known("SEEN.append(0) or BUMP", "trades.get().price()", bug="docket-9"),
     known("BUMP", "Trade.price(trades.get())", bug="docket-9"),

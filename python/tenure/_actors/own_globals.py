@@ -16,7 +16,7 @@ from typing import Any
 
 from tenure._actors import uses
 from tenure._inspection import declarations, digests, modules, reach
-from tenure._interpreter.bytecode import globals_changed_by
+from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
 from tenure._script_globals.namespaces import Namespace
 from tenure._values.watch import Watch
 

@@ -194,6 +194,8 @@ class importing:
             if classes.running is not None and classes.running.is_serving:
                 leftovers.stop()
             leftovers.before_loading()
+        if _is_worker and not _depth.imports:
+            self._context.enter_context(inherited.noting_an_import())
         native_writes.pause_for_import(self._context)
         if self._is_repeat:
             quantlib.worker.note_repeated_import()
