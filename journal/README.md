@@ -48,6 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Unfinished mends](unfinished-mends.md) | Page watching, actors and resumed runs: what was built and left out |
 | [release-0.2](release-0.2.md) | Open bugs that were not listed, the earlier documents against this release, and the installs. |
 | [review-of-orphans-and-backups](review-of-orphans-and-backups.md) | The same for orphans and default backups. Why a winner waits until the driver has heard of its confined loser. |
+| [documents-against-the-code](documents-against-the-code.md) | Where the documents disagreed or were untrue, and which limits and looser judges still hide a bug. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
 
 | Operating | |
