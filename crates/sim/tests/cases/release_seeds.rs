@@ -25,3 +25,31 @@ fn a_new_driver_uses_a_node_that_cannot_reach_the_new_head() {
         .at(3.0, Fault::Cut { from: Some(Place::Node(1)), to: Some(Place::Head), span })
         .check(|_| ());
 }
+
+/// Open: known-61.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_awaits_isolation_on_its_own_node_has_not_starved() {
+    passes(&Plan::from_seed(66007458));
+}
+
+/// Open: known-61.
+#[test]
+#[should_panic(expected = "nothing that happened allows the error")]
+fn a_task_that_has_brought_down_one_node_is_not_blamed_for_four() {
+    passes(&Plan::from_seed(65008736));
+}
+
+/// Open: known-61.
+#[test]
+#[should_panic(expected = "Reclaimed")]
+fn a_value_that_only_lingers_is_not_copied_again() {
+    passes(&Plan::from_seed(65017007));
+}
+
+/// Open: known-61.
+#[test]
+#[should_panic(expected = "NoStarvation")]
+fn a_generator_soon_leaves_a_dead_node_with_no_head() {
+    passes(&Plan::with_generators(530));
+}
