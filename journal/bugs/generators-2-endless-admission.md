@@ -4,6 +4,6 @@
 
 **How it showed.** One thread ran on for minutes. Four samples of its stack were all inside `Room::admit`, and breakpoints showed no new call of that, or of the node's poll.
 
-**Cause.** It is not traced. The branch for `awaits_mirrors` reorders the line and goes round again, and another branch may undo that.
+**Likely cause,** from reading. One applicant awaits mirrors and has not been sent back. Another has been sent back and awaits none. Each moves the other to the front of the line, for ever. The first of those branches came with 4ebd7165, so this would be a regression.
 
 **Fix and test.** There was no time for either.
