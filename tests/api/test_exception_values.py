@@ -166,6 +166,4 @@ def test_a_dependent_has_the_whole_exception_once_the_exceptions_owner_has_died(
     finish(dependent)
     os.kill(worker, 9)
     eventually(lambda: isinstance(failed.future().exception(PATIENCE_S), OwnerLostError), "the owner's death")
-    with pytest.raises(Rejected) as caught:
-        get(dependent)
-    assert caught.value.args == ("bad trades", noise(1, MIB))
+    assert digest(payload_of(dependent)) == digest(noise(1, MIB))

@@ -222,7 +222,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         name = type(array).__name__
         if name in self.guarded_arrays and shared_memory.needs_guard(array):
             return *array.__reduce__(), None, None, shared_memory.set_state
-        return REDUCERS["numpy", name](array) if name == "ndarray" else None
+        return (
+            REDUCERS["numpy" if name == "ndarray" else "numpy.ma", name](array) if name != "memmap" else None
+        )
 
 
 def _reduce_handle(pickler: ValuePickler, handle: ObjectRef[Any]) -> Any:
