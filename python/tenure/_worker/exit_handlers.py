@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator
 from types import FunctionType
 from typing import Any
 
+from tenure._inspection.digests.scope import peek
 from tenure._native import Exiting, Worker
 from tenure._state.surroundings import file_guard
 from tenure._worker import early_removals, threads
@@ -112,7 +113,8 @@ def note_end_of_task() -> None:
 def _note_finalizers(module: str) -> None:
     """A script's exit calls the `__del__` of its modules' objects, after its handlers."""
     for value in [*getattr(sys.modules.get(module), "__dict__", {}).values()]:
-        function = next((vars(it)["__del__"] for it in type(value).__mro__ if "__del__" in vars(it)), None)
+        bodies = (peek(it, "__dict__") for it in peek(type(value), "__mro__"))
+        function = next((it["__del__"] for it in bodies if "__del__" in it), None)
         if _is_of_job(function) and id(value) not in _finalizable and type(value).__weakrefoffset__:
             _finalizable[id(value)] = value
             call: Any = functools.partial(_finalize, function, weakref.ref(value))
