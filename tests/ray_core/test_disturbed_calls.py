@@ -72,11 +72,8 @@ class AsyncReader:
         return "undisturbed"
 
 
-@pytest.mark.parametrize(("retries", "pause_s"), [(0, 12), (1, 12), (0, 28), (1, 28)])
-def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(
-    cluster, script, trace, tmp_path, retries, pause_s
-):
-    """A driver's grace period is 19 s."""
+@pytest.mark.parametrize("retries", [0, 1])
+def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(cluster, script, trace, tmp_path, retries):
     cluster.start(2)
     lender = script(LENDER, TENURE_ADDRESS=cluster.address, NAME=str(tmp_path / "name"))
     eventually((tmp_path / "name").exists, "the handle's name")
@@ -92,11 +89,11 @@ def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(
     time.sleep(1)
     lender.process.send_signal(signal.SIGSTOP)
     trace.open("paused")
-    time.sleep(pause_s)
+    time.sleep(12)
     lender.process.send_signal(signal.SIGCONT)
     trace.open("resumed")
     for answer in *disturbed, next(stream):
-        if retries or pause_s == 12:
+        if retries:
             assert get(answer) == 5000
         else:
             with pytest.raises(OwnerLostError, match="max_task_retries"):

@@ -135,9 +135,7 @@ impl Room {
             } else if can_fit && self.evict_for(size, objects, cx) {
                 Ok(objects.extents.allocate_memory(size))
             } else if let Purpose::Restore(_) = purpose {
-                if can_fit
-                    && (self.spill_for(size, objects, cx) || self.lingering.awaited_bytes(self.budget) > 0)
-                {
+                if can_fit && self.spill_for(size, objects, cx) {
                     return None;
                 }
                 Err(StoreFull {
@@ -147,13 +145,12 @@ impl Room {
                     is_disk_at_fault: false,
                     awaits_owners: false,
                 })
-            } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
+            } else if can_fit
+                && (self.holds_back(since, cx.now)
+                    || self.spill_for(size, objects, cx)
+                    || self.awaits_mirrors())
+            {
                 return None;
-            } else if can_fit && !objects.is_disk_full(cx.now) && self.awaits_mirrors(&self.line[0]) {
-                // Otherwise two nodes that wait so would not take each other's mirrors.
-                let later = self.line.iter().position(|it| !self.awaits_mirrors(it))?;
-                self.move_to_front(later);
-                continue;
             } else if !objects.is_disk_full(cx.now) {
                 if !objects.can_queue_reservation() {
                     return None;
@@ -186,7 +183,8 @@ impl Room {
                 && let Some(later) = self.line.iter().position(|it| !it.has_been_sent_back())
             {
                 // It may fit, and would otherwise wait for `PATIENCE` too, as would every other while the fault lasts.
-                self.move_to_front(later);
+                let later = self.line.remove(later)?;
+                self.line.push_front(later);
                 continue;
             } else {
                 return None;
@@ -232,15 +230,13 @@ impl Room {
         objects.extents.memory_bytes() > self.budget
     }
 
-    fn move_to_front(&mut self, place: usize) {
-        let applicant = self.line.remove(place).expect("it is in line");
-        self.line.push_front(applicant);
+    pub fn is_driver_waiting(&self) -> bool {
+        self.line.front().is_some_and(|it| matches!(it.purpose, Purpose::Create(ProcessId::DRIVER, _)))
     }
 
-    /// The process's next value would otherwise go straight to the disk, where it would have no mirror for a while.
-    fn awaits_mirrors(&self, applicant: &Applicant) -> bool {
-        !applicant.is_timed
-            && matches!(applicant.purpose, Purpose::Create(process, _) if self.lingering.has_value_of(process))
+    /// The driver's value would otherwise go straight to the disk, where it would have no mirror for a while.
+    fn awaits_mirrors(&self) -> bool {
+        self.is_driver_waiting() && self.lingering.bytes() > 0
     }
 
     pub fn waiting(&self) -> usize {

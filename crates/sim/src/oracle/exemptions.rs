@@ -82,7 +82,6 @@ exemptions! {
     OrphanedTask,
     LeaseEnded,
     AttemptGivenUp,
-    GeneratorStopped,
     DriverGone,
     NodeDeclaredDead,
 

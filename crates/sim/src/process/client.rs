@@ -105,9 +105,8 @@ impl Client {
     }
 
     pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
-        let returns = submission.task.returns();
-        let numbers = if submission.task.stream.is_some() { u32::MAX as usize } else { returns };
-        let task = TaskId::of_first_output(self.name(numbers));
+        let returns = submission.task.outputs.len();
+        let task = TaskId::of_first_output(self.name(returns));
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
         let caller = match submission.parent {
@@ -140,7 +139,7 @@ impl Client {
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
         let task = &submission.task;
         let options = (
-            task.returns(),
+            task.outputs.len(),
             &task.needs,
             task.max_retries,
             task.spread,
@@ -148,12 +147,10 @@ impl Client {
             task.backup,
             task.timeout,
         );
-        let hash = FxBuildHasher.hash_one((options, self.job.id));
-        let id = TemplateId(task.stream.map_or(hash, |stream| FxBuildHasher.hash_one((hash, stream))).into());
+        let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
         if self.defined.insert(id) {
             let template = Template {
-                returns: task.returns() as u32,
-                stream: task.stream,
+                returns: task.outputs.len() as u32,
                 needs: task.needs.clone(),
                 max_retries: task.max_retries,
                 spread: task.spread,
