@@ -1,67 +1,91 @@
 # Progress
 
-This is the state after the second of four stages of a round of fixes. [The known issues](../docs/known-issues.md) list what is open, the README counts them, and `bugs/` has a page for each id. [The first stage](progress-first-landing.md) and [the state at 0.2.0](progress-to-0.2.md) are kept. Kinds are model-labelled.
+**The third of four stages landed no code.** Apart from the journal and one paragraph of the README, the tree is that of e592424b, which [the second stage](progress-second-landing.md) describes. So every bug that is called fixed below is still in this tree, unless a held change caused it. Kinds are model-labelled.
 
-CI refused the first stage for one case: a thread could see a module before it had the driver's assignments. That was a real wrong answer, and ec4b88bb fixed it. So both stages land together.
+The stage's only full run failed, and its mends came too late for a second. The work ends at 45d01765, and e24be7a4 holds it back.
 
-## Where the issues stand
+## What to do first
 
-| Issue | Landed in this stage | Left, worst first |
+1. Run `git revert e24be7a4`, or apply [the same changes as a patch](patches/third-stage.patch). Start a full run at once, on an idle machine.
+2. Mend or undo the held changes' own regressions, in the table below.
+3. Rewrite the README's lines of known issues, and its count under "The five promises". Only its table is current at 45d01765. Remove its paragraph that points here.
+4. Bring some records up to date. The rows and pages of known-47 and known-60 still describe fixes that were undone. generators-2 is probably the endless loop that is mended. The drain's bug below has no page, nor have docs-1, docs-2 and known-115. Promise 4 lacks a row for an actor's read of another job's silent driver, which now fails after 19 to 27 s.
+
+| Open regression of the held changes | State |
+|---|---|
+| shocks-8: a value loses its link to a global, and misses a shock. shocks-5: each worker writes a finalizer's trailer. shocks-9: a daemon keeps retired workers for 60 s. | All are silent. Each has a test and a row at 45d01765. |
+| shocks-2: a shock misses a cached function. shocks-10: a fresh import has the first task's scenario. | Both are silent. [An unfinished patch](patches/third-stage-shocks.patch) has no recorded test run. |
+| handover-1 and 8: a resumed run counts additions twice. handover-2: an unseeded run never resumes. | [A patch](patches/third-stage-handover.patch) also covers handover-3, 4 and 7. It passed 447 tests of saved runs, and reopens a rare wrong answer after 15 million draws. |
+| turns-1: a task skips an actor's failed call, and returns 101 for 111. Any later call to that actor counts as the repeat (400dcd9a). | It is silent and likely. Only the same method and arguments should count. [The tests](patches/third-stage-turns.patch) have no rows or pages. |
+| turns-2: an idle actor lends its licence, and its callers wait (400dcd9a). turns-3: four resumed tasks run under a cap of two (ddad305e). | Their tests are in the same patch. |
+| handover-5: no name is saved while a submitted job's storage is away. | It has a test and a row. The driver warns. |
+
+## What the held changes do
+
+At 45d01765 the known issues have 170 rows: 17 losses, 48 wrong answers, 2 holes, 10 hangs, 43 errors and 50 waits. Of those, 26 have no test, and 28 are regressions since 0.2.0. The open handover and turns finds are not counted, but for handover-5.
+
+| Issue | Fixed there | Left, worst first |
 |---|---|---|
-| 71, kept results | keeping-7 and 8, polling-1, known-63, a reduced model check of known-2 that fails without its mend. One load of 100 nodes was clean. | known-4 for dropped inputs (a patch, which conflicts with later changes to `mirrors.rs`), known-5's nested handles, known-1 and known-50 (not reproduced in three runs), R185, known-47, known-55 to 57, seed 28. The full model check ran out of 16 GB. |
-| 72, resumed runs | relaunch-13, known-12 and 16, user-6, resume-3, 5, 9, 27, 28 and 31, most with narrow leftovers. [Skipped calls' changes](changes-of-skipped-calls.md). The generated test. | pinned-5, pinned-7, the rest of cron-33, stems-1, relaunch-7. The second walker stays, and `_resume/` grew from about 3,800 lines to 5,300. Restoration is checked by digests, and is not proved exact. |
-| 73, commands | Twenty-three finds in submitted jobs and the history. The recorded check judges `kill`, `wait`, `drain` and `runs --prune`. | The rest of known-11, known-13, outcome-6 and cron-18, none with a test. Names are still resolved in three places. |
-| 74, other users | [Hashes and indexes](a-jobs-packages-as-pinned.md), operator-22, known-42, and the test of every feature under a umask of 0 | secret-1, which has no fix, and known-43, which stays. No tester has run the new places for code. |
-| 75, values | The worker's gate, repeated draws, builders, batches' items | known-27 to 29, builders-1 (a patch), and parts of values-24, callers-3, desk-17 and desk-23. The Python layer grew again, to about 45,000 lines. |
-| 76, actors | The state checks, shared names, keeping-6, the ledger finds | tally-13 for a try that raises, which the mend of relay-1 reopened. fallback-1, tally-10 and 15, relay-8, actors-10's licence. Only three scenes run in all four ways, and the main simulator has no generators. |
-| 77, attempts | What tasks leave in workers, known-46, outside-12, tools-17, attempts-9 and 18 | Parts of user-3, leads-9 and known-36. known-19, leads-8, attempts-4 and system-1 have arguments that no fix exists, which nobody else has checked. known-51, 59 and 66 to 69. The load of 2,000 files. |
-| 78, outside tools | Locks, outside-7, 14 and 17, user-8, the oldest kernel | outside-16, the rows with no test, the documents' contradictions, known-94 to 119, the oldest versions of dependencies. |
-| 79, checks | Eight runs of the recorded check were clean: `commands` with seeds 9101 and 9102, and `feature_nodes`, `feature_drivers`, `feature_mix`, `owners`, `drains` and `absences` with 9103. Later fixes came after them. | Its other themes, and all the other owed checks. One of three runs of seed 8302 broke D4 on an overloaded machine, before this stage's fixes. |
+| 71 | R185, known-5's nested handles, most of known-4, and known-50, whose cause is inferred | The rest of known-4, known-1, known-47, known-55, known-57, known-60, seed 28. known-54 and 56 did not reproduce. |
+| 72 | pinned-5 and 7, resume-5, relaunch-16 and 18, tools-19, oncall-5, 7 to 11, 15 and 20 | The handover finds, and parts of oncall-6, oncall-19 and cron-33. A try to replace the second walker failed 9 of 118 tests. |
+| 73 | cron-18, prune-1, oncall-1 to 4, 14 and 16 to 18, handover-6 and 9, most of known-11, known-13 and outcome-6 | handover-5, oncall-12 and 13. Nobody has checked the arguments that the rest has no fix. |
+| 75 | builders-1, values-24, callers-3 and 16, desk-12, 17, 27 and 28, clients-14 and 18, known-30, quants-5, 7, 10 and 22 to 24 | quants-1 to 4, 6, 9, 19 to 21 and 25, docs-2, known-25, 27 to 29 and 38, desk-2 |
+| 76 | tally-10 and 13 to 15, relay-7 and 8, actors-10 and 13, docket-1 to 4 and 6 to 8. The simulator has generators, and 17 scenes run in four ways. | turns-1, fallback-1, keeping-6, tally-9, docket-9 and 10, known-32 |
+| 77 | relay-4, outside-16, tools-11, docket-5, quants-12 and 18. The solvers' load had no wrong file in 2,000 on each of two seeds, before the last fixes. 0.2.0 had 19 in 400. | leads-8 and 9, known-19, parts of desk-31, desk-33 and quants-13, quants-11, known-59 and 66 to 69 |
+| 78 | The 19 contradictions, and ten more untrue sentences | known-97, 101, 111 and 118, and known-70 to 74 |
 
 ## What the testers found
 
 | Tester of | Ids | Finds |
 |---|---|---|
-| [The core, with a record of 143,089 requests](finds/tally.md) | tally | 17. The record had no wrong value, and one stream that never ended. |
-| [Clients and connectors](finds/desk-programs.md) | desk | 34 |
-| [The operator's tools](finds/deliveries.md) | cron | 35 |
-| The fixes to packages, security and saved runs | pinned | 15 |
-| [The fixes to actors and workers](finds/relay.md) | relay | 8 |
+| The core | docket | 10. Its record of 672,208 reads under 741 faults had no wrong value, and one loss that fits known-3. It judged about 20 promises, and killed no driver. |
+| Clients and connectors | quants | 25 |
+| The operator's tools | oncall | 20 |
+| The fixes to saved runs and submitted jobs | handover | 9 |
+| The fixes to values, generators and exit handlers | shocks | 10, of which 8 came from those fixes |
+| The fixes to actors, copies and caps | turns | 3 |
 
-Nearly half of these 109 were regressions from our own fixes. Most are mended or narrowed. The README marks the regressions that are left. Three of those are silent wrong answers: desk-31, desk-33 and a part of known-27. Their fixes are kept, since each closed a more common loss or wrong answer.
+The first three tested e592424b, so their 55 finds are bugs of this tree. Their tests, rows and pages are in the held changes. Nobody has tested the fixes to actors' globals, or any mend after 9cc4dd78.
 
-## Fixes that no tester has tried
+## The full run
 
-- The mends of the pinned and relay finds, and the fixes to builders and batches.
-- The later fixes to values, and most of the worker's gate.
-- Second copies, mirrors, drains, caps and lending were only read. So were the places for code.
+It ran on 9cc4dd78 beside other work, for 43 minutes: 15,016 cases passed and 14 failed. Two stages hung, and were ended by hand.
 
-[A review](second-review-of-changed-tests.md) covers the tests that changed up to 8cc904f1. Many new tests were not run without their fixes: those of saved runs, and some of values and attempts. The former expected failures all were.
+| Failure | Mend | Checked by |
+|---|---|---|
+| Sweeps of the simulator never ended | A store no longer loops on a full disk | 4,000 seeds, before the next row's undoing, and 27 cases of seeds after it |
+| Seed 43 of the actors' simulation failed a call late | e679288e and f9f804cb are undone. Which was at fault is not known. | That simulation |
+| A masked array's digest moved | It has its own reducer again | Its test |
+| A search for finalizers ran a metaclass's code | It reads classes directly | Its test |
+| A test demanded an abridged exception | It demands the whole one, which R185's fix gives. It needs a second reader. | That test |
+| A test's socket path was too long | It uses loopback | That test |
+| A drain did not hand over what was in memory | Offers of unreadable copies seem to have taken every turn, so they go last | 12 of 12 runs |
 
-## Flaky tests
+**That drain's test is flaky in this tree too.** `disk_reads_nothing` failed 2 of 6 runs side by side at e592424b, on a busy machine.
+Two tests that failed for a developer under load are marked `alone` at 45d01765, which also needs a second reader. The cause is not proved for `children_of_a_long_part`.
 
-- A full run on 8cc904f1 passed all 15,049 cases in 32 minutes.
-- An earlier one beside other work, at a load of 140, was stopped early. It had five timeouts, and one expected failure that passed.
-- A generator's rebuild once spilled too much. A late reader ended its pacing, which is fixed. That cause is inferred.
-- `a_last_try_ends_though_an_actor_has_the_other_nodes_licence` failed once in a developer's checkout, and then passed 115 times. That checkout may have lacked the fix, but nothing shows it.
-- `a_jobs_own_module_wins_over_a_preloaded_one` failed once in a process that it shared with other tests, which CI does not do.
-- "a call drops a file" and `a_finished_tasks_daemon_outlives` each failed once for a developer. Fixes that fit both landed at about that time, and the logs are gone.
-- The exhausted address space of the first stage came from a leak of ended sessions, which is fixed. `old_contents_of_a_data_file` has a second possible cause, which is fixed too.
+## The owed checks
+
+- At e592424b, 18 fuzzers found nothing in 600 s each on three busy cores, and the soak of 600 s passed. `make fuzz-core` was stopped unfinished.
+- The audit had no finding with seed 31001, and six with 31002. A reviewer put all six down to K95, but those tasks were not read again.
+- 530 tests passed at e592424b with the oldest dependencies that we accept, but for s3fs, which was 2025.2.0.
+- On the held changes, 18 of 28 model checks passed, three were stopped and seven never ran. Of 155 planted bugs, 137 ran and five were missed. Six of the release's 17 seeds still fail.
+- Of seven runs of `feature_mix`, one showed known-50, and one broke B4, which has no row.
 
 ## Costs
 
-[The figures](../docs/performance.md#since-020) compare ddc919b7 with e24b8baa. [Every run](costs-of-the-second-stage.md) is kept, with a series against the first stage. No fix was timed against its own parent. These come from a busy machine:
+These are medians of three runs, of e24b8baa against 9cc4dd78. No fix was timed against its own parent.
 
-- A checkpoint takes the driver 2 to 13 times as long as in 0.2.0. With a growing dict it takes up to 75 times as long, and that is quadratic.
-- An empty task with a per-worker object took 130 to 145 µs, and 67 µs in 0.2.0.
-- Locking a requirements file takes about 2 s more.
-
-`make durations` is due.
+| Figure | e24b8baa | 9cc4dd78 |
+|---|---|---|
+| The main job | 20.2 s | 20.0 s |
+| Empty tasks a second | 128,000 | 78,000 |
+| A lone call | 0.14 ms | 0.15 ms |
+| Pipelined calls of an actor, a second | 221,000 | 56,000 |
+| Held kept results a second | 140 | 12 |
 
 ## Stored formats
 
-| Format | Version | Commit |
-|---|---|---|
-| Saved runs | 1 | 744e3bb9, with submissions from c5339ff2 and batches from 808cb08b |
-| Saved runs | 2, which is frozen when the round ends | dc34dec6, last amended in 7e8f3f6e. Its submissions changed in 9d85ff0c, be8ee69f and 1209970e. Their sample was written by the library's own functions, before the last of those. |
-| History | 1 | 8c6fe9b5 |
+This tree's are unchanged: saved runs have version 2 (dc34dec6, amended in 7e8f3f6e), and the history version 1 (8c6fe9b5).
+
+The held changes give the history version 2, with a sample, in b66941fd. They amend version 2 of saved runs from e0fcd2d9 to 45089798, and its submissions in 91f4183c. The sample of saved runs was rewritten in 765176ff, before the last four of those amendments.
