@@ -41,7 +41,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 .PHONY: help build-tools tools build install wheel demo test quick quick-install quick-core quick-python durations \
 	lint lint-rust lint-python rustfmt clippy clippy-fuzz rust-components planted ruff ruff-format ruff-check mypy stubtest \
 	test-rust test-sim test-python test-own-process test-alone test-versions test-acceptance test-scenarios test-chaos-once \
-	test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-promises test-sim-long model-check \
+	test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-solvers test-promises test-sim-long model-check \
 	fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -128,12 +128,16 @@ test-audit: install tools ## Long: 10 runs of the audit, from CHAOS_SEED on (nee
 		$(PRIVILEGED) $(BIN)/python acceptance/audit.py --seed $$seed || exit; \
 	done
 
+test-solvers: install tools ## Long: 2,000 files from subprocesses that leave their groups, under faults (needs root)
+	@$(PRIVILEGED) $(BIN)/python acceptance/solvers.py --seed $(CHAOS_SEED)
+
 test-promises: install tools ## Long: load and faults on seed CHAOS_SEED, judged against check/PROMISES.md (needs root)
 	@$(PRIVILEGED) $(BIN)/python check/check.py --seed $(CHAOS_SEED) --jobs $(JOBS)
 
 test-sim-long: ## Long: a million simulator seeds, then planted bugs
 	$(MAKE) test-sim SEEDS=1000000
 	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --doubts
+	cargo run --locked --release --package tenure-sim -- run --seeds 200000 --generators
 	$(PYTHON) crates/core/planted/plant.py simulator
 
 model-check: ## Long: every interleaving of the holding protocol under faults, then planted bugs

@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [orphans](orphans.md) | The driver decides whether the children of a lost submitter run. When a first attempt that only waits is stopped. |
 | [stragglers](stragglers.md) | Backups and hedges are confined, and so are on by default. |
 | [cost-of-a-fault](cost-of-a-fault.md) | What one lost node costs the main job, and how that was cut. |
+| [owed-checks](owed-checks.md) | The checks that 0.2.0 shipped without, as far as they have been run since. |
 | [release-checks](release-checks.md) | The simulator, the model checks and the planted bugs before release 0.2, and what was not run. |
 | [seeds-and-exemptions](seeds-and-exemptions.md) | What nine failing seeds showed, and how four of the oracle's exemptions were tightened. |
 | [pool-of-one](pool-of-one.md) | A lost `Executor(1)` worker breaks its pool. |
@@ -48,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Unfinished mends](unfinished-mends.md) | Page watching, actors and resumed runs: what was built and left out |
 | [release-0.2](release-0.2.md) | Open bugs that were not listed, the earlier documents against this release, and the installs. |
 | [review-of-orphans-and-backups](review-of-orphans-and-backups.md) | The same for orphans and default backups. Why a winner waits until the driver has heard of its confined loser. |
+| [documents-against-the-code](documents-against-the-code.md) | Where the documents disagreed or were untrue, and which limits and looser judges still hide a bug. |
 | [stated-limits](stated-limits.md), [control-groups](control-groups.md) | Known issues that no runtime can close, and the limits that control groups set. |
 
 | Operating | |

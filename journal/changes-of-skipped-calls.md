@@ -10,22 +10,30 @@ A resumed job repeated its saved scenarios unless they came from a generator of 
 - **An entry has what its call changed**: new values of variables, and new contents of the objects that were there before. Objects are filled in place, so every variable that shares one follows.
 - **A restoration is checked.** If any variable then lacks the digest that it had after the real call, all is undone and the function is called.
 - **Such a call keeps the saved value** if it changes the same as before and the value has no path. Otherwise a cache that the first name fills would have every later name computed again.
-- **Lists and counters to which a call only adds are not restored.** The manual of 0.2.0 says that a skipped call has no side effects, and its example counts skipped calls so. The bytecode shows that such a call does not read them.
-  If another checkpoint does, the run notes that and stops skipping.
+- **What a call only adds to a list or a number is added again** (pinned-5). The bytecode shows that such a call does not read the variable, so it is no input.
+  One that the script only prints is left alone, since the example of 0.2.0 counts its skipped calls so.
 
 ## Options that were not chosen
 
 | Option | Why not |
 |---|---|
 | Compute again every name whose call changes something | A job that spawns its seeds would lose all its saved work. Not built. |
-| Restore the lists and counters too | The example of 0.2.0 would say that it had skipped nothing. Not built. |
+| Restore the lists and counters that are only printed too | The example of 0.2.0 would say that it had skipped nothing. Not built. |
 | Restore them only when a checkpoint reads one | The script may have emptied the list meanwhile, which an empty list does not show. Not built. |
-| Take all that a function reaches from the pickler, and delete `variables.py` | The pickler writes a module's functions by name, so it never meets their variables. It also stops at the first object with no pickle, and gives no names, which errors, `resume_despite` and version 1 need. The walk now takes a function's globals from the pickler's own list, and changes from its watch. The code has grown. |
+| Take all that a function reaches from the pickler, and delete `variables.py` | Built, and not kept. See below. |
+
+## The try at taking the reach from the pickler
+
+[The patch](patches/resume-8-reach-from-the-pickler.patch) takes the parts of each function, class and module from the pickler's own reducers, as if all the job's code went by value. It is about 110 lines shorter.
+It failed 9 of the 118 tests of inputs and draws that were run on it. One printed `Monday Tuesday` with no error.
+
+The pickler answers another question, which is what a worker cannot get for itself. So it has no module that a function imports in its body or finds by a name, and those were seven of the nine.
+Adding them back is to write the walk again. The rest of `variables.py` gives each variable a name and a place, which errors, `resume_despite`, restoring and version 1 need, and which a pickle lacks.
+The walk does take a function's globals from the pickler's list, and changes from its watch.
 
 ## What is left
 
-An entry of version 1 has no record of changes. So a run that is upgraded halfway may raise once, and then compute its old names again (cron-34).
-A variable that is `local` and cannot be read, such as a generator expression, is not restored.
+An entry of version 1 has no record of changes. So a run that is upgraded halfway may raise once, and then compute its old names again (cron-34). It may also miss a change (oncall-6).
 
 ## Tests
 

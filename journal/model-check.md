@@ -82,7 +82,7 @@ scenario now reads in a thread that outlives its task.
 
 A node's fingerprint is a hash of its `Debug` text, with the items between braces in any order. So a new field
 counts without anybody remembering it, and the core needed two small changes: `Node::tick` is public, and a
-`Blob` shows a hash. Five items are left out, each with its reason in `fingerprint.rs`. The text is about 9 KB,
+`Blob` shows a hash. Seven items are left out, each with its reason in `fingerprint.rs`. The text is about 9 KB,
 too slow to make for each transition. But a million cluster states have only some thousands of node states, so
 the core runs once for each pair of node state and input.
 

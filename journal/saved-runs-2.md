@@ -17,7 +17,7 @@ One restart could change a number with no error. The digests counted whatever th
 | Option | Why not |
 |---|---|
 | Take every name that was ready earlier as a source | It needs no walk, but one passing error early in the night would repeat the whole job. Not built. |
-| Refuse if an unsaved source comes out differently | It needs no wait in the driver, but a random value would then cost the night. The driver waits instead, for no longer in all than an earlier launch has run. Not built. |
+| Refuse if an unsaved source comes out differently | It needs no wait in the driver, but a random value would then cost the night. The driver waits instead, within the bound of relaunch-7. Not built. |
 | Compute again whenever a set's order differs | Built and narrowed. See resume-3. |
 | Tell a `put` by its record of the script's globals | Built and replaced. It missed sentinels, so the launch now notes each `put`. |
 | Read every variable again at each checkpoint | It would close known-16, but a list of handles that grows with each name makes that quadratic. Not built. |

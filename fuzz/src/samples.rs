@@ -1,5 +1,7 @@
 //! Valid encodings, from which each fuzzer starts.
 
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -18,6 +20,8 @@ pub const UP_LINE: &[u8] = br#"["Head",{"pid":7,"start_ticks":9,"boot":"b"}]"#;
 
 const ETCD_ANSWER: &[u8] = br#"{"header":{"revision":"7"},"succeeded":true,"responses":[{"response_put":{}},
     {"response_range":{"kvs":[{"key":"aw==","mod_revision":"5","value":"dmFsdWU="}],"count":"1"}}]}"#;
+
+const POLICY: &[u8] = b"[accounts.risk]\npriority = 10\nshare = 4\nmax_cpus = 2.5\nusers = ['ann']\n";
 
 const NODE: NodeId = NodeId(0x1234_5678_9abc);
 const RESULT: ResultId = ResultId { owner: OwnerId { node: NODE, process: ProcessId(3) }, seq: Seq(300) };
@@ -88,10 +92,27 @@ pub fn all() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         ("roster", vec![roster_record(&line).repeat(2), line]),
         ("etcd", vec![ETCD_ANSWER.to_vec()]),
         ("up_record", vec![UP_LINE.to_vec(), b"127.0.0.1:7411,[::1]:1,name:2".to_vec()]),
+        ("policy", vec![POLICY.to_vec()]),
+        (
+            "history",
+            files_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../tests/operations/history_samples")),
+        ),
+        ("ring", [128_u16, 256, 384].map(|offset| [&offset.to_le_bytes()[..], &[1; 16]].concat()).into()),
         ("value", values()),
         ("arguments", calls()),
         ("pickle", PICKLES.map(<[u8]>::to_vec).into()),
     ]
+}
+
+/// Each line of a log counts as a file.
+fn files_in(path: &Path) -> Vec<Vec<u8>> {
+    if path.is_dir() {
+        path.read_dir().unwrap().flat_map(|entry| files_in(&entry.unwrap().path())).collect()
+    } else if path.extension().is_some_and(|it| it == "jsonl") {
+        fs::read_to_string(path).unwrap().lines().map(Vec::from).collect()
+    } else {
+        vec![fs::read(path).unwrap()]
+    }
 }
 
 fn encode(item: &impl Serialize) -> Vec<u8> {

@@ -133,6 +133,6 @@ Of the rules for verdicts and for handles inside, by somebody who did not write 
 Not for a cut of any length, or a `put` of any size. The owner cannot tell a cut from a loss of power, so it must either free a value that a live loader holds, or keep it for a dead one without limit.
 The 2 minutes could be longer, at the price of disk and workers for as long. Beyond 3 minutes the simulator's check for leftovers would need a wider exemption.
 
-Yes, for handles inside a further value or a retained one. Each value on the way would have to be withheld, but not from the rebuilds that need it. That has not been built.
+Handles inside a further value or a retained one have [since been covered](known-5-names-behind-a-cut.md).
 
 `pickle.loads` could raise when it gives up, so that no handle exists to be freed (known-5). That was not built. It would fail every load during a silence of 8 s, though nearly all of those get their values today.

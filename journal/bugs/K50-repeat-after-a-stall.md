@@ -35,6 +35,13 @@ passed with it, but two of its cases missed their limits for recovery: `tasks_do
 
 It has not been tried whether a node stalls less without `MADV_COLLAPSE`.
 
+## A second fix that was not kept
+
+[A patch](../patches/K50-no-write-before-a-verdict.patch) makes such a rebuild a hedge, which may not write, until the verdict or 10 s of silence. A task that must write waits instead. With it the test's stall of 5 s passed, and so did the simulator's limits for recovery.
+
+But a rebuild whose child writes then never ended. In the first version the child stayed confined for ever, since a hedge has no rival whose end would free it. In the second, which is the patch, a hedge is killed when it submits.
+That program still timed out, and one of 1,000 seeds ran attempts without end. The kill probably does not reach the owner as `Unconfinable`, so the hedge is never called off. Halting it with `Halt::Unconfinable` is left to try.
+
 ## How to avoid it
 
 Leave a node's process some CPU. Make tasks safe to run twice.

@@ -13,7 +13,7 @@ A node answers the driver, so it does not take itself for cut off. It suspects t
 
 ## What was tried
 
-Nothing was built. From where the driver stands, the others may have lost power, and then the job must go on ([K23](K23-drivers-cut-off-together.md)).
+[K50's patch](K50-repeat-after-a-stall.md#a-second-fix-that-was-not-kept) would keep such a rebuild from writing in the first 10 s, and was not kept. From where the driver stands, the others may have lost power, and then the job must go on ([K23](K23-drivers-cut-off-together.md)).
 A fix is left to try for short cuts: to wait longer before a rebuild while most members are silent. Every real loss of most nodes would then cost that much more.
 
 ## Tests

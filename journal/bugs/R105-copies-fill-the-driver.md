@@ -32,3 +32,8 @@ It did not mend the third, which has had no attempt of its own. The second needs
 ## Tests
 
 The cases of R105 in `tests/bugs/open.txt`, from `tests/bugs/test_second_copies.py`. Those of the first are `dropped_matrices_leave_the_driver_room`, in the same file, and pass.
+
+## known-56
+
+It was still listed, from reading, that values which are dropped after their readers have finished have no bound. That did not reproduce. A driver with 60 MB of disk dropped 120 MB of inputs, and could still `put` and write its own files.
+`tests/store/test_dropped_values_on_small_disks.py` keeps that program, for kept results and for `put` values.

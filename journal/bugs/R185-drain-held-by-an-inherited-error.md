@@ -1,4 +1,4 @@
-# R185: an error that has passed down to the driver's task holds a drain up for good (open)
+# R185: an error that has passed down to the driver's task holds a drain up for good
 
 Found by a tester, in the review of db4d1e7c.
 
@@ -14,16 +14,16 @@ Files and lines are those of db4d1e7c.
 
 The exception is a result of the worker's. The driver's failed result only contains it (`attach`, crates/core/src/owner/exceptions.rs:65), so the node's owners are never empty (crates/core/src/node/mod.rs:466).
 
-## Proposed fix
+## Fix
 
-Have an owner whose task inherits such a failure secure a copy of the exception as its own, and let go of the other.
+A borrowed input's failure reaches a task only once that task's owner has its own copy of the exception (`owner/results/inherited.rs`). So the failure is never passed on under the old name. All that owner's tasks share one copy.
 
-## Outcome
+An exception with handles inside is not copied, and holds its node like any value with handles that a worker owns. If the copy cannot be fetched, the task fails with the original, as before.
 
-Untried. The proposed fix has an owner fetch another's result and store it under a new name, in a failure that it may have passed on already. Nothing in the core does that yet, and there was no time to build it soundly.
+## Cost
 
-## Tests
+Such a task fails a round trip and up to two ticks later.
 
-In `tests/bugs/test_operations_fourth_review.py`:
+## Test
 
-- `test_a_node_drains_though_the_error_of_its_workers_task_has_passed_down_to_the_drivers`
+`test_a_node_drains_though_the_error_of_its_workers_task_has_passed_down_to_the_drivers` was expected to fail, and passes. The simulator's oracle now takes such a copy for the exception that it stands for.

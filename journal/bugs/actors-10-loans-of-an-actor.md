@@ -1,4 +1,4 @@
-# actors-10: An actor that waited did not get back what it had lent (partly open)
+# actors-10: An actor that waited did not get back what it had lent
 
 Found by a tester of actors. A waiting actor's CPU went to new actors, and its call had no answer in 15 s. An async actor also lent its licence while another of its calls worked.
 
@@ -6,6 +6,6 @@ Found by a tester of actors. A waiting actor's CPU went to new actors, and its c
 
 **Fix.** Nothing waits for a CPU that an actor is using. New actors may still start on a lent CPU, since the lender may be waiting for them. The node then runs more than its CPUs.
 
-**What is left.** An actor that runs several calls lends its named resources when any one of them waits. The node cannot see whether the others are working or waiting for that one, and never lending would hang the second kind.
+An actor that runs several calls now lends its named resources only to a task for which an actor that holds some is waiting. It must lend to those, even beside its other calls. The node cannot see whether these are working or waiting for the blocked one, and never lending would hang the second kind.
 
-**Tests.** `test_actors_keep_their_cpus_from_actors_that_do_not_fit`. `test_an_async_actor_keeps_its_licence_from_a_task_that_it_does_not_wait_for` is expected to fail.
+**Tests.** `test_actors_keep_their_cpus_from_actors_that_do_not_fit`, `test_an_async_actor_keeps_its_licence_from_a_task_that_it_does_not_wait_for`.

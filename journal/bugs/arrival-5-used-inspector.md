@@ -9,3 +9,5 @@ Found by a tester of the fixes to callers' values. Its kind is other promise (mo
 **Fix.** They are now listed there.
 
 **Test.** `test_a_task_may_query_a_modules_database`.
+
+**Why reflection has no fix.** A reflected table is no cache. A task that reads `metadata.tables`, or calls `create_all`, would miss it, with no error. The check cannot know which variables a task will read, so it refuses this as it does any other change to a module's object. Reflect the table in a `tenure.setup`, and workers have it too.

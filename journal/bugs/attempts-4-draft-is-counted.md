@@ -19,3 +19,5 @@ Files that a writer makes beside its draft are published with it, unless [they a
 **What is left.** A reader that searches hidden folders still sees a draft while it is being written, as by a rebuild. No fix exists for every reader. A rename needs a named file on the same file system, and a search from that system's root finds any such file. Its name cannot hide it, since writers choose their formats by the suffix. A file with no name (`O_TMPFILE`) is not to be had on NFS. A draft on the node's own disk could be copied under a neutral name, but an output that fits today might not fit there.
 
 **Test.** `tests/attempts/test_drafts.py`.
+
+**A second reading** agreed, and considered one more way: a draft outside the folder that is a link to a file with no suffix. Writers that create with `"x"` fail on such a link, and a search for `**/*` still finds the file.

@@ -1,4 +1,4 @@
-# builders-1: An argument's method misses a builder's change (open)
+# builders-1: An argument's method misses a builder's change
 
 Found by the developer of per-worker objects. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -6,6 +6,8 @@ Found by the developer of per-worker objects. Its kind is wrong answer (model-la
 
 **Cause.** `Script.of` in `_script_globals/arguments.py` gives no shared globals to a function that mentions only code. So the arguments and the builders each have their own.
 
-**Unfinished attempt.** [A patch](../patches/builders-1-shared-globals-for-every-function.patch) gives shared globals to every function of the script, and the test then passes. It changes the path of nearly every task, and neither the whole suite nor a benchmark was run with it. It does nothing for a task whose function is in a module.
-
 **Test.** `test_an_arguments_method_finds_what_a_builder_has_added`.
+
+**Fix.** Every task now has one set of the script's globals for its arguments, `put` values and builders, also if its function is in a module. The builders' separate set is gone.
+
+**Its test.** `the_arguments_of_a_modules_function_share`.

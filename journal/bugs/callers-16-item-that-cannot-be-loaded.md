@@ -1,4 +1,4 @@
-# callers-16: an item that cannot be loaded fails its whole part (open)
+# callers-16: an item that cannot be loaded fails its whole part
 
 A tester of the clients and connectors found it at e24b8baa. Its model-labelled kind is "other promise".
 
@@ -12,12 +12,10 @@ One trade of three raises `ValueError` in its `__setstate__`. With `chunksize=1`
 
 `Packer.argument` in `_batches/columns.py` makes one pickle of a part's items, which is loaded before any of them runs. This comes from reading the code.
 
-## Proposed fix
-
-Pickle apart those items whose classes have their own loading methods, and turn an error in loading one into its `Failure`.
-
-Until then, use `chunksize=1`, or check the item in the task.
-
 ## Test
 
 The test is `test_an_item_that_cannot_be_loaded_fails_alone` in `tests/batches/test_items_against_single_calls.py`.
+
+**Fix.** If a part's pickle fails, it is loaded again by an unpickler that marks each failed object, and all that would be made from it. Only the items that lead to one fail. Items that load pay nothing.
+
+**Its test.** `an_object_which_cannot_be_loaded`.

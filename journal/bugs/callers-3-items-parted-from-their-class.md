@@ -18,12 +18,8 @@ After the pickling, `together.does_code_know` asks whether the classes and funct
 
 A worker copies each shared value as it is returned, so a following batch also missed `Side.BUY`. If the function leads to a class that has such instances of its own, each item is now a part.
 
-## What is left
-
-A value is still parted from any other mutable part of its class, such as a dict. `test_an_item_keeps_what_it_shares_with_its_class[returned_attribute]` shows it.
-
-Leaving such an object uncopied was reasoned about, and not built. A later item could change an earlier value, and the children of a split part each bring their own copy of the class. So a part's value would depend on whether it was split.
-
 ## Test
 
 The test is `test_an_item_is_still_the_object_that_its_class_knows` in `tests/batches/test_items_against_single_calls.py`.
+
+**Second pass.** Each item is now a part if the function leads to a class of the script with any mutable attribute that the code may hand on. Such a batch is as slow as single calls. An attribute that is only indexed, compared or looped over costs nothing.

@@ -19,3 +19,5 @@ A tester of the clients and connectors found it at e24b8baa. Its model-labelled 
 ## Test
 
 The test is `test_a_library_does_not_take_the_drivers_data_for_none` in `tests/code/test_fallbacks_for_unsent_files.py`.
+
+**Second pass.** A lazy frame from the driver is now checked as it is collected. Both suspicions reproduced. A hook on every native listing was not built: it would not know the pattern, and so would refuse a task that lists its own files.

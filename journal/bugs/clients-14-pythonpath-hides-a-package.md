@@ -9,3 +9,7 @@
 **Test.** `tests/code/test_included_requirements.py` has `test_a_jobs_package_hides_a_version_that_is_installed_on_pythonpath`.
 
 **Fix.** See [the packages of a job](../a-jobs-packages-as-pinned.md).
+
+**Second pass.** The finder now puts itself first again after a `sitecustomize` has run, so a hook from there no longer wins in a subprocess.
+
+**Its test.** `an_import_hook_of_the_nodes_gives`.

@@ -19,3 +19,7 @@ A cancellation now fails only its item. **A timeout still fails the part.** The 
 ## Cost
 
 None was measured, and none is expected.
+
+**Second pass.** A timeout now fails only its item too. The rest of the part goes to child tasks in other workers, so every batch with longer parts stores its function's pickle.
+
+**Its test.** `after_a_read_that_timed_out`.

@@ -15,4 +15,4 @@ curve.
 
 **The test.** Run `pytest tests/operations/test_second_launches_and_restores.py -k run_that_an_earlier_launch_had`.
 
-**The fix.** Each launch's notes are saved with the submission every second, and a success closes the runs of all of them. A run is still missed if the machine dies within a second of its `init`, and no later launch opens it.
+**The fix.** Each launch's notes are saved with the submission every second, and a success closes the runs of all of them. That missed a run if the machine died within a second of its `init`. So a driver now saves a name only once its supervisor has saved the notes, as in [known-11](known-11-a-scripts-last-files.md). `test_a_success_closes_a_run_whose_launch_died_just_after_its_first_save` failed without that.

@@ -15,6 +15,13 @@ else.
 
 **The fix.** A number counts too if its call can reach a path: among its inputs, in a string of its code, or by `open`, `Path` or the environment.
 Making no exception for numbers was not chosen. One early name that asks an actor for a number would then have the rest of the job computed again in every launch, as in a sample of version 1.
-A call that writes through an actor or a connection, and returns a number, stays under the limit on files and databases.
 
-**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k returns_a_count`.
+That left calls that write through an actor, a connection or an open file. `channels.py` now finds the ways in which each call may reach data, and a
+later name that shares one with a repeated call is computed again. A library that is not known only to compute has them all. This also covers a saved
+number that was lost, a function that writes in the driver with no wait after it, a writer that had failed, and a call that is made again for its
+changes.
+
+**What is left.** Files are recognised by the names and texts in the code. A call that reaches one through `os`, under a bare word, is missed. Counting
+every use of `os` was not tried. `shows_no_path_and_no_write` is expected to fail.
+
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k "count or failed_to_write"`.

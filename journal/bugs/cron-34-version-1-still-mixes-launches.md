@@ -13,7 +13,7 @@ generator, or take seeds from a counter.
 **The cause**, from reading the code. Version 1 records neither what a call imported nor what it changed, and its entries are loaded as if there was
 nothing.
 
-**The fix.** An entry of version 1 is computed again if its code would import a module of the job, has a cache, or seems to change a variable.
-That guess decides no value: if a real call changes a variable that a skipped one could reach, the launch raises, and the next launch computes those entries again.
+**The fix.** An entry of version 1 is computed again if its code would import a module of the job, has a cache, or seems to change a variable. [oncall-5](oncall-5-upgraded-run-loses-a-setting.md) adds a trial of any other doubtful call.
+If a real call changes a variable that a skipped one could reach, the launch raises, and the next launch computes those entries again.
 
 **The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k format_1_gives_all_desks_one_input`.

@@ -1,4 +1,4 @@
-# desk-17: A result's method misses a change to a global that it knows by another name (open)
+# desk-17: A result's method misses a change to a global that it knows by another name
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -11,3 +11,7 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Fix.** A function also brings each global that the script's methods mention and that is a part of its own. A pool's call is checked against its `put` values as a task is. A global that only holds such a part is not brought, since it may be far larger than the function.
 
 **Test.** `test_a_stored_values_method_sees_a_change_under_another_name`.
+
+**Second pass.** A function now brings such a holder if its code visibly changes the shared global. Otherwise only the holder's name travels, and a result's method that reads it raises once the task has changed the part. Each send of a function with mutable globals walks the globals that the script's methods mention.
+
+**Its test.** `never_reads_an_outdated_holder`.

@@ -1,4 +1,4 @@
-# desk-23: A global view of records, dates or windows is parted from its array (open)
+# desk-23: A global view of records, dates or windows is parted from its array
 
 Found by a tester of the clients and connectors. Its kind is wrong answer (model-labelled). The release has it too.
 
@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Fix.** Views of any type without objects are joined, also if they are read-only or come from `as_strided`. Masked arrays and arrays of objects are pickled in other ways, and are still parted.
 
 **Test.** `test_a_global_view_of_any_kind_shows_a_write_to_its_array`.
+
+**Second pass.** Views of arrays of objects are now joined too, and so are the cells and the masks of masked arrays. A view that its array's own cells lead to is still a copy, since it would be loaded before that array has any memory.

@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors. Its kind is lost data (model-la
 **Fix.** The caller also finds the folders of the tasks of `to_orc`, `to_npy_stack` and `to_hdf`, and unwraps Arrow's file system. `to_hdf` has no test, for lack of PyTables. The target of `store` may be anything, so its worker notes the files that Python code writes, and checks their folders. That covers `to_zarr`, and costs a question to the driver for each folder. A target's native writes are not seen.
 
 **Test.** `test_each_writer_of_dask_fills_the_callers_folder_or_raises`.
+
+**Second pass.** A target's native writes are now noted too. The suspicion reproduced with Arrow. The check of `to_hdf` still has no test.

@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Fix.** The check also covers the items of a tuple or a frozen set that is a key, the labels of the script's pandas objects, and the `put` values of a call that brings its own globals. A key that is an object with a hash of its own is not searched.
 
 **Test.** `test_an_argument_that_is_part_of_a_key_is_found_or_refused`.
+
+**Second pass.** For one key of each class, each attribute that leads to such an object is replaced with a copy. If the key then differs from itself, that attribute is searched in all the class's keys. So a key that merely refers to the argument refuses nothing.

@@ -19,3 +19,5 @@ Up to the kill, and in the retry, the two tasks make the same system calls on th
 Neither could work after a power cut, when nothing is left to say which files were open. Only the program knows when a file is whole, and `tenure.output` is how it says so.
 
 **Test.** `test_a_retry_that_skips_an_existing_file_gives_all_of_it_or_fails`, which is expected to fail.
+
+**A second reading** agreed that the right answer cannot be had. An error could be, where the node outlives the worker: the node would record which new files were open, and the task would fail if its retry looked at one and left it as it was. That also fails the second task, and was not built.

@@ -9,3 +9,7 @@ Found by an earlier review.
 **Fix.** While a task runs, its copy takes the module's place, by the code that pools already used. A module that the task first imports after its start keeps its own copy for that task.
 
 **Test.** `function_that_a_module_holds_is_the_tasks`.
+
+**Second pass.** The task's copy now also takes that place after each of the task's imports.
+
+**Its test.** `a_module_that_a_task_imports_late_holds`.

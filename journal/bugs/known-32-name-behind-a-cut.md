@@ -12,4 +12,9 @@ Having other jobs wait without limit was rejected. They cannot know which names 
 
 **Cost.** If the head's whole machine is lost, such actors pause after 25 s until a head answers. They keep their state. A call that the actor had been given before the pause still runs to its end.
 
-**Tests.** `test_a_job_that_runs_on_behind_a_cut_gets_no_answer_once_its_name_has_passed_on`, and `History::check_name` in the simulation.
+**With standby heads.** If the leader was cut off together with the actor, it was replaced, and then answered the node as a standby. The node took that for a head that was down, and the old actor answered 38 late calls. Heads now count as down only if every one's machine answers, or all refuse after the leader has closed in good order. See `Search::may_have_missed_leader`. So with standbys and no leader, such actors pause if any head is lost.
+A cut that refuses connections was also suspected, and did not reproduce.
+
+**What cannot be fixed.** The head dies, a firewall that rejects then cuts off a job with its actor, and a new head starts beyond it. That side sees just what it would if all other processes had died, when names are promised to work.
+
+**Tests.** `test_an_actor_that_is_cut_off_with_a_replaced_head_gives_up_its_name`, `test_so_does_one_behind_a_firewall_that_rejects`, `test_a_job_that_runs_on_behind_a_cut_gets_no_answer_once_its_name_has_passed_on`, and `History::check_name` in the simulation.

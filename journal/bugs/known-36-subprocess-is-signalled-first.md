@@ -12,6 +12,6 @@ A fixed wait of 1 s after every subprocess had been tried, and was undone for it
 
 **Cost.** It is those waits.
 
-**What is left.** A shell that hides the status leaves nothing to tell its task from a sound one, and the node's signal may come after any fixed wait.
+**Why the rest has no fix.** The outcome is read before the node has any sign of a shutdown, and that sign may come after any fixed wait. Even a record of every descendant's death would not help, since `timeout 5 solver | cat` ends its solver with the same signal in a sound task. One process would return the same half.
 
 **Test.** `test_half_an_output_does_not_count_if_a_shutdown_reaches_the_node_after_the_task_returns`.

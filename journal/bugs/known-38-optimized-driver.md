@@ -9,3 +9,7 @@ Found by an earlier review.
 **Fix.** A worker whose level differs from its driver's starts a new interpreter, as it does for `env_vars`, and at that cost. The other three suspicions under this id were not examined.
 
 **Test.** `a_modules_assertions_are_off_in_tasks_if_they_are_in_the_driver`.
+
+**Second pass.** Arrow's unions now compare nanoseconds. A thread that changes a global and sets it back during a pickle did not reproduce. A disk that changes a job's file with no write was not examined.
+
+**Its test.** `differ_by_a_nanosecond` and `a_thread_takes_back_during_a_pickle`.

@@ -12,11 +12,25 @@ Found by the check of the promises, as [K40](K40-put-on-a-damaged-disk.md) tells
 
 **Test.** The simulator's `puts_outlast_damage_while_their_mirrors_are_on_their_way`.
 
+## The second fix
+
+**Any value that is spilled for an applicant now stays in memory until it has its mirror**, whether a worker or the driver owns it. Its owner's next values wait, and so does a restore.
+Downloads pass those that wait, or two busy nodes would not take each other's mirrors.
+
+**A dropped input or a pack of recipes has a mirror** for as long as a task that names it may run again. An earlier patch mirrored all that was retained, which included values that are kept only for a name or for a dead driver.
+
+**Cost.** Each large argument that a recipe retains for over 3 s crosses its owner's link once more, unless a node still has it, and takes room on that node's disk. That was not measured.
+
+**Tests.** Four cases in the simulator's `cases/mirrors.rs` failed without it: `a_dropped_put`, `packed_recipes`, `a_workers_puts` and `spilled_for_a_download`.
+
+The new timing made seed 134 with doubts fail. A full store refused a small output, and the attempt's child was rightly stopped. The oracle saw only the refusals that a worker reports, so it now also looks at whether that node's disk was full.
+
+That fix could make a node spin for ever. On a failing disk, an applicant that awaited mirrors and one that awaited the disk each let the other go first. Nobody now awaits mirrors while the disk refuses writes. Seed 37 with `--small-drivers` showed it, and is among the tested seeds.
+
 ## What is left
 
 - **No other node has room.** That has no fix. Values that exceed the memory of all nodes must be on some disk, and if only one disk takes them, its damage destroys the only bytes.
   `put` could raise instead, but that would fail every program that spills on one machine. `a_put_that_has_returned_outlives_damage_to_its_owners_disk` shows it.
-- **Nothing waits** for the mirror of a worker's value, of one that was spilled for a download or for small values, or of one that went straight to the disk.
-- **Dropped inputs and packed recipes have no mirror.** [A patch](../patches/known-4-mirrors-of-dropped-values.patch) keeps a mirror for as long as a recipe needs the value. Its own case passes, and so do 1,500 seeds.
-  But it also mirrors values that are kept only for their names, and `a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_after_a_drivers_verdict` fails on its count of spills, probably for that reason.
-  Two of those seeds still needed `RecipesDamaged`. It was not run on real processes.
+- **Some values are only on the disk while their mirrors are on their way.** That is so for a `put` that goes straight there because views fill the store, and for any whose mirror takes over 15 s.
+  Beyond a quarter of the store, it is also so for dropped values, and for those that are spilled for small values, which cannot wait. Nothing was built for these.
+- **A dropped value that is only inside another dropped value** has no mirror, nor has one that is kept only for a name or a silent driver.

@@ -10,6 +10,6 @@
 
 **Cost.** Each worker that imports such a module still runs its tasks again.
 
-**What is left.** The two leads on drains were not tried.
+The two leads on drains did not reproduce: a task that leaves open an `Executor` with large `initargs`, and doubted values behind a slow link. No code was changed for them.
 
-**Test.** `test_a_module_that_reads_a_result_as_it_is_imported_ends`.
+**Tests.** `test_a_module_that_reads_a_result_as_it_is_imported_ends`, `left_open_an_executor`, and the simulator's `drains_behind_a_slow_link`.

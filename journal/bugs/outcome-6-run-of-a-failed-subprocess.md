@@ -14,6 +14,8 @@ failed, and a run whose subprocess was killed is spared.
 **The cause**, from reading the code. `job_notes.note_launch` marks a run to be closed, and nothing takes that back when its driver ends with an
 exception.
 
-**The fix.** A process that exits with a status other than 0 withdraws its note. One that is killed still does not. Only its parent learns its status, and it leaves the same traces as a child of `multiprocessing` that has succeeded. Leaving such a run open would give its values to the next night's job, which is worse.
+**The fix.** A process that exits with a status other than 0 withdraws its note. That includes `os._exit`, by which a child of `multiprocessing` ends.
+
+**Why a signal has no fix.** A signal does not mean a failure: `with multiprocessing.Pool()` ends its workers with SIGTERM after they have succeeded. Only the script knows which it was, and its status says that all went well. Leaving such a run open would give its values to the next night's job, which is worse.
 
 **The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k subprocess_that_failed`.

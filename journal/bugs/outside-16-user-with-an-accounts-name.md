@@ -1,9 +1,11 @@
-# outside-16: a user gets the rules of an account with the same name (open)
+# outside-16: a user gets the rules of an account with the same name
 
-**Found by** a tester of what we assume of other tools.
+**Found by** a tester of what tenure assumes of other systems.
 
-**How it showed.** A job that named no account got that account's cap, or was refused by its `users`. It should have had the defaults.
+**How it showed.** The user `research` named no account, and got the cap of `[accounts.research]`. The manual promises the defaults.
 
-**Cause**, as the tester gave it. `Accounts::admit` looks for the user's name among the policy's accounts.
+**Cause.** The user's name was looked up among the policy's accounts.
 
-**Test.** `tests/scheduling/test_priorities_and_actors.py` has `test_a_user_with_an_accounts_name_has_the_defaults`. That file's `OPEN_CASES` lists what still fails.
+**Fix.** It is that of [tools-11](tools-11-new-default-account.md). A user who relied on the old behaviour must now name the account.
+
+**Test.** `test_a_user_with_an_accounts_name_has_the_defaults`.

@@ -1,4 +1,4 @@
-# pinned-5: A checkpoint is given a total that lacks the skipped calls (open)
+# pinned-5: A checkpoint is given a total that lacks the skipped calls
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -12,9 +12,14 @@ argument, and the job is resumed.
 **The cause**, from reading the code. `_is_read` in `_resume/tallies.py` sees only the list itself, or a number's variable by its name. If the later
 name was saved, the next launch is refused for its argument instead.
 
-**A way round it.** Mention the variable in a lambda, and do not pass it to `checkpoint`.
+**The fix.** An entry now has what its call added, and a launch that skips the call adds that too. The variable is still no input, so names may come
+in any order. A set is an ordinary variable, since it does not show that a call added a member which it already had. A float that starts from another
+value gets the saved difference, so it has the first launch's rounding.
 
-**A proposed fix.** Restore tallies like any other change. Failing that, count as read each tally that the caller of `checkpoint` mentions in its
-arguments.
+The example of 0.2.0 counts its skipped calls with such a list. So `progress.py` finds the variables that the script only prints, and those are left
+alone. Any use that it does not recognise has the variable restored.
 
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k a_total_that_lacks_the_skipped_calls`.
+**The cost.** A call whose addition has no pickle, such as a handle other than its own result, is made again in each launch. The first launch warns of
+that.
+
+**The test.** Run `pytest tests/resuming/test_tallies.py`.

@@ -1,4 +1,4 @@
-# pinned-7: Some modules on a task's own path are still not compared (open)
+# pinned-7: Some modules on a task's own path are still not compared
 
 A tester of packages and saved runs found it at 28793943. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails too.
 
@@ -12,8 +12,9 @@ wrote or touched it after `init`.
 **The cause**, from reading the code. `TaskImports` in `_resume/task_imports.py` looks for an absent module only on the driver's path, and records no
 file that has changed since `init`. It is what the fix of resume-9 left.
 
-**A way round it.** Import the module in the driver too.
+**The fix.** The manifest has the modules in each folder that tasks have searched, and a launch is refused if one has gained a module that a task had
+asked for. A file that was written after `init` is compared once the next launch has written it, or before a task gets it. So what a refused launch
+has left does not refuse the next. Comments do not count, since a generated module often has a time in one. A module that a task has written is a
+result, and is not compared.
 
-**A proposed fix.** Record the folders in which a module was missed, and compare a late file's checksum when a task first finds it.
-
-**The test.** Run `pytest --runxfail tests/resuming/test_restorations_against_unbroken_runs.py -k a_change_on_a_tasks_own_path`.
+**The test.** Run `pytest tests/resuming/test_restorations_against_unbroken_runs.py -k "own_path or generate"`.

@@ -12,8 +12,8 @@ A lease that is not renewed looks the same in both cases.
 
 ## Fix
 
-A run is spared if its driver was on another machine and has not said that it left, unless its submission has ended. It is pruned on that machine, with `--older-than`, or after a week.
-The week keeps a scheduled prune from leaving the runs of dead machines for good.
+A run is spared if its driver was on another machine and has not said that it left, unless its submission has ended. It is pruned on that machine, or with `--older-than`.
+A first fix also pruned it after a week. That was a guess that deleted data, so only the operator's own figure counts now.
 
 ## Cost
 

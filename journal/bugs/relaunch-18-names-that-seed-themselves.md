@@ -12,9 +12,12 @@ The script seeded a global generator, and each name seeded it again before drawi
 
 ## Fix
 
-`seeding.py` reads a function's first calls from its bytecode. If it seeds a generator before any branch or other call, the state before is no input, and the state after is always restored.
-Noting at run time that a call has seeded was not chosen, since `random.seed(random.random())` would look the same. A function that seeds after other calls is still computed again in another order.
+While a function that calls `seed` runs, a trace function looks at the generator just before each such call. If nothing has drawn from it by then, the
+entry says so. The state before is then no input, and the state after is always restored. So `random.seed(random.random())` does not count. The first
+fix read only a function's first calls from its bytecode, and has been deleted.
+
+A call under a debugger is not traced, and version 1 has no such record. Those names are loaded in the same order, and computed again in another.
 
 ## Test
 
-See `seed_for_themselves` in `tests/resuming/test_sound_relaunches.py`.
+See `seed_for_themselves` in `tests/resuming/test_sound_relaunches.py`, and `seed_before_they_draw` in `test_changes_by_calls.py`.

@@ -1,4 +1,4 @@
-# relaunch-7: a resumed launch runs its sources one at a time (open)
+# relaunch-7: a resumed launch runs its sources one at a time
 
 Found by a tester of version 2 of saved runs. It is another promise (model-labelled). The release does not have it.
 
@@ -10,9 +10,14 @@ A loop named eight curves that cannot be saved, each with a price after it. The 
 
 `Comparer._awaited` blocks inside `checkpoint`, so the next source is not submitted.
 
-## Proposed fix
+## Fix
 
-Decide after `checkpoint` has returned, or stop waiting much sooner and compute the name again.
+The wait is now bounded by what it can save. A launch waits for such sources no longer in all than the run went on after the source had been ready,
+plus 8 s for two rounds of saving. It then computes the name again, and the script goes on. The bound was the length of a whole launch, and at least a
+minute.
+
+Some wait is the price of a right answer that keeps saved work. Only the source's value shows whether the function must be called, and a call after
+`checkpoint` has returned would see other variables.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# relay-4: An exit handler is stopped before it has saved anything (narrowed)
+# relay-4: An exit handler is stopped before it has saved anything
 
 A tester of the core's changes found it. Its kind is "lost data" (model-labelled). It is no regression: 0.2.0 fails the control too.
 
@@ -10,6 +10,6 @@ A tester of the core's changes found it. Its kind is "lost data" (model-labelled
 
 **The fix.** `_worker/early_removals.py` lets a handler remove what is absent or of its own making. It skips any other removal, and the handler goes on. If the handler then writes to that path, the old file is removed first. A warning names what has stayed, and says whether the handler was stopped. No cost was measured.
 
-**What is left.** An audit hook can only raise, so a removal is skipped by replacing the functions in `os`. A name that was imported earlier misses that, and still stops the handler. So does a second removal of one path, which may be a loop. A folder that is removed and made again raises `FileExistsError`: to empty it would bring back [desk-32](desk-32-scratch-removed-in-mid-job.md). Each of these warns.
+**The second fix.** At first the functions in `os` were replaced, so a name that was imported earlier still stopped the handler. The built-in functions are now changed in place (`worker/built_ins.rs`), and a skipped call returns by any name. Making a folder whose removal was skipped is skipped too. Its old files stay, since to empty it would bring back [desk-32](desk-32-scratch-removed-in-mid-job.md). Only a handler that removes one path over 100 times is stopped, with a warning, since it would never end.
 
-**The test.** See `test_a_handler_saves_its_rows_when_its_worker_ends_early` in `tests/attempts/test_exit_work_that_is_skipped.py`. `test_a_handler_saves_its_rows_after_an_early_removal` has the files that exist, and two expected failures for what is left.
+**The test.** See `test_a_handler_saves_its_rows_when_its_worker_ends_early` in `tests/attempts/test_exit_work_that_is_skipped.py`. `test_a_handler_saves_its_rows_after_an_early_removal` has the files that exist.

@@ -13,3 +13,7 @@ A tester of the core's changes found it. Its kind is "lost data" (model-labelled
 **The cost.** A handler that refers to an unreadable object now runs in every worker that imports it, and repeats any last line that it writes, as in [desk-31](desk-31-trailer-for-each-worker.md). Nothing was timed.
 
 **The test.** See `test_a_modules_handler_saves_rows_wherever_they_are_kept` in `tests/attempts/test_exit_work_that_is_skipped.py`. `test_what_holds_no_rows_does_not_repeat_a_handler` checks the other side.
+
+**The second fix.** The digest also follows inherited methods, a logger's handlers whose classes are the job's, and the lists and queues that a library's functions name. `test_a_modules_handler_saves_rows_by_any_route` has those.
+
+**What is left.** A library's dictionaries and objects are mostly caches, which any task changes. To count them would repeat the last line of every handler that calls a library. [desk-31](desk-31-trailer-for-each-worker.md) shows that no rule is right for both.

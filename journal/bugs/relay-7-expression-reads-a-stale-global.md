@@ -1,4 +1,4 @@
-# relay-7: An argument's expression misses the actor's change of a global (open)
+# relay-7: An argument's expression misses the actor's change of a global
 
 A tester of the core's changes found it. Its kind is "wrong answer" (model-labelled). It is no regression: 0.2.0 fails the control too.
 
@@ -8,8 +8,8 @@ A tester of the core's changes found it. Its kind is "wrong answer" (model-label
 
 **The cause.** `_Globals` in `_actors/own_globals.py` overrides only `__getitem__`. Its entries stay the caller's, and `eval` and any copy of the dict read those directly.
 
-**The fix so far.** `copy()`, which pandas calls, gives a dict with the same checks. The argument's `eval` and `exec` find globals through their locals, for which Python does use `__getitem__`. Direct reads of the entries, as in `dict(globals())` or `globals().get`, still get the caller's value.
+**The fix.** `copy()`, which pandas calls, gives a dict with the same checks. The argument's `eval` and `exec` find globals through their locals, for which Python does use `__getitem__`. `get`, `items` and `values` are checked too. Overriding `__iter__` makes Python copy the dict through `__getitem__`, which covers `dict(globals())` and `**globals()`.
 
-**A proposed fix for those.** Also put the actor's values in the entries, or raise for code that may read them indirectly.
+**The cost.** Such a copy reads every global that came with the argument, so it raises `StateError` if both sides have changed any of them.
 
 **The test.** See `test_an_arguments_expression_reads_the_actors_global` in `tests/ray_core/test_indirect_reads_of_an_actors_globals.py`.

@@ -10,3 +10,5 @@ A third of 300 calls raised. The page of system-1 names this cost, but it is not
 **Fix.** The worker's `os.setpgid`, `os.setpgrp` and `os.setsid` try again. Other programs still meet it if a handler lacks `SA_RESTART`. Plain Python wrappers were tried first, but a module with `from os import setsid` then differed from its caller's, so the replacements are built-in functions.
 
 **Test.** `tests/attempts/test_side_effects_of_clearing_up.py` has `test_a_task_can_give_its_children_groups_while_others_exit`.
+
+**What is left.** The kernel lets a signal interrupt any call that waits for a seccomp listener, until the listener has received it. No flag changes that. Only the caller can repeat the call, and without the filter a frozen node's subprocesses would spoil files ([system-1](system-1-subprocess-leaves-its-group.md)).

@@ -21,3 +21,7 @@ A task cannot install a seccomp listener of its own. A worker that leaves a daem
 **What is left.** A server that a finished task started outside the group is a daemon, even if a lost attempt has given it work. No fix exists for that: it is like a database on another machine, and to kill it would lose the work that other tasks have given it. A process that `sudo` runs as another user cannot be killed.
 
 **Test.** `test_a_lost_attempts_solver_does_not_write_to_the_next_attempts_file`, `test_subprocesses_in_sessions_of_their_own_run_no_more`, and `tests/attempts/test_daemons_and_lost_attempts.py`.
+
+**The load.** `make test-solvers` runs 2,000 such tasks under kills, pauses, freezes and cuts. Its author wrote none of the fix. On 0.2.0, seed 1 gave 19 wrong files in 400. With the fix it gave none in 2,000, under 250 faults that made 513 tasks run again. Seed 2 gave none in 2,000 under 385 faults.
+
+**A second reading** agreed that what is left has no fix.

@@ -1,4 +1,4 @@
-# tally-10: A call's final error is taken for one that may pass (open)
+# tally-10: A call's final error is taken for one that may pass
 
 A tester of the core found it. Its kind is "crash or hang" (model-labelled). The release has it too.
 
@@ -8,10 +8,7 @@ The task can neither handle the error nor fail with it. It runs again every 10 s
 **The promise.** docs/guarantees.md: "A task can still handle a loss that is final", and a provisional error lasts only a few seconds after the owner is back.
 
 **The cause.** `failing::fail` makes the failure final, but `may_pass` in `reads/mod.rs` is true of any `OwnerLost` that names a live driver. `may_pass` in `crates/python/src/actors/disturbances.rs` has the same rule.
-That comes from reading the code, and no patch has confirmed it.
 
-**A proposed fix.** Mark the failure of a task or call that has ended, and let nothing take that for a passing one.
-
-**A way round it.** Read the call's handle in the driver, and make the call again.
+**The fix.** A call's failure says that the call has ended, in `Failure::ended_call`, and nothing takes it for one that may pass. Anybody may handle the failure of a driver's call. [docket-3](docket-3-repeated-call-is-thrown-away.md) has the rule for other calls.
 
 **The test.** See `test_a_reader_ends_once_the_lender_of_an_argument_is_back` in `tests/ray_core/test_fallbacks_around_calls.py`.

@@ -11,6 +11,9 @@ The attempt is killed, but its node sends those calls later, after the next atte
 
 **The fix.** When an attempt is lost, its calls are cancelled from the first that lacks an input or a place in the window. Earlier ones still go.
 
-**What stays open.** A try that raises by itself keeps its waiting calls, and a retry on another worker can pass them. Cancelling those too was tried, and caused [relay-1](relay-1-calls-of-a-last-try.md) and [relay-2](relay-2-clean-up-of-a-try.md). A fix needs the actor's node to order the calls of two processes. See `test_a_retrys_calls_follow_those_of_the_try_that_raised` in `tests/ray_core/test_calls_that_tasks_leave_waiting.py`.
+**The calls that remain.** A try that raises by itself keeps its waiting calls, and a retry on another worker could pass them. Cancelling those too was tried, and caused [relay-1](relay-1-calls-of-a-last-try.md) and [relay-2](relay-2-clean-up-of-a-try.md).
+Now every attempt that raises or is lost reports its unfinished calls to its task's owner, and later attempts carry that list. Their calls to such an actor wait until its node has given the earlier ones to the worker. That replaces the rule for a retry on the same worker.
+
+**The cost.** Such a retry's first call takes three more messages, and waits up to half a second longer than the earlier calls do. See `test_a_retrys_calls_follow_those_of_the_try_that_raised` in `tests/ray_core/test_calls_that_tasks_leave_waiting.py`.
 
 **The test.** See `test_a_lost_attempts_unsent_call_does_not_run_among_the_next_attempts` in `tests/ray_core/test_calls_of_lost_attempts.py`.

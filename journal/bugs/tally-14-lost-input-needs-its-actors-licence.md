@@ -1,4 +1,4 @@
-# tally-14: A call hangs if its lost input needs its actor's resource (open)
+# tally-14: A call hangs if its lost input needs its actor's resource
 
 A tester of the core found it. Its kind is "crash or hang" (model-labelled). The release has it too.
 
@@ -13,6 +13,6 @@ The rebuild waits for the licence, which the idle actor keeps. The call had no a
 
 **The cost.** Other callers wait for that rebuild, even if another node could have run it later.
 
-**What is left.** The caller does not know that another process's result is lost. An input's first run borrows nothing either, since every task that feeds an actor on a busy cluster could then be given that actor's GPU.
+**First runs, and other owners' results.** The caller cannot tell whether those need the actor's resource or only wait for a busy node. It asks the actor to lend once the call has stood still for 10 s. So on a busy cluster, a task that feeds an idle actor may be given that actor's GPU. See `test_a_calls_input_has_its_first_run_with_its_actors_licence`.
 
 **The test.** See `test_a_calls_lost_input_is_rebuilt_with_its_actors_licence` in `tests/ray_core/test_calls_that_lack_an_input.py`.

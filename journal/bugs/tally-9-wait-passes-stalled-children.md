@@ -9,6 +9,8 @@ The wait ends though no child has run, and the task's value is 0 for 3, for good
 
 **The cause.** `Results::answer` in `owner/results/values.rs` answers a wait with a stalled task's provisional failure. `Read::answer` in `reads/mod.rs` signals a passing failure only for a `get`.
 
-**The fix.** A stalled task marks the failure that it shows. A worker's `wait` does not count such a result as ready, and asks for it again each second. A driver's `wait` still returns, since it is promised news of a lost owner within 10 s.
+**The fix.** A stalled task marks the failure that it shows. A worker's `wait` does not count such a result as ready, and asks for it again each second. A driver's `wait` does the same through a silent driver's grace period.
+
+**What is left.** A driver's `wait` returns a stalled task after that driver's verdict, or if the cause is any other. [Waiting without limit](../patches/tally-9-driver-waits-without-limit.patch) was tried. In seed 845 of the simulator, the wait then hung behind a driver that was really dead. A whole fix needs `wait` and `as_completed` to raise the provisional error, which has not been built. See `test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run`.
 
 **The test.** See `test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run` in `tests/ray_core/test_fallbacks_around_calls.py`.

@@ -1,4 +1,4 @@
-# tools-11: A new default account does not reach running jobs (open)
+# tools-11: A new default account does not reach running jobs
 
 A tester of the operator's tools found it at e24b8baa. Its kind is "other promise" (model-labelled).
 
@@ -8,10 +8,8 @@ A tester of the operator's tools found it at e24b8baa. Its kind is "other promis
 
 **The promise.** `docs/sharing.md`: a job that names no account "gets the one called `default`", and a change takes effect "for running jobs too".
 
-**The cause**, from reading the code. `Accounts::admit` in `crates/core/src/types/accounts.rs` fixes the account as the user's name, and the job forgets that it named none. outside-16 has the same root.
+**The cause.** `Accounts::admit` in `crates/core/src/types/accounts.rs` fixes the account as the user's name, and the job forgets that it named none. outside-16 has the same root.
 
-**A way round it.** Always have a default account, or add one with the user's name.
+**The fix.** Such a job carries its user's name behind a character that no policy's name may have. Every node and the head find its account under the policy that is in force. No cost was measured.
 
-**A proposed fix.** Keep in the job whether it named an account, and resolve the rest under each policy.
-
-**The test.** Run `pytest --runxfail tests/scheduling/test_changes_of_policy.py -k "default_account_reaches"`.
+**The test.** `test_a_cap_on_the_default_account_reaches_a_running_job`.

@@ -11,6 +11,6 @@ A tester of the operator's tools found it at e24b8baa. Its kind is "lost data" (
 **The cause**, from reading the code. The driver makes the launch's folder under its own umask (`_make_folder` in `_storage/folder.py`), and tasks must make `values/` in it. Closing a run's files for operator-16 would take away the way round.
 
 **The fix.** No mode would let that user in and keep all others out, unless the two share a group. So `init` now asks a worker, and raises with that remedy.
-It costs one task, and waits up to 5 s for it. If no node has joined by then, the driver still only warns.
+It costs one task, and waits up to 5 s for it. If no node has answered by then, the launch stops with the same message once one does.
 
-**The test.** Run `pytest tests/operations/test_records_of_endings.py -k "user_of_their_own"`.
+**The test.** Run `pytest tests/operations/test_records_of_endings.py -k "user_of_their_own"`, and `tests/resuming/test_folders_that_nodes_share.py`.

@@ -19,6 +19,8 @@ A plain exit of the interpreter would harm sound programs, since each worker rep
 **Cost.** It was not timed. Each task makes one more Python call and two system calls. One that has opened a file for writing also lists its descriptors, and one that leaves a new file open searches the heap once.
 A job's end waits up to 5 s for such a worker that is in native code, and up to 90 s for a handler that hangs.
 
-**What is left.** A crash loses an open archive. Workers run no `__del__` at their end, and no handler of an installed package's import, since nothing tells whether those hold anything of a task's.
+The `__del__` of an object that an import has put in a variable of the job's module counts as such a handler.
+
+**What is left.** A crash loses an open archive, whose bytes are only in that process. Workers run no handler of an installed package's import, and no `__del__` of an object that was made after the import. That may be a copy of the driver's object, whose rows would be written twice.
 
 **Test.** `tests/state/test_logs_of_tasks.py` and `tests/attempts/test_exit_work.py`.

@@ -160,11 +160,10 @@ def test_an_exception_that_no_store_fits_is_abridged(cluster):
     assert isinstance(caught.value, TaskError)
 
 
-def test_a_dependent_has_the_abridged_exception_once_the_exceptions_owner_has_died(pair):
+def test_a_dependent_has_the_whole_exception_once_the_exceptions_owner_has_died(pair):
     worker, [failed] = get(tenure.remote(lambda: (os.getpid(), [reject.remote(1)])).remote())
     dependent = echo.remote(failed)
     finish(dependent)
     os.kill(worker, 9)
     eventually(lambda: isinstance(failed.future().exception(PATIENCE_S), OwnerLostError), "the owner's death")
-    with pytest.raises(Rejected, match=r"(?s)bad trades.*abridged"):
-        get(dependent)
+    assert digest(payload_of(dependent)) == digest(noise(1, MIB))

@@ -56,6 +56,14 @@ WITH_NO_ROWS = {
     "untouched": ("[threading.Lock(), threading.local(), queue.SimpleQueue(), queue.Queue()]", "None"),
     "cached_path": ("None\n@functools.cache\ndef HELD(): return rows.PATH", "HELD()"),
     "cached_log": ("None\n@functools.lru_cache\ndef HELD(mode): return open(rows.PATH, mode)", "HELD('a')"),
+    "csv_writer": ("__import__('csv').writer(open(rows.PATH, 'a'))", "None"),
+    "buffers": ("[memoryview(b'rates'), __import__('mmap').mmap(-1, 8)]", "None"),
+    "logger": ("__import__('logging').getLogger('desk')", "HELD.error(row)"),
+    "pandas": (
+        "lambda: pandas.concat([pandas.DataFrame([1])]).to_csv()\nimport pandas",
+        "HELD()",
+    ),
+    "numpy": ("lambda: numpy.savetxt('/dev/null', numpy.ones(2))\nimport numpy", "HELD()"),
     "committed": (
         "sqlite3.connect(rows.PATH + '.db')",
         "HELD.executescript(f'create table {row}(x); insert into {row} values(1)')",

@@ -78,6 +78,24 @@ def test_an_archive_that_an_import_opens_has_the_rows_of_tasks(script, tmp_path)
     assert len(gzip.decompress((tmp_path / "rows").read_bytes()).split()) == 5
 
 
+def test_a_worker_puts_its_stream_into_no_other(script, tmp_path):
+    write_module(tmp_path, "ROWS = gzip.open(PATH, 'at')\ndef record(row): print(row, file=ROWS)")
+    ending = (
+        "book.record('first'), book.ROWS.flush(), tenure.shutdown(), book.record('last'), book.ROWS.close()"
+    )
+    (program := script(JOB + ending)).succeed()
+    assert gzip.decompress((tmp_path / "rows").read_bytes()).split() == [b"first", b"last"]
+    beside = list(tmp_path.glob("rows.*"))
+    assert len(gzip.decompress(b"".join(it.read_bytes() for it in beside)).split()) == 5
+    assert all(str(it) in program.stderr for it in beside)
+
+
+def test_two_long_streams_in_one_file_can_be_read(script, tmp_path):
+    write_module(tmp_path, "ROWS = gzip.open(PATH, 'ab')\ndef record(_): ROWS.write(os.urandom(1 << 20))")
+    script(JOB + "book.record(0), tenure.shutdown(), book.ROWS.close()").succeed()
+    assert subprocess.run(["gzip", "--test"], input=(tmp_path / "rows").read_bytes()).returncode == 0
+
+
 @pytest.mark.parametrize("tasks_add_rows", [True, False])
 def test_an_imports_exit_handler_runs_where_it_has_rows_to_save(script, tmp_path, tasks_add_rows):
     module = f"""
@@ -171,17 +189,22 @@ def test_what_a_task_has_left_is_finished(local, trace, tmp_path, left, ending):
     assert (tmp_path / "rows").read_text() == "whole"
 
 
-def test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job(script, tmp_path):
-    module = """
+@pytest.mark.parametrize("maker", ["import", "task"])
+def test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job(script, tmp_path, maker):
+    module = f"""
         class Writer(list):
             def __del__(self, open=open, path=PATH):
                 with open(path, "a") as file:
                     file.write("x" * len(self))
-        ROWS = Writer()
+        ROWS = Writer() if {maker == "import"} else None
         def record(row):
+            global ROWS
+            if ROWS is None:
+                ROWS = Writer()
             ROWS.append(row)
         """
     write_module(tmp_path, module)
+    (tmp_path / "rows").touch()
     script(JOB).succeed()
     assert (tmp_path / "rows").read_text() == "xxxxx"
 
@@ -197,7 +220,24 @@ def test_a_thread_outlasts_the_crash_of_a_later_task(trace):
     assert is_alive
 
 
+def test_a_log_file_for_each_task_costs_no_search_of_the_heap(script, tmp_path):
+    (tmp_path / "book.py").write_text(f"""if True:
+        import logging, sys
+        __tenure_local__ = ["SEARCHES"]
+        SEARCHES = []
+        sys.addaudithook(lambda event, _: event == "gc.get_objects" and SEARCHES.append(1))
+        def record(row):
+            logging.basicConfig(filename=f"{tmp_path}/{{row}}.log", force=True)
+            return len(SEARCHES)
+        """)
+    script(
+        JOB + "assert len({tenure.get(tenure.remote(book.record).remote(it)) for it in 'abc'}) == 1"
+    ).succeed()
+
+
 OPEN_CASES = {
-    "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job": "user-3",
+    "test_a_log_file_for_each_task_costs_no_search_of_the_heap": "quants-17",
+    "test_two_long_streams_in_one_file_can_be_read": "remains-2",
+    "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job[task]": "user-3",
     "test_a_thread_outlasts_the_crash_of_a_later_task": "leads-9",
 }

@@ -2,10 +2,7 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_handler_saves_its_rows_after_an_early_removal[folder_made_again]": "relay-4",
-    "test_a_handler_saves_its_rows_after_an_early_removal[imported_by_name]": "relay-4",
-}
+OPEN_CASES = {"test_a_modules_handler_saves_rows_by_any_route[librarys_table]": "relay-5"}
 
 SAVES = {
     "plain": "OUT.write_text('row')",
@@ -41,6 +38,7 @@ REMOVALS = {
     "folder": "PATHS.unlink(); shutil.rmtree(PATHS.parent); OUT.unlink()",
     "folder_made_again": "shutil.rmtree(PATHS.parent); PATHS.parent.mkdir(); OUT.unlink()",
     "imported_by_name": "remove(PATHS); OUT.unlink()",
+    "twice": "PATHS.unlink(); PATHS.unlink(missing_ok=True); OUT.unlink()",
 }
 
 
@@ -70,6 +68,7 @@ def stderr_of_early_removal(script, folder, removal):
     return program.stderr
 
 
+@pytest.mark.by_version
 @pytest.mark.parametrize("way", REMOVALS)
 def test_a_handler_saves_its_rows_after_an_early_removal(script, tmp_path, way):
     stderr = stderr_of_early_removal(script, tmp_path, REMOVALS[way])
@@ -113,6 +112,55 @@ def test_a_modules_handler_saves_rows_wherever_they_are_kept(script, tmp_path, s
     assert (tmp_path / "log").read_text().split() == ["row"]
 
 
+LEDGER = """
+import logging
+__tenure_local__ = ["ROWS"]
+ROWS, TABLE = [], {}
+def write(rows):
+    with open(PATH, "a") as log:
+        print(*rows, file=log)
+def save(): write(ROWS)
+def save_table(): write(TABLE)
+class Base:
+    def save(self): write(ROWS)
+    def close(self): self.save()
+class Collector(logging.Handler):
+    rows = ()
+    def emit(self, record): self.rows += (record.getMessage(),)
+"""
+
+ROUTES = {
+    "library": ("save = lambda: ledger.save()", "ledger.ROWS.append(row)"),
+    "librarys_table": ("save = lambda: ledger.save_table()", "ledger.TABLE[row] = 1"),
+    "inherited_method": (
+        "class Book(ledger.Base): pass\nsave = lambda: Book().save()",
+        "ledger.ROWS.append(row)",
+    ),
+    "second_method": ("save = ledger.Base().close", "ledger.ROWS.append(row)"),
+    "logger": (
+        "LOG = logging.getLogger('desk'); LOG.addHandler(ledger.Collector())\n"
+        "save = lambda: ledger.write(LOG.handlers[0].rows)",
+        "LOG.error(row)",
+    ),
+}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_modules_handler_saves_rows_by_any_route(script, tmp_path, monkeypatch, route):
+    make, add = ROUTES[route]
+    (packages := tmp_path / "site-packages").mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(packages), prepend=":")
+    folder = packages if "library" in route else tmp_path
+    (folder / "ledger.py").write_text(f"PATH = {str(tmp_path / 'log')!r}{LEDGER}")
+    (tmp_path / "desk.py").write_text(
+        f"import atexit, logging, ledger\n{make}\natexit.register(save)\ndef note(row): {add}"
+    )
+    script(
+        "import tenure, desk\ntenure.init(num_cpus=1)\ntenure.get(tenure.remote(desk.note).remote('row'))"
+    ).succeed()
+    assert (tmp_path / "log").read_text().split() == ["row"]
+
+
 HAND_OVERS = {
     "call": "pool.submit(lambda: (compute(), save()))",
     "callback": "pool.submit(compute).add_done_callback(save)",
@@ -145,3 +193,32 @@ def test_a_worker_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
         tenure.shutdown()
         """).succeed()
     assert len((tmp_path / "rows").read_text().split()) == 25
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("maker", ["import", "task"])
+def test_a_worker_runs_the_finalizers_that_a_scripts_exit_would(script, tmp_path, maker):
+    (log := tmp_path / "log").touch()
+    (tmp_path / "desk.py").write_text(f"""if True:
+        import weakref
+        __tenure_local__ = ["ROWS"]
+        ROWS = []
+        def save(rows):
+            with open({str(log)!r}, "a") as log:
+                print(*rows, file=log)
+        def register():
+            weakref.finalize(save, save, ROWS)
+            weakref.finalize(save, save, ["unwanted"]).atexit = False
+            weakref.finalize(save, save, ["detached"]).detach()
+        if {maker == "import"}:
+            register()
+        def note(row):
+            ROWS.append(row)
+            weakref.finalize(lambda: None, save, ["freed"])
+            if {maker == "task"}:
+                register()
+        """)
+    script(
+        "import tenure, desk\ntenure.init(num_cpus=1)\ntenure.get(tenure.remote(desk.note).remote('row'))"
+    ).succeed()
+    assert log.read_text().split() == ["freed", "row"]

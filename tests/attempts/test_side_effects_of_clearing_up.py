@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -116,3 +117,17 @@ def test_a_node_starts_workers_while_a_task_runs_many_commands(cluster, trace, h
     trace.open("running")
     get(running)
     assert len(ready) == 4
+
+
+@pytest.mark.xfail(reason="remains-6: a signal interrupts the wait for the seccomp listener")
+def test_a_subprocess_with_a_timer_can_make_itself_a_group(local):
+    source = """if True:
+        import ctypes, signal
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+        libc = ctypes.CDLL(None)
+        print(any(libc.setpgid(0, 0) for _ in range(100_000)))
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        """
+    run = tenure.remote(lambda: subprocess.check_output([sys.executable, "-c", source]))
+    assert tenure.get(run.remote(), timeout=120) == b"False\n"

@@ -12,9 +12,14 @@ from tenure.exceptions import TenureError
 
 OPEN_CASES = {
     "test_a_server_does_no_work_for_an_attempt_that_has_been_lost": "system-1",
-    "test_a_child_from_an_older_pool_of_multiprocessing_ends_with_its_parent": "attempts-13",
+    "test_a_child_from_an_older_pool_ends_with_its_parent[own_queue]": "attempts-13",
     "test_a_handler_that_saves_rows_writes_its_last_line_once": "desk-31",
-    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output": "desk-33",
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "desk-33",
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[command]": "desk-33",
+}
+
+EXPECTED_ERRORS = {
+    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "in a folder of its own",
 }
 
 
@@ -34,10 +39,22 @@ def test_a_server_does_no_work_for_an_attempt_that_has_been_lost(local, trace, t
     assert not comes_true((tmp_path / "written").exists, 30)
 
 
-def test_a_child_from_an_older_pool_of_multiprocessing_ends_with_its_parent(script, tmp_path):
+OWN_POOL = """
+class Pool:
+    def __init__(self):
+        calls = queue.SimpleQueue()
+        self.apply = calls.put
+        threading.Thread(target=lambda: [it() for it in iter(calls.get, None)], daemon=True).start()
+"""
+POOLS = {"standard": "multiprocessing.pool.ThreadPool(1)", "own_queue": "Pool()"}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("kind", POOLS)
+def test_a_child_from_an_older_pool_ends_with_its_parent(script, tmp_path, kind):
     (tmp_path / "helpers.py").write_text(
-        "import functools, multiprocessing.pool\n__tenure_local__ = ['pool']\n"
-        "pool = functools.cache(lambda: multiprocessing.pool.ThreadPool(1))"
+        "import functools, multiprocessing.pool, queue, threading\n__tenure_local__ = ['pool']\n"
+        f"{OWN_POOL}pool = functools.cache(lambda: {POOLS[kind]})"
     )
     script(f"""
         import os, pathlib, time, tenure, helpers
@@ -60,6 +77,25 @@ def test_a_child_from_an_older_pool_of_multiprocessing_ends_with_its_parent(scri
         """).succeed()
 
 
+@pytest.mark.by_version
+def test_tasks_can_share_a_thread_pool_of_multiprocessing(script, tmp_path):
+    (tmp_path / "helpers.py").write_text(
+        "import functools, multiprocessing.pool\n__tenure_local__ = ['pool']\n"
+        f"pool = functools.cache(lambda: {POOLS['standard']})"
+    )
+    script("""
+        import os, tenure, helpers
+        def use():
+            pool = helpers.pool()
+            assert pool.apply(func=dict, kwds={"func": 1}) == {"func": 1}
+            assert pool.map(abs, [-1]) == pool.starmap(pow, [(1, 2)]) == pool.map_async(abs, [1]).get() == [1]
+            assert [*pool.imap(abs, [-1], 2)] == [*pool.imap_unordered(func=abs, iterable=[-1])] == [1]
+            return os.getpid()
+        tenure.init(num_cpus=1)
+        assert len({tenure.get(tenure.remote(use).remote()) for _ in range(3)}) == 1
+        """).succeed()
+
+
 def test_a_handler_that_saves_rows_writes_its_last_line_once(script, tmp_path):
     (tmp_path / "desk.py").write_text(
         "import atexit\nROWS = []\ndef note(row): ROWS.append(row)\n"
@@ -71,8 +107,12 @@ def test_a_handler_that_saves_rows_writes_its_last_line_once(script, tmp_path):
     assert sorted((tmp_path / "log").read_text().split()) == ["END", "a"]
 
 
-def test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output(tmp_path):
+@pytest.mark.parametrize("lister", ["python", "command"])
+def test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output(tmp_path, lister):
     (tmp_path / "part").touch()
     with tenure.output(tmp_path / "all") as draft:
-        draft.write_text(" ".join(os.listdir(draft.parent)))
+        names = (
+            os.listdir(draft.parent) if lister == "python" else [subprocess.getoutput(f"ls {draft.parent}")]
+        )
+        draft.write_text(" ".join(names))
     assert "part" in (tmp_path / "all").read_text().split()

@@ -72,6 +72,7 @@ def test_a_long_part_is_shared_out_and_its_rebuild_need_not_be(cluster, trace):
     assert tenure.get(summary.map(batch)) == expected
 
 
+@pytest.mark.alone
 def test_the_children_of_a_long_part_have_the_callers_state(script, project):
     """The parent has filled a module's cache, which would be refused if it were their caller."""
     project.write({"rates.py": "MEMO = {}\nRATE = 1\n"})

@@ -127,6 +127,32 @@ class Trade:
         vars(self).update(state)
 
 
+def test_only_the_items_that_have_an_object_which_cannot_be_loaded_fail(local):
+    bad, cells, handle = Trade(-2), pytest.importorskip("numpy").ones(1000), tenure.put(2)
+    items = [(trades, cells, [handle]) for trades in ([Trade(1)], [bad], [Trade(3)], [Trade(4), bad])]
+    batch = tenure.remote(lambda it: it[0][0].notional * it[1].sum() + tenure.get(it[2][0])).map(
+        items, chunksize=4
+    )
+    values = batch.values(return_exceptions=True)
+    assert [isinstance(it, ValueError) or it for it in values] == [1002, True, 3002, True]
+
+
+def test_the_items_after_a_read_that_timed_out_do_not_find_what_it_left_half_done(local, trace):
+    late, unfinished = tenure.remote(stop_at_one).remote(557, trace), []
+
+    def count(index, handles):
+        unfinished.append(index)
+        if index == 1:
+            tenure.get(handles[0], timeout=0.01)
+        unfinished.pop()
+        return len(unfinished)
+
+    batch = tenure.remote(count).map(range(4), handles=[late], chunksize=4)
+    values = list(batch.values(return_exceptions=True))
+    trace.open("gate")
+    assert [isinstance(it, TimeoutError) or str(it) for it in values] == ["0", True, "0", "0"]
+
+
 @pytest.mark.parametrize("chunksize", [1, 3])
 def test_an_item_that_cannot_be_loaded_fails_alone(local, chunksize):
     batch = tenure.remote(lambda it: it.notional).map([Trade(1), Trade(-2), Trade(3)], chunksize=chunksize)
@@ -152,7 +178,5 @@ def test_an_executors_map_yields_the_values_before_a_slow_call(local, trace, ite
 
 
 OPEN_CASES = {
-    "test_an_item_keeps_what_it_shares_with_its_class[returned_attribute]": "callers-3",
-    "test_an_item_that_cannot_be_loaded_fails_alone[3]": "callers-16",
     "test_an_executors_map_yields_the_values_before_a_slow_call[range]": "callers-17?",
 }

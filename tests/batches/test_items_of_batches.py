@@ -242,8 +242,3 @@ def test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone(answ
 
 def test_control_an_item_with_an_ordinary_error_fails_alone(answer):
     assert answer(ERRORS.format(error="KeyError()"), "report(failures)") == [50]
-
-
-OPEN_CASES = {
-    "test_an_item_that_is_cancelled_or_times_out_in_its_own_read_fails_alone[tenure.exceptions.GetTimeoutError('late')]": "clients-18",
-}

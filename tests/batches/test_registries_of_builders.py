@@ -53,4 +53,21 @@ def test_an_arguments_method_finds_what_a_builder_has_added(script, scale):
     assert output.strip() == "5"
 
 
-OPEN_CASES = {"test_an_arguments_method_finds_what_a_builder_has_added[1]": "builders-1"}
+@pytest.mark.parametrize("other", ["tenure.per_worker(lambda: add() or int)", "tenure.put(add)"])
+def test_the_arguments_of_a_modules_function_share_the_scripts_globals(script, tmp_path, other):
+    (tmp_path / "desk.py").write_text("def total(book, other):\n    other()\n    return book.total()")
+    output = script(f"""
+        import tenure, desk
+        tenure.init(num_cpus=1)
+        FLOWS = []
+
+        def add():
+            FLOWS.append(5)
+
+        class Book:
+            def total(self):
+                return sum(FLOWS), __file__.endswith(".py")
+
+        print(*tenure.get(tenure.remote(desk.total).remote(Book(), {other})))
+        """).succeed()
+    assert output.strip() == "5 True"

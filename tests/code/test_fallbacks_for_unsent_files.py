@@ -55,6 +55,14 @@ COUNTS = {
         "polars",
         'len(polars.scan_parquet("trades/*.parquet", schema={"a": polars.Int64}).collect())',
     ),
+    "lazy frame": (
+        'polars; lazy = polars.scan_parquet("trades/*.parquet", schema={"a": polars.Int64})',
+        "len(lazy.head(5).collect())",
+    ),
+    "native listing": (
+        "pyarrow.fs as fs",
+        'len(fs.LocalFileSystem().get_file_info(fs.FileSelector("trades")))',
+    ),
     "sqlite": (
         "sqlite3",
         'len(sqlite3.connect("book.db").execute("select * from sqlite_master").fetchall())',
@@ -80,3 +88,6 @@ def test_a_library_does_not_take_the_drivers_data_for_none(site, library):
         report([count(), run(count, timeout=80)])
     """)
     assert driver.read() in ([1, 1], [1, "error"])
+
+
+OPEN_CASES = {"test_a_library_does_not_take_the_drivers_data_for_none[native listing]": "callers-8"}

@@ -41,10 +41,10 @@ def versions(cluster, script, tmp_path, offline):
         zipfile.ZipFile(wheel_of_curves(tmp_path / "wheels", "1.0")).extractall(tmp_path / "libs")
         wheel_of_curves(tmp_path / "wheels", "2.0")
         paths = {it: str(tmp_path / "libs") if it == has_libs else "" for it in ("node", "driver", "job")}
-        if has_libs == "hook":
+        if has_libs in ("hook", "sitecustomize"):
             (folder := tmp_path / "site-packages").mkdir()
-            (folder / "hook.pth").write_text("import hook")
-            (folder / "hook.py").write_text(HOOK.format(str(tmp_path / "libs")))
+            (folder / "hook.pth").write_text("import hook" * (has_libs == "hook"))
+            (folder / f"{has_libs}.py").write_text(HOOK.format(str(tmp_path / "libs")))
             paths["node"] = str(folder)
         variables = {"PYTHONPATH": paths["job"]} if paths["job"] else {}
         cluster.add_nodes(1, cpus=1, prefix=["env", f"PYTHONPATH={paths['node']}"])
@@ -88,8 +88,9 @@ sys.meta_path.insert(0, Editable())
 """
 
 
-def test_a_jobs_package_hides_a_version_that_an_import_hook_of_the_nodes_gives(versions):
-    assert versions("hook") == ["2.0", "2.0"]
+@pytest.mark.parametrize("module", ["hook", "sitecustomize"])
+def test_a_jobs_package_hides_a_version_that_an_import_hook_of_the_nodes_gives(versions, module):
+    assert versions(module) == ["2.0", "2.0"]
 
 
 def test_a_namespace_package_that_the_nodes_would_hide_raises(cluster, script, tmp_path, offline):

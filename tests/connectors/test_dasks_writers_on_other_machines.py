@@ -10,7 +10,8 @@ WRITES = {
     "arrow": "frame.to_parquet(folder, filesystem=pyarrow.fs.LocalFileSystem())",
     "orc": "frame.to_orc(folder)",
     "npy": "dask.array.to_npy_stack(folder, dask.array.arange(4, chunks=2))",
-    "store": "dask.array.arange(4, chunks=2).store(Files(), lock=False)",
+    "store": "dask.array.arange(4, chunks=2).store(Files(open), lock=False)",
+    "native store": "dask.array.arange(4, chunks=2).store(Files(pyarrow.OSFile), lock=False)",
 }
 
 
@@ -24,8 +25,11 @@ def test_each_writer_of_dask_fills_the_callers_folder_or_raises(site, writer):
         os.mkdir(folder := "{site.root}/home/results")
 
         class Files:
+            def __init__(self, open):
+                self.open = open
+
             def __setitem__(self, place, cells):
-                with open(os.path.join(folder, str(place[0].start)), "wb") as file:
+                with self.open(os.path.join(folder, str(place[0].start)), "wb") as file:
                     file.write(cells)
 
         frame = dask.dataframe.from_dict(dict(loss=[1, 2, 3, 4]), 2)

@@ -140,21 +140,26 @@ def test_drivers_that_start_together_each_get_their_run(office, mode):
     assert (desks.succeed(150), len(list(runs.rglob("launch-1")))) == ("", 80)
 
 
-@pytest.mark.parametrize("how", ["submitted", "control", "exited"])
+@pytest.mark.parametrize("how", ["submitted", "control", "exited", "exited_directly", "killed"])
 def test_a_subprocess_that_failed_keeps_its_checkpoints(office, how):
     office.head()
     office.node()
+    endings = {
+        "exited": "raise SystemExit(1)",
+        "exited_directly": "tenure.shutdown(); os._exit(1)",
+        "killed": "tenure.shutdown(); os.kill(os.getpid(), 15)",
+    }
     rates = f"""
-        import tenure
+        import os, tenure
         tenure.init(resume="{office.root}/rates")
         tenure.get(tenure.checkpoint("curve", tenure.remote(str).remote, 1))
-        raise {"SystemExit(1)" if how == "exited" else "ValueError('no fixing')"}
+        {endings.get(how, "raise ValueError('no fixing')")}
         """
     source = f"""
         import subprocess, sys
         print("rates:", subprocess.run([sys.executable, "{office.write("desk/rates.py", rates)}"]).returncode)
         """
-    if how in ("submitted", "exited"):
+    if how != "control":
         command("wait", office.submit("desk/desks.py", source)).check_returncode()
     else:
         office.run(source).succeed()
@@ -169,3 +174,6 @@ def test_a_job_is_found_by_another_path_to_its_run(office, path):
     (office.root / "latest").symlink_to("monday")
     waiting = command("wait", "risk.py", f"--run={office.root}/{path}")
     assert waiting.returncode == 0, waiting.stderr
+
+
+OPEN_CASES = {"test_a_subprocess_that_failed_keeps_its_checkpoints[killed]": "outcome-6"}

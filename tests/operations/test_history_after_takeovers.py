@@ -1,7 +1,9 @@
 """A head that has been deposed writes nothing."""
 
 import json
+import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -94,3 +96,75 @@ def test_a_job_that_ends_while_there_is_no_head_leaves_its_outcome(office, endin
     driver.exit_code()
     office.head(history)
     assert comes_true(lambda: [it["state"] for it in ask("jobs", "--past")["jobs"]] == [state], 30)
+
+
+@pytest.mark.parametrize("head", ["killed", "control", "killed_with_the_driver"])
+def test_a_job_that_ends_while_the_history_is_away_leaves_its_outcome(office, head):
+    def past():
+        return [it["state"] for it in ask("jobs", "--past")["jobs"]]
+
+    (office.root / "history").mkdir()
+    first = office.head(history := f"--history={office.root}/history")
+    office.node()
+    office.run("tenure.init()").succeed()
+    eventually(lambda: any(office.root.glob("history/**/*.json")), "the first record")
+    away = (office.root / "history").rename(office.root / "away")
+    ending = "time.sleep(2); os.kill(os.getpid(), 9)" if "driver" in head else "1 / 0"
+    office.run(f"tenure.init()\n{ending}").exit_code()
+    eventually(lambda: "wait in memory" in first.log.read_text(), "the head's warning")
+    if head != "control":
+        first.kill()
+    away.rename(office.root / "history")
+    if head != "control":
+        office.head(history)
+    assert comes_true(lambda: ("lost" if "driver" in head else "failed") in past(), 30)
+
+
+SLOW_STORAGE = """
+    import os, sys, time
+
+    def hold_one_record(event, arguments):
+        if event == "os.rename" and str(arguments[1]).endswith(".json"):
+            try:
+                os.rename(f"{ROOT}/hold", f"{ROOT}/held")
+            except FileNotFoundError:
+                return
+            while os.path.exists(f"{ROOT}/held"):
+                time.sleep(0.05)
+
+    ROOT = os.path.dirname(os.path.dirname(__file__))
+    if "tenure._storage" in sys.orig_argv:
+        sys.addaudithook(hold_one_record)
+    """
+
+
+@needs_etcd
+def test_a_late_write_of_a_deposed_head_does_not_undo_a_jobs_end(office):
+    def state():
+        return json.loads(file.read_text())["state"]
+
+    os.environ["PYTHONPATH"] = str(office.write("hooks/sitecustomize.py", SLOW_STORAGE).parent)
+    heads = office.standbys(f"--history={office.root}/history")
+    office.node()
+    (office.root / "hold").touch()
+    driver = office.run("tenure.init()\npause()")
+    eventually((office.root / "held").exists, "the head's write")
+    heads[first := office.leader()].process.send_signal(signal.SIGSTOP)
+    eventually(lambda: office.leader() != first, "the takeover")
+    office.go_on()
+    driver.succeed()
+    [file] = eventually(lambda: list(office.root.glob("history/jobs/*.json")), "the successor's record")
+    eventually(lambda: state() == "succeeded", "the job's end")
+    time.sleep(3)  # The successor saves the job again as the nodes' last counts come.
+    (office.root / "held").unlink()
+    comes_true(lambda: state() != "succeeded", 10)
+    kill_all(heads)
+    office.head(*heads[0].command[4:])
+    assert [it["state"] for it in eventually(lambda: ask("jobs", "--past")["jobs"], "the job")] == [
+        "succeeded"
+    ]
+
+
+OPEN_CASES = {
+    "test_a_job_that_ends_while_the_history_is_away_leaves_its_outcome[killed_with_the_driver]": "known-13"
+}

@@ -282,7 +282,6 @@ def test_logs_has_a_running_jobs_lines_or_says_that_some_are_gone(cluster, scrip
 
 
 OPEN_CASES = {
-    "test_a_node_drains_though_the_error_of_its_workers_task_has_passed_down_to_the_drivers[large]": "R185",
     "test_a_task_runs_once_though_its_nodes_folder_is_backed_up_or_closed_to_others[hard_links]": "R187",
     "test_a_task_runs_once_though_its_nodes_folder_is_backed_up_or_closed_to_others[chmod]": "R187",
 }

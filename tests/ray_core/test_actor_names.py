@@ -1,5 +1,6 @@
 """A name leads to one live actor."""
 
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -14,6 +15,7 @@ import tenure
 from support import MIB
 from support.actors import Log, start
 from support.ray_cases import run
+from support.standbys import Site
 from support.tasks import get
 from tenure.exceptions import ActorError
 
@@ -45,7 +47,7 @@ NEW_JOB = """
 """
 
 
-def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False):
+def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False):
     answers = scratch() / "answers"
 
     def keep_asking():
@@ -75,6 +77,11 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False):
         else:
             run(keep_asking, resources={"n0": 1})
         wait_until(answers.exists, 30, "the first answer")
+        for host in network.hosts if rejects else ():
+            host.nft(
+                "insert rule ip cuts input ip saddr @blocked meta l4proto tcp reject with tcp reset",
+                "insert rule ip cuts input tcp flags & rst == rst accept",
+            )
         if is_cut:
             network.unplug(hosts[0])
         if not job_runs_on:
@@ -87,13 +94,40 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False):
         else:
             new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
             tenure.get(new.pid.remote(), timeout=90)
-        answered_at = time.time()
-        time.sleep(2)
-        first.kill()
-        late = [it for it in answers.read_text().splitlines() if float(it.split()[1]) > answered_at]
-        assert not late, (
-            f"The old actor answered {len(late)} calls that were made after the new one's answer."
-        )
+        check_no_later_answer(first, answers)
+
+
+def check_no_later_answer(first_job, answers):
+    answered_at = time.time()
+    time.sleep(2)
+    first_job.kill()
+    late = [it for it in answers.read_text().splitlines() if float(it.split()[1]) > answered_at]
+    assert not late, f"The old actor answered {len(late)} calls that were made after the new one's answer."
+
+
+def pass_a_name_on_from_the_leaders_side():
+    site, answers = Site(nodes=4), scratch() / "answers"
+    side = [site.hosts[site.nodes[0]], site.hosts[site.leading_head()]]
+    command = [*side[0].prefix, sys.executable, "-c", textwrap.dedent(FIRST_JOB), site.address]
+    first = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    first.stdin.write(bytes(answers))
+    first.stdin.close()
+    wait_until(answers.exists, 60, "the first answer")
+    site.network.unplug(*side)
+    new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
+    tenure.get(new.pid.remote(), timeout=90)
+    check_no_later_answer(first, answers)
+
+
+@pytest.mark.privileged
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_an_actor_that_is_cut_off_with_a_replaced_head_gives_up_its_name(sandboxed):
+    sandboxed(pass_a_name_on_from_the_leaders_side)
+
+
+@pytest.mark.privileged
+def test_so_does_one_behind_a_firewall_that_rejects(sandboxed):
+    sandboxed(pass_a_name_on, True, True, False, True)
 
 
 @pytest.mark.privileged

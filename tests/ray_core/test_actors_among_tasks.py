@@ -405,4 +405,58 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
     assert builder.succeed().splitlines()[-1] == "5"
 
 
-OPEN_CASES = {"test_a_method_cannot_store_a_fallback_for_an_unavailable_actor": "fallback-1"}
+def test_an_actor_that_may_hold_a_fallback_answers_once_a_later_call_has_ended(cluster):
+    sound, paused = cluster.start(2)
+    cache, log = start(Cache, **sound.pin), start(Log, "entry", max_restarts=-1, **paused.pin)
+    get([it.__ray_ready__.remote() for it in (cache, log)])
+    cluster.head.kill()
+    paused.pause()
+    with pytest.raises(tenure.exceptions.ActorUnavailableError):
+        get(cache.read.remote(log))
+    paused.resume()
+    with pytest.raises(tenure.exceptions.StateError, match="may hold a fallback"):
+        get(cache.read.remote(log))
+    assert get(cache.__ray_call__.remote(lambda _: get(log.read.options(max_task_retries=1).remote()))) == [
+        "entry"
+    ]
+
+
+class Supervisor:
+    is_down = False
+
+    def check(self, worker):
+        try:
+            tenure.get(worker.pid.remote())
+        except tenure.exceptions.ActorError:
+            self.is_down = True
+        return self.is_down
+
+
+def test_a_supervisor_may_record_that_a_workers_machine_is_lost(cluster):
+    sound, paused = cluster.start(2)
+    supervisor, worker = start(Supervisor, **sound.pin), start(Log, **paused.pin)
+    assert not get(supervisor.check.remote(worker))
+    paused.pause()
+    assert outcome(supervisor.check.remote(worker), 20) is True
+    assert get(supervisor.__ray_ready__.remote())
+
+
+def test_a_method_cannot_store_a_fallback_for_a_call_that_was_lost_with_its_node(cluster):
+    sound, doomed = cluster.start(2)
+    cache, log = start(Cache, **sound.pin), start(Log, "entry", max_restarts=-1, **doomed.pin)
+    get([it.__ray_ready__.remote() for it in (cache, log)])
+
+    def read_across_the_loss(it):
+        try:
+            it.entries = tenure.get(
+                log.call.remote(lambda: os.kill(node_pid, signal.SIGKILL) or time.sleep(600))
+            )
+        except tenure.exceptions.ActorUnavailableError:
+            it.entries = ["fallback"]
+
+    node_pid = doomed.process.pid
+    outcome(cache.__ray_call__.remote(read_across_the_loss))
+    assert outcome(cache.read.remote(log)) != ["fallback"]
+
+
+OPEN_CASES = {"test_a_method_cannot_store_a_fallback_for_a_call_that_was_lost_with_its_node": "fallback-1"}

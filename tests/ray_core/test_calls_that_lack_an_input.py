@@ -38,6 +38,20 @@ def test_a_calls_lost_input_is_rebuilt_with_its_actors_licence(cluster, route):
     assert outcome(actor.call.remote(*arguments), 30) == MIB
 
 
+@pytest.mark.parametrize("caller", ["the_inputs_owner", "a_task"])
+def test_a_calls_input_has_its_first_run_with_its_actors_licence(cluster, caller):
+    licence = {"resources": {"licence": 1}}
+    cluster.start(1, **licence)
+    actor = start(Log, **licence)
+    get(actor.pid.remote())
+    five = tenure.remote(**licence)(lambda: 5).remote()
+
+    def ask():
+        return outcome(actor.call.remote(int, five), 45)
+
+    assert (get(tenure.remote(ask).remote()) if caller == "a_task" else ask()) == 5
+
+
 def test_an_actor_takes_no_call_while_a_rebuild_has_its_licence(cluster, trace):
     licence = {"resources": {"licence": 1}}
 
@@ -138,8 +152,3 @@ def test_a_task_lends_its_licence_through_an_actor(cluster, route):
     actor = start(Log)
     get(actor.pid.remote())
     assert outcome(solve_through.remote(actor, route), 30) == 5
-
-
-OPEN_CASES = {
-    "test_a_dead_owners_argument_is_reported_in_time_with_no_head[call]": "tally-15",
-}

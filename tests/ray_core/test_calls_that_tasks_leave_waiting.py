@@ -10,8 +10,6 @@ import tenure
 from support.scenes.late_faults import comes_true
 from support.tasks import get
 
-OPEN_CASES = {"test_a_retrys_calls_follow_those_of_the_try_that_raised[another]": "tally-13"}
-
 
 @tenure.remote(num_cpus=0)
 class Book:
@@ -111,6 +109,23 @@ def test_a_retrys_calls_follow_those_of_the_try_that_raised(scene, tmp_path, wor
 
     assert get(record.remote(book, [late])) == worker
     assert get(book.read.remote()) == ["price", "retry"]
+
+
+def test_a_retrys_calls_need_not_wait_for_the_end_of_an_earlier_trys(local, tmp_path):
+    @tenure.remote(max_concurrency=2)
+    class Runner:
+        def call(self, function, *args):
+            return function(*args)
+
+    @tenure.remote(max_retries=1, retry_exceptions=True, max_calls=1)
+    def use(runner):
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            runner.call.remote(await_file, tmp_path / "never")
+            raise ConnectionError
+        return tenure.get(runner.call.remote(abs, -5))
+
+    assert get(use.remote(Runner.remote())) == 5
 
 
 @pytest.mark.parametrize("has_later_task", [False, True])

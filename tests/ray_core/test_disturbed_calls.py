@@ -72,8 +72,11 @@ class AsyncReader:
         return "undisturbed"
 
 
-@pytest.mark.parametrize("retries", [0, 1])
-def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(cluster, script, trace, tmp_path, retries):
+@pytest.mark.parametrize(("retries", "pause_s"), [(0, 12), (1, 12), (0, 28), (1, 28)])
+def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(
+    cluster, script, trace, tmp_path, retries, pause_s
+):
+    """A driver's grace period is 19 s."""
     cluster.start(2)
     lender = script(LENDER, TENURE_ADDRESS=cluster.address, NAME=str(tmp_path / "name"))
     eventually((tmp_path / "name").exists, "the handle's name")
@@ -89,11 +92,11 @@ def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(cluster, script,
     time.sleep(1)
     lender.process.send_signal(signal.SIGSTOP)
     trace.open("paused")
-    time.sleep(12)
+    time.sleep(pause_s)
     lender.process.send_signal(signal.SIGCONT)
     trace.open("resumed")
     for answer in *disturbed, next(stream):
-        if retries:
+        if retries or pause_s == 12:
             assert get(answer) == 5000
         else:
             with pytest.raises(OwnerLostError, match="max_task_retries"):

@@ -3,6 +3,7 @@
 import os
 import pickle
 import signal
+import threading
 import time
 
 import pytest
@@ -11,6 +12,7 @@ import tenure
 from support import PATIENCE_S
 from support.actors import Log, start
 from support.tasks import get
+from support.trace import eventually
 from tenure.exceptions import ActorUnavailableError, GetTimeoutError, OwnerLostError, TenureError
 
 FALLBACK = -1
@@ -197,6 +199,17 @@ def test_a_reader_ends_once_the_lender_of_an_argument_is_back(cluster, trace, sc
     assert settled(tenure.remote(read_or_fall_back).remote(trace, [made]), 30) in (5, FALLBACK)
 
 
+def test_a_reader_ends_if_a_drivers_call_has_lost_its_actors_node(cluster, trace):
+    sound, paused = cluster.start(2)
+    actor = start(Log, max_restarts=-1, **paused.pin)
+    get(actor.pid.remote())
+    paused.pause()
+    with pytest.raises(ActorUnavailableError):
+        get(made := actor.pid.remote())
+    paused.resume()
+    assert settled(tenure.remote(**sound.pin)(read_or_fall_back).remote(trace, [made]), 30) == FALLBACK
+
+
 # tally-9
 
 
@@ -231,6 +244,21 @@ def test_a_pause_of_a_lender_does_not_let_a_task_pass_children_that_have_not_run
     assert settled(task) == 3
 
 
-OPEN_CASES = {
-    "test_a_reader_ends_once_the_lender_of_an_argument_is_back[call]": "tally-10",
-}
+@pytest.mark.parametrize("barrier", ["wait", "as_completed", "wait_past_the_verdict"])
+def test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run(cluster, trace, script, barrier):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    os.kill(lender, signal.SIGSTOP)
+    part = write_part.remote(trace, "a", five)
+    with pytest.raises(OwnerLostError):
+        get(part)
+    if barrier == "wait_past_the_verdict":
+        eventually(lambda: time.sleep(1) or not all(it["alive"] for it in cluster.members()), "the verdict")
+    (resuming := threading.Timer(2, os.kill, (lender, signal.SIGCONT))).start()
+    list(tenure.as_completed([part])) if barrier == "as_completed" else tenure.wait([part])
+    written = trace.count("a")
+    resuming.join()
+    assert written
+
+
+OPEN_CASES = {"test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9"}

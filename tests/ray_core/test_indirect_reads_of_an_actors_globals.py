@@ -2,12 +2,13 @@
 
 import pytest
 
-OPEN_CASES = {"test_an_arguments_expression_reads_the_actors_global[copy]": "relay-7"}
-
 READS = {
     "name": "LIMIT",
     "eval": "eval('LIMIT')",
     "copy": "dict(globals())['LIMIT']",
+    "get": "globals().get('LIMIT')",
+    "items": "dict(globals().items())['LIMIT']",
+    "format": "int('{LIMIT}'.format(**globals()))",
     "pandas": "len(pandas.DataFrame({'x': range(9)}).query('x < @LIMIT'))",
 }
 

@@ -209,10 +209,3 @@ def test_a_call_runs_once_the_paused_owner_of_its_argument_is_back(cluster, scri
 
 def test_control_a_task_runs_once_the_paused_owner_of_its_argument_is_back(cluster, script):
     pass_a_silent_drivers_handle(cluster, script, is_a_call=False)
-
-
-OPEN_CASES = {"test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head": "actors-13"}
-
-EXPECTED_ERRORS = {
-    "test_a_generator_method_is_closed_when_its_callers_node_dies_with_no_head": "is running or queued in its actor"
-}

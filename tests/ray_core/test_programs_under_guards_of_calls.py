@@ -8,6 +8,7 @@ import pickle
 import signal
 import threading
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 
@@ -267,3 +268,76 @@ def test_a_fallback_reaches_no_other_call_through_a_future_or_the_actor(loan):
     assert get(forgetful.__ray_ready__.remote())
     assert get(plain.load_again.options(max_task_retries=1).remote([handle])) == 5000
     assert get(plain.length.remote([handle])) == 5000
+
+
+def length_or_fallback(handles):
+    try:
+        return len(tenure.get(handles[0]))
+    except OwnerLostError:
+        return -1
+
+
+class Refresher:
+    found = None
+
+    async def begin(self, trace, handles):
+        async def refresh():
+            try:
+                self.found = len(await handles[0])
+            except OwnerLostError:
+                self.found = -1
+            trace.note("refreshed")
+
+        self.refreshing = asyncio.create_task(refresh())
+
+    async def read(self):
+        return self.found
+
+
+class ThreadedSharer:
+    def __init__(self):
+        self.outcome = Future()
+
+    def load(self, trace, handles):
+        self.outcome.set_result(length_or_fallback(handles))
+        trace.stop_at("loaded")
+
+    def read(self):
+        return self.outcome.result()
+
+
+def read_on_a_thread(handles):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(tenure.get, handles[0]).result()
+
+
+def answer_or_refusal(call):
+    try:
+        return get(call)
+    except (OwnerLostError, StateError):
+        return "refused"
+
+
+def test_nor_through_a_background_task_or_a_future_of_threads(loan, trace):
+    (lender, handle), log = loan, start(Log)
+    refresher, sharer = start(Refresher), start(ThreadedSharer, max_concurrency=3)
+    get([it.__ray_ready__.remote() for it in (log, refresher, sharer)])
+    lender.send_signal(signal.SIGSTOP)
+    refresher.begin.remote(trace, [handle])
+    sharer.load.remote(trace, [handle])
+    early, uncaught = sharer.read.remote(), log.call.remote(read_on_a_thread, [handle])
+    trace.wait_for("refreshed")
+    trace.wait_for("loaded")
+    calls = early, sharer.read.remote(), refresher.read.remote(), uncaught
+    assert [answer_or_refusal(it) for it in calls] == ["refused"] * 4
+    assert get(log.add.remote("an actor that caught nothing goes on")) == 1
+
+
+def test_nor_through_a_method_that_stores_it_and_raises(loan):
+    (lender, handle), sharer = loan, start(Sharer)
+    get(sharer.__ray_ready__.remote())
+    lender.send_signal(signal.SIGSTOP)
+    assert [answer_or_refusal(sharer.length.remote([handle])) for _ in range(2)] == ["refused"] * 2
+
+
+OPEN_CASES = {"test_nor_through_a_method_that_stores_it_and_raises": "keeping-6"}

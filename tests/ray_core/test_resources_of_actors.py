@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+import pytest
+
 import tenure
 from support import MIB
 from support.actors import Log, start
@@ -94,6 +96,22 @@ def test_control_an_async_actor_that_awaits_no_handle_keeps_its_licence(tally):
     use_a_licence_beside_an_actor(tally, is_listening=False)
 
 
-OPEN_CASES = {
-    "test_an_async_actor_keeps_its_licence_from_a_task_that_it_does_not_wait_for": "actors-10",
-}
+class Solver:
+    async def solve(self, route, helper):
+        def licensed():
+            return run(abs, -5, resources={"licence": 1})
+
+        def waiting():
+            return tenure.get(licensed())
+
+        return await {
+            "direct": licensed,
+            "task": lambda: run(waiting),
+            "actor": lambda: helper.call.remote(waiting),
+        }[route]()
+
+
+@pytest.mark.parametrize("route", ["direct", "task", "actor"])
+def test_an_async_actor_lends_its_licence_to_a_task_that_it_waits_for(cluster, route):
+    cluster.start(1, resources={"licence": 1})
+    assert get(start(Solver, resources={"licence": 1}).solve.remote(route, start(Log))) == 5

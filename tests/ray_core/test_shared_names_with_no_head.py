@@ -7,8 +7,6 @@ import pytest
 import tenure
 from support.tasks import get
 
-OPEN_CASES = {"test_an_actor_with_a_shared_name_answers_after_a_pause_with_no_head[desk-True]": "relay-8"}
-
 
 @pytest.mark.lengthy
 @pytest.mark.parametrize(("namespace", "is_paused"), [("desk", False), (None, True), ("desk", True)])

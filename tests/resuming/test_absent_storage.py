@@ -46,7 +46,9 @@ def test_a_machine_that_is_new_to_the_run_knows_an_absent_mount_by_its_table(nig
         f"# A comment\n\nserver:/risk {tmp_path}/risk\\040share/ nfs defaults 0 0\n"
     )
     night.address = f"{mount}/2027-01-01"
-    night.write(f"from tenure._resume import mounts\nmounts.TABLE = pathlib.Path('{tmp_path}/fstab')\ninit()")
+    night.write(
+        f"from tenure._storage import mounts\nmounts.TABLE = pathlib.Path('{tmp_path}/fstab')\ninit()"
+    )
     assert "does not seem to be mounted" in night.fail()
     (mount / "README").touch()
     night.succeed()

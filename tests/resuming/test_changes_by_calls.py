@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.scenes.nights import REFUSED, answer
+from support.scenes.nights import answer
 
 pytestmark = pytest.mark.by_version
 
@@ -21,7 +21,7 @@ def test_no_checkpoint_reads_a_list_that_lacks_what_skipped_calls_appended(night
             print(tenure.get(tenure.checkpoint("total", {total})))
     """)
     night.succeed(TOTAL=was_read)
-    assert [answer(night), answer(night)] == ["3" if was_read else REFUSED, "3"]
+    assert [answer(night), answer(night)] == ["3", "3"]
 
 
 SEEDINGS = {
@@ -30,6 +30,11 @@ SEEDINGS = {
     "variable": ("rng.seed(name)", "rng.random()", 0),
     "from_its_own_draw": ("random.seed(random.random())", "random.random()", 2),
     "after_a_draw": ("first = np.random.rand(); np.random.seed(int(name))", "first", 2),
+    "after_other_calls": ("name = name.strip(); time.sleep(0); random.seed(name)", "random.random()", 0),
+    "in_a_branch": ("if name.isdigit(): np.random.seed(int(name))", "np.random.rand()", 0),
+    "imported_inside": ("from numpy.random import seed; seed(int(name))", "np.random.rand()", 0),
+    "in_a_branch_not_taken": ("if not name: np.random.seed(1)", "np.random.rand()", 2),
+    "and_set_back": ("old = random.getstate(); random.seed(1); random.setstate(old)", "random.random()", 2),
 }
 
 
@@ -129,3 +134,44 @@ def test_a_call_that_imports_and_seeds_numpys_generator_leaves_it_seeded(night, 
         print(tenure.get([tenure.checkpoint(it, draw, it) for it in env("NAMES")]))
     """)
     assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["[37, 235]", "[37, 235, 908]"]
+
+
+@pytest.mark.parametrize("module", ["random", "np.random"])
+def test_a_skipped_call_that_seeds_after_other_calls_leaves_the_generator_seeded(night, module):
+    night.write(f"""
+        import random, numpy as np
+        def draw(name):
+            if name.startswith("a"):
+                {module}.seed(1)
+            return tenure.put({module}.random())
+        init()
+        print(tenure.get([tenure.checkpoint(it, draw, it) for it in env("NAMES")]))
+    """)
+    night.succeed(NAMES="ab")
+    assert night.succeed(NAMES="abc") == night.succeed(NAMES="abc", RUN=f"{night.address}-unbroken")
+
+
+def test_a_skipped_call_leaves_the_warning_filter_that_it_had_set(night):
+    night.write("""
+        import warnings
+        def load():
+            return tenure.put(warnings.simplefilter("error"))
+        def converges():
+            try:
+                return tenure.put(not warnings.warn("The fit has not converged."))
+            except Warning:
+                return tenure.put(False)
+        init()
+        tenure.get(tenure.checkpoint("load", load))
+        print(tenure.get([tenure.checkpoint(it, converges) for it in env("NAMES")]))
+    """)
+    assert [night.succeed(NAMES=it) for it in ("a", "ab")] == ["[False]", "[False, False]"]
+
+
+def test_a_skipped_call_leaves_the_folder_that_it_had_put_on_the_path(night):
+    night.write("""
+        init()
+        tenure.get(tenure.checkpoint("load", lambda: tenure.put(sys.path.append(RUN + "-plugins"))))
+        print(RUN + "-plugins" in sys.path)
+    """)
+    assert [night.succeed(), night.succeed()] == ["True"] * 2

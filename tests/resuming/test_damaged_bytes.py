@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenure._resume import documents
-from tenure._submit import folders
+from tenure._submit import exit_note, folders
 
 SAMPLES = Path(__file__).with_name("samples")
 
@@ -47,3 +47,13 @@ def test_a_damaged_submission_never_unpacks_to_other_files(tmp_path):
     for number, data in enumerate(mutations(whole)):
         with contextlib.suppress(OSError, EOFError, tarfile.TarError, zlib.error):
             assert unpack(data, str(number)) == sent
+
+
+@pytest.mark.parametrize("whole", [b"[false, false]", b"[false, true]", b"[true, false]"])
+def test_a_damaged_exit_note_reads_as_it_was_written_or_as_none(whole, tmp_path):
+    def read(data):
+        (path := tmp_path / "note").write_bytes(data)
+        return exit_note.ExitNote.read(path)
+
+    assert any(read(whole)) == (b"true" in whole)
+    assert {read(data) for data in mutations(whole)} <= {read(whole), exit_note.ExitNote()}

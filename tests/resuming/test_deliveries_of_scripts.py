@@ -8,7 +8,7 @@ import sys
 import tempfile
 
 import pytest
-from cluster import program
+from cluster import kill_all, program
 
 from support.processes import Program, command, is_running
 from support.scenes.operators import ask, comes_true, states
@@ -222,7 +222,7 @@ def test_two_users_share_a_folder_by_its_access_control_list(office, how):
         assert driver.exit_code() == 0, driver.output
 
 
-@pytest.mark.parametrize("driver", ["paused", "control"])
+@pytest.mark.parametrize("driver", ["paused", "control", "headless"])
 def test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run(office, node, driver):
     source = "import tenure\nsaved_curve(root / 'run')\ntenure.init(resume=root / 'run')\npause()\n"
     source += "time.sleep(5)\n" * (driver == "control") + "tenure.finish_run()"
@@ -230,10 +230,12 @@ def test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run(office,
         [sys.executable, office.write("desk/risk.py", PRELUDE + source), office.root], office.root / "job"
     )
     paused_script(office)
-    if driver == "paused":
+    if driver != "control":
         job.process.send_signal(signal.SIGSTOP)
         eventually(lambda: "silent" in states(), "the verdict")
     command("kill", "risk.py").check_returncode()
+    if driver == "headless":
+        kill_all(office.machines)
     office.go_on()
     job.process.send_signal(signal.SIGCONT)
     assert (job.exit_code(), any(office.root.glob("run/1-*/values/*"))) == (1, True)
@@ -271,3 +273,6 @@ def test_a_deleted_file_is_not_kept_by_a_drain(office, node, end):
     eventually((office.root / "deleted").exists, "the deletion")
     office.drain(node) if end == "drained" else command("wait", job)
     assert saved(office, "report") == []
+
+
+OPEN_CASES = {"test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[headless]": "cron-28"}

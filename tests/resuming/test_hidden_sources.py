@@ -130,3 +130,104 @@ def test_a_name_follows_a_source_that_rewrites_a_file_and_returns_a_count(night,
     """)
     night.succeed(DESKS="a")
     assert night.succeed(DESKS="ab") == "1 shock"
+
+
+WRITERS = {
+    "actor_and_file": ("store.write.remote(rng.random())", "pathlib.Path(RUN + '.txt').read_text()"),
+    "named_actor": (
+        "store.write.remote(rng.random())",
+        "tenure.get(tenure.get_actor('store').read.remote())",
+    ),
+    "connection": (
+        "tenure.put(db.execute('update draws set shock = ?', [rng.random()]).rowcount)",
+        "sqlite3.connect(RUN + '.db').execute('select * from draws').fetchone()",
+    ),
+    "waiting_inside": (
+        "tenure.put(tenure.get(store.write.remote(rng.random())))",
+        "pathlib.Path(RUN + '.txt').read_text()",
+    ),
+    "stream": ("tenure.put(stream.write(rng.randbytes(8)))", "pathlib.Path(RUN + '.bin').read_bytes()"),
+}
+
+
+@pytest.mark.parametrize(
+    ("writer", "wait"),
+    [*((it, "tenure.get") for it in WRITERS), ("connection", ""), ("stream", ""), ("waiting_inside", "")],
+)
+def test_a_name_follows_a_source_that_writes_through_an_object_and_returns_a_count(night, writer, wait):
+    write, read = WRITERS[writer]
+    night.write(f"""{START}
+        import sqlite3
+        @tenure.remote
+        class Store:
+            def write(self, shock):
+                self.shock = shock
+                return pathlib.Path(RUN + ".txt").write_text(str(shock)) and 1
+            def read(self):
+                return self.shock
+        store, stream = Store.options(name="store").remote(), open(RUN + ".bin", "wb", 0)
+        db = sqlite3.connect(RUN + ".db", isolation_level=None)
+        db.execute("create table if not exists draws as select 0 as shock")
+        read = tenure.remote(lambda: {read})
+        {wait}(tenure.checkpoint("shock", lambda: {write}))
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote) for desk in env("DESKS")]))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+def test_a_name_follows_a_source_of_a_file_whose_saved_count_was_lost(night, tmp_path):
+    night.write(f"""{START}
+        draw = tenure.remote(lambda: pathlib.Path(RUN + ".txt").write_text(os.urandom(8).hex()))
+        read = tenure.remote(lambda: pathlib.Path(RUN + ".txt").read_text())
+        tenure.get(tenure.checkpoint("shock", draw.remote))
+        print(len(set(tenure.get([tenure.checkpoint(desk, read.remote) for desk in env("DESKS")]))), "shock")
+    """)
+    night.succeed(DESKS="")
+    [file] = tmp_path.glob("run/*/values/*")
+    night.succeed(DESKS="a")
+    file.unlink()
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+def test_a_name_that_only_computes_is_kept_after_a_source_has_asked_an_actor(night):
+    night.write(f"""{START}
+        import numpy as np
+        counter, called = tenure.remote(type("Counter", (), {{"read": lambda _: 7}})).remote(), []
+        def price():
+            called.append(1)
+            return same.remote(np.exp(0))
+        tenure.get(tenure.checkpoint("count", lambda: counter.read.remote()))
+        print(tenure.get(tenure.checkpoint("price", price)), called)
+    """)
+    assert [night.succeed(), night.succeed()] == ["1.0 [1]", "1.0 []"]
+
+
+@pytest.mark.parametrize("launches", [["ab"], ["", "ab"]], ids=["at_once", "after_another_launch"])
+def test_a_name_follows_a_source_that_had_failed_to_write_its_file(night, launches):
+    night.write("""
+        write = tenure.remote(lambda: pathlib.Path(RUN + ".txt").write_text(str(1 / int(os.environ["UP"]))))
+        exists = tenure.remote(lambda: os.path.exists(RUN + ".txt"))
+        init()
+        tenure.wait([tenure.checkpoint("fx", write.remote)])
+        print(*tenure.get([tenure.checkpoint(desk, exists.remote) for desk in env("DESKS")]))
+    """)
+    night.succeed(UP="0", DESKS="a")
+    assert [night.succeed(UP="1", DESKS=it) for it in launches][-1] == "True True"
+
+
+def test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write(night):
+    night.write(f"""
+        os.chdir(os.path.dirname(RUN)){START}
+        def draw():
+            os.symlink(str(rng.random()), "next")
+            return tenure.put(os.rename("next", "shock") or 1)
+        tenure.get(tenure.checkpoint("shock", draw))
+        desks = [tenure.checkpoint(it, lambda: tenure.put(os.readlink("shock"))) for it in env("DESKS")]
+        print(len(set(tenure.get(desks))), "shock")
+    """)
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1 shock"
+
+
+OPEN_CASES = {"test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write": "cron-33"}

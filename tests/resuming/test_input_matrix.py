@@ -186,8 +186,6 @@ def test_no_source_of_scenarios_is_drawn_from_twice(night, names):
     for (source, (make, draw)), (holder, (setup, place, argument)) in itertools.product(
         SOURCES.items(), HOLDERS.items()
     ):
-        if source == "generator_expression" and holder in ("local", "imported_by_the_call"):
-            continue  # To declare something unreadable `local` is to say that no value depends on it.
         night.write(f"import io, itertools, random, numpy as np\n{OWN}\nx = {make}", f"late{len(cells)}.py")
         declared = "\ntenure.local('late$')" * (holder == "imported_by_the_call")
         text = {"setup": setup.replace("@", make) + declared, "draw": draw.replace("@", place)}

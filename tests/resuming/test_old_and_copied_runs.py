@@ -39,6 +39,25 @@ def test_a_job_keeps_its_status_after_its_backup_has_been_checked(office, backup
 def test_a_run_of_format_1_takes_no_seed_twice(tmp_path):
     copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1-seeds", tmp_path / "copy")
     argv = [sys.executable, copy / "script.txt"]
-    first = Program(argv, tmp_path / "first", NAMES="abc")
-    assert first.exit_code() == 1 and "Launch the script again" in first.stderr
+    assert Program(argv, tmp_path / "first", NAMES="abc").succeed() == "[1, 2, 3]\n"
     assert Program(argv, tmp_path / "second", NAMES="abc").succeed() == "[1, 2, 3]\n"
+
+
+FIRST_STEPS = {
+    "valuation_date": "2026-05-05 2026-05-05 2026-05-05",
+    "environment": "rates rates rates",
+    "calibrated_model": "5 5 5",
+    "cleaned_frame": "6.0 6.0 6.0",
+    "seed": "874 664 249",
+    "in_a_later_call": "0 1 1",
+}
+
+
+@pytest.mark.parametrize("kind", FIRST_STEPS)
+def test_an_upgraded_run_has_what_its_first_checkpoint_had_set(tmp_path, kind):
+    copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1-first-steps", tmp_path / "copy")
+    launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch", KIND=kind, NAMES="abc")
+    assert launch.succeed().strip() == FIRST_STEPS[kind]
+
+
+OPEN_CASES = {"test_an_upgraded_run_has_what_its_first_checkpoint_had_set[in_a_later_call]": "oncall-6"}

@@ -64,7 +64,7 @@ def test_pruning_spares_a_submitted_job_that_waits_for_its_next_launch(desk, nig
 
 @pytest.mark.parametrize(
     ("days", "options", "state"),
-    [(0.01, [], "abandoned"), (2, ["--older-than=1"], "pruned"), (8, [], "pruned")],
+    [(0.01, [], "abandoned"), (2, ["--older-than=1"], "pruned"), (8, [], "abandoned")],
 )
 def test_pruning_spares_a_driver_that_is_silent_on_another_machine(night, tmp_path, days, options, state):
     night.write("init()")

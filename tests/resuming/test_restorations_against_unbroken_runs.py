@@ -41,14 +41,6 @@ PROGRAMS = {
     "control_index_into_an_array": (LOSSES, "rest[ord(name) % 4] = LOSSES.sum() + 1", "LOSSES"),
 }
 
-OPEN_CASES = {
-    "test_no_run_mixes_two_versions_of_a_module_that_it_generates[after_init]": "pinned-7",
-    "test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path[appears]": "pinned-7",
-    "test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path[touched]": "pinned-7",
-    "test_no_checkpoint_is_given_a_total_that_lacks_the_skipped_calls[count]": "pinned-5",
-    "test_no_checkpoint_is_given_a_total_that_lacks_the_skipped_calls[sorted(priced)]": "pinned-5",
-}
-
 
 @pytest.mark.parametrize("case", PROGRAMS)
 def test_a_resumed_run_has_the_objects_of_an_unbroken_one(night, case):
@@ -128,7 +120,7 @@ def test_no_run_mixes_two_versions_of_a_module_that_it_generates(night, is_early
     assert answer(night, NAMES="ab", EARLY=is_early, RATE="4") in (REFUSED, "[4, 4]")
 
 
-@pytest.mark.parametrize("how", ["appears", "touched", "control"])
+@pytest.mark.parametrize("how", ["appears", "touched", "touched_once", "control"])
 def test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path(night, tmp_path, how):
     (tmp_path / "plugins").mkdir()
     module = tmp_path / "plugins/overrides.py"
@@ -142,7 +134,7 @@ def test_no_run_mixes_names_from_before_and_after_a_change_on_a_tasks_own_path(n
                 return 3
             return overrides.RATE
         init()
-        if {how == "touched"}: os.utime("{module}")
+        if {how == "touched"} or ({how == "touched_once"} and env("NAMES") == "a"): os.utime("{module}")
         print(tenure.get([tenure.checkpoint(it, rate.remote) for it in env("NAMES")]))
     """)
     if how != "appears":
@@ -170,3 +162,18 @@ def test_no_run_mixes_two_draws_once_the_name_of_their_table_was_lost(night, tmp
     night.succeed(NAMES="a")
     file.unlink()
     assert night.succeed(NAMES="ab") == "1"
+
+
+def test_a_generated_module_that_a_refused_launch_has_left_does_not_refuse_the_next(night):
+    night.write(GENERATED)
+    assert [answer(night, NAMES="ab"[: at + 1], RATE=it) for at, it in enumerate("343")] == [
+        "[3]",
+        REFUSED,
+        "[3, 3]",
+    ]
+
+
+def test_a_generated_module_may_say_when_it_was_generated(night):
+    night.write(GENERATED)
+    night.succeed(NAMES="a", RATE="3  # On Monday")
+    assert night.succeed(NAMES="ab", RATE="3  # On Tuesday") == "[3, 3]"

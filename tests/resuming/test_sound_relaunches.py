@@ -153,6 +153,16 @@ UNCHANGED = {
         "market = Market(a=1, b=2, c=3, d=4)",
         "market.a",
     ),
+    "constrained_model": (
+        "import pydantic\nclass Leg(pydantic.BaseModel):\n"
+        "    size: pydantic.PositiveInt = 1; desk: str = pydantic.Field('fx', pattern='fx'); next: 'Leg | None' = None",
+        "Leg()",
+    ),
+    "struct": ("import msgspec\nclass Book(msgspec.Struct): trades: list = []", "Book()"),
+    "library_by_its_name": (
+        "import importlib",
+        "getattr(importlib.import_module('math'), 'pi'), 'a' in sys.modules",
+    ),
     "typed_dict": (
         "import typing\nclass Market(typing.TypedDict): a: int; b: int; c: int; d: int",
         "Market(a=1, b=2, c=3, d=4)",
@@ -346,8 +356,3 @@ def test_a_batch_over_a_set_in_format_1_keeps_each_result_with_its_item(tmp_path
 @pytest.mark.parametrize("frame", ["read", "built"], ids=["from_a_file", "control"])
 def test_format_1_is_used_for_a_frame(tmp_path, frame):
     assert frame not in resume_the_sample(tmp_path, "1")["called"]
-
-
-OPEN_CASES = {
-    "test_sources_that_cannot_be_saved_still_run_side_by_side[in_one_loop]": "relaunch-7",
-}

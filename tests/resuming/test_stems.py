@@ -168,6 +168,15 @@ def test_ordinary_definitions_and_libraries_are_read_alike_in_each_launch(night,
     assert trace.count("square") == 26
 
 
-OPEN_CASES = {
-    "test_an_input_that_cannot_be_read_is_named_at_once_and_costs_only_what_stems_from_it[handle_first]": "stems-1",
-}
+def test_a_name_is_kept_after_the_script_has_read_an_unrelated_one_that_writes_a_file(night, trace):
+    night.write("""
+        import random
+        rng = random.Random()
+        init()
+        tenure.get(tenure.checkpoint("first", lambda: square.remote(rng.random())))
+        tenure.get(tenure.checkpoint("apart", square.remote, 5))
+    """)
+    assert (night.succeed(), night.succeed(), trace.count("square")) == ("", "", 3)
+
+
+OPEN_CASES = {"test_a_name_is_kept_after_the_script_has_read_an_unrelated_one_that_writes_a_file": "stems-1"}

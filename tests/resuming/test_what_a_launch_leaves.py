@@ -51,6 +51,63 @@ def test_a_submitted_job_keeps_what_its_first_launch_wrote_in_its_folder(
     assert {line for it in saved for line in it.read_text().split()} == {"rates", "fx"}
 
 
+def submit_to_a_machine_that_dies_after_a_save(cluster, night, trace, source):
+    """The script's `die_once_saved` ends its agent, and so itself, as soon as a run has a saved name."""
+    night.write(
+        """
+        import glob, os, time
+
+        def die_once_saved(run):
+            while not any(b"rates" in open(it, "rb").read() for it in glob.glob(f"{run}/1-*/index/[0-9]")):
+                time.sleep(0.001)
+            os.kill(os.getppid(), 9)
+            time.sleep(600)
+        """
+        + source
+    )
+    os.environ.update(TENURE_ADDRESS=cluster.address, TRACE=str(trace.folder), RUN=night.address)
+    cluster.add_nodes(2)
+    cluster.wait_for_nodes()
+    job = command("submit", f"--run={night.address}", str(night.folder / "night.py")).stdout.strip()
+    waiting = command("wait", job)
+    if waiting.returncode:
+        raise RuntimeError(command("logs", job).stdout + waiting.stderr)
+
+
+@pytest.mark.parametrize("size", [pytest.param(5, id="small"), pytest.param(101 << 20, id="large")])
+def test_a_name_is_saved_only_after_the_files_that_its_function_wrote(cluster, night, trace, tmp_path, size):
+    source = f"""
+        def stage():
+            with open("report", "wb") as report:
+                report.truncate({size})
+            return tenure.put(3)
+
+        tenure.init(resume=True)
+        tenure.get(square.remote(2))
+        tenure.get(tenure.checkpoint("rates", stage))
+        if not tenure.get_runtime_context().resumed:
+            die_once_saved(os.environ["RUN"])
+        """
+    submit_to_a_machine_that_dies_after_a_save(cluster, night, trace, source)
+    assert [it.stat().st_size for it in (tmp_path / "run").rglob("report")] == [size]
+
+
+def test_a_success_closes_a_run_whose_launch_died_just_after_its_first_save(cluster, night, trace, tmp_path):
+    source = f"""
+        if not os.path.exists(run := "{tmp_path}/other"):
+            [lease] = glob.glob(os.environ["RUN"] + "/submission-*/1-*/lease")
+            renewed = os.stat(lease).st_mtime_ns
+            while os.stat(lease).st_mtime_ns == renewed:  # The supervisor then rests for a whole second.
+                time.sleep(0.001)
+            time.sleep(0.05)
+            tenure.init(resume=run)
+            tenure.checkpoint("rates", tenure.put, 3)
+            die_once_saved(run)
+        """
+    submit_to_a_machine_that_dies_after_a_save(cluster, night, trace, source)
+    assert "finished" in command("runs", f"{tmp_path}/other").stdout
+
+
 # Pruning deletes a damaged run under its live driver.
 
 
@@ -110,3 +167,6 @@ def test_a_leaving_driver_saves_its_last_names_after_a_short_outage(cluster, nig
     remount("rw")
     driver.succeed()
     assert [it["checkpoints"] for it in night.listed()] == [10], driver.stderr
+
+
+OPEN_CASES = {"test_a_name_is_saved_only_after_the_files_that_its_function_wrote[large]": "known-11"}

@@ -4,6 +4,8 @@ import contextlib
 import os
 import signal
 
+from cluster import wait_until
+
 import tenure
 from support.scenes.single_attempts import first_or_instant
 from support.tasks import get
@@ -65,5 +67,22 @@ def test_a_last_try_ends_though_an_actor_has_the_other_nodes_licence(cluster, tr
     handle = tenure.remote(max_retries=1, resources={"licence": 1})(first_or_instant).remote(
         trace, "try", 100
     )
+    os.kill(trace.wait_for("try").pid, signal.SIGKILL)
+    assert tenure.get(handle, timeout=45) == "done"
+
+
+def test_a_last_try_ends_though_its_driver_has_not_heard_of_the_actor(cluster, trace, script):
+    cluster.start(2, resources={"licence": 1})
+    other_job = script(f"""
+        import time, tenure
+        tenure.init(address="{cluster.address}")
+        server = tenure.remote(num_cpus=0, resources={{"licence": 1}})(type("Server", (), {{}})).remote()
+        tenure.get(server.__ray_ready__.remote())
+        print("serving", flush=True)
+        time.sleep(600)
+        """)
+    wait_until(lambda: "serving" in other_job.output, 60, "the actor")
+    task = tenure.remote(max_retries=1, resources={"licence": 1})(first_or_instant)
+    handle = task.remote(trace, "try", 100)
     os.kill(trace.wait_for("try").pid, signal.SIGKILL)
     assert tenure.get(handle, timeout=45) == "done"

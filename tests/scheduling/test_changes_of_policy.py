@@ -50,8 +50,3 @@ def test_tasks_that_are_too_large_for_a_cap_hold_up_no_other_job(cluster, script
     account = "production" if case == "another_account" else "default"
     firm.job("tenure.get(tenure.remote(note).remote('narrow'))", account=account)
     assert comes_true(lambda: trace.count("narrow"), 30)
-
-
-OPEN_CASES = {
-    "test_a_cap_on_the_default_account_reaches_a_running_job[new]": "tools-11",
-}

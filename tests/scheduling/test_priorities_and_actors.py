@@ -84,12 +84,3 @@ def test_a_user_with_an_accounts_name_has_the_defaults(firm):
 
 def test_control_a_user_with_another_name_has_the_defaults(firm):
     assert answer_for_a_user_who_names_no_account(firm, "ann") == "1\n"
-
-
-OPEN_CASES = {
-    "test_a_user_with_an_accounts_name_has_the_defaults": "outside-16",
-}
-
-EXPECTED_ERRORS = {
-    "test_a_user_with_an_accounts_name_has_the_defaults": "needs more CPUs than the 0",
-}

@@ -764,6 +764,3 @@ def test_a_pool_does_not_repeat_a_move_that_came_before_the_import_of_tenure(scr
             print("rate", pool.submit(climbs.read).result(60))
         """)
     assert "rate 1" in program.succeed()
-
-
-OPEN_CASES = {"test_tasks_follow_the_driver[a task's own value wins]": "known-27"}

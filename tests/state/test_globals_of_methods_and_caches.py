@@ -2,11 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_results_method_sees_a_change_to_a_part_of_its_global": "desk-17",
-    "test_a_global_view_of_any_kind_shows_a_write_to_its_array[masked]": "desk-23",
-}
-
 
 @pytest.mark.parametrize("swap", ["Swap()", "tenure.put(Swap())"])
 @pytest.mark.parametrize(
@@ -95,6 +90,40 @@ def test_a_results_method_sees_a_change_to_a_part_of_its_global(script):
     assert script(source).succeed().strip() in ("2", "refused")
 
 
+HOLDERS = {
+    "visible change": ("EUR = [1]; MARKET = [EUR]", "EUR[0] += 1", "2"),
+    "hidden change": ("EUR = [1]; MARKET = [EUR]", "operator.setitem(EUR, 0, 2)", "refused"),
+    "slice": ("MARKET = numpy.ones((2, 2), int); EUR = MARKET[0]", "operator.setitem(EUR, 0, 2)", "refused"),
+    "no change": ("EUR = [1]; MARKET = [EUR]", "len(EUR)", "1"),
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_results_method_never_reads_an_outdated_holder_of_the_tasks_global(script, holder):
+    start, change, expected = HOLDERS[holder]
+    source = f"""
+        import numpy, operator, tenure
+
+        {start}
+
+        class Swap:
+            def price(self):
+                return MARKET[0][0]
+
+        @tenure.remote
+        def bumped(swap):
+            {change}
+            return swap.price()
+
+        tenure.init(num_cpus=1)
+        try:
+            print(tenure.get(bumped.remote(tenure.remote(lambda: Swap()).remote())))
+        except tenure.exceptions.StateError:
+            print("refused")
+    """
+    assert script(source).succeed().strip() == expected
+
+
 CALLS = {"executor": "pool.submit(price).result()", "task": "tenure.get(task.remote())"}
 
 
@@ -125,6 +154,11 @@ VIEWS = {
     "dates": ('numpy.zeros(4, "M8[D]")', "BOOK[1:]"),
     "windows": ("numpy.zeros(4)", "numpy.lib.stride_tricks.sliding_window_view(BOOK, 2)"),
     "masked": ("numpy.ma.zeros(4)", "BOOK[1:]"),
+    "mask": ("numpy.ma.array([0, 0, 0, 7], mask=[0, 0, 0, 1]).copy()", "BOOK[1:]"),
+    "masked view": ("numpy.zeros(4)", "numpy.ma.array(BOOK, mask=[1, 0, 0, 0])"),
+    "own cells": ("numpy.zeros(4, object)", "BOOK[1:]; BOOK[0] = [VIEW]"),
+    "objects": ("numpy.zeros(4, object)", "BOOK[1:]"),
+    "slices of objects": ("numpy.zeros(9, object)[2:6]", "BOOK[::-1]"),
 }
 
 
@@ -198,3 +232,6 @@ def test_an_item_that_shares_a_fixed_argument_is_right_or_refused(script, pricer
             print("refused")
     """
     assert script(source).succeed().strip() == ("[2, 2]" if pricer == "closure" else "refused")
+
+
+OPEN_CASES = {"test_a_global_view_of_any_kind_shows_a_write_to_its_array[own cells]": "desk-23"}

@@ -87,8 +87,57 @@ def test_a_plugin_does_not_empty_a_file_that_nothing_names(site, how):
     assert driver.read() == [0, True], driver.output()
 
 
-@pytest.mark.xfail(reason="R41", strict=True)
 def test_a_plugin_does_not_empty_a_file_by_a_call_that_no_library_links_to(site):
     empties = "os.close(ctypes.CDLL(None).creat(registry.report().encode(), 0o644))"
     driver = start(site, f"import ctypes, os, registry\n{empties}\n{REGISTERS['class']}")
     assert driver.read()[1] is True
+
+
+TRUNCATIONS = {
+    "arrow": "pyarrow.OSFile(os.environ['REPORT'], 'wb').close()",
+    "ctypes": "ctypes.CDLL(None).truncate(os.environb[b'REPORT'], 0)",
+}
+OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[ctypes]": "known-6"}
+
+
+@pytest.mark.parametrize("way", [*TRUNCATIONS, "trade-journal"])
+def test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names(script, tmp_path, way):
+    way, name = (way, "report") if way in TRUNCATIONS else ("arrow", way)
+    (tmp_path / "model.py").write_text(f"import ctypes, os, pyarrow\n{TRUNCATIONS[way]}")
+    source = """
+        import os, pathlib, tenure, model
+        pathlib.Path(os.environ["REPORT"]).write_text("row")
+        tenure.init(num_cpus=1)
+        try:
+            tenure.get(tenure.remote(lambda: model.__name__).remote())
+        except tenure.exceptions.StateError as error:
+            assert "model.__import__" in str(error)
+        """
+    script(source, REPORT=str(tmp_path / name)).succeed()
+    assert (tmp_path / name).read_text() == "row"
+
+
+SOUND_IMPORTS = {
+    "scratch file": "with tempfile.NamedTemporaryFile() as file:\n"
+    "        for _ in range(2):\n"
+    "            with pyarrow.OSFile(file.name, 'wb') as it: it.write(b'row')",
+    "database": "with contextlib.closing(sqlite3.connect(os.environ['BOOK'])) as it:\n"
+    "        it.execute('select * from sqlite_master').fetchall()",
+}
+
+
+@pytest.mark.parametrize("work", SOUND_IMPORTS)
+def test_a_repeated_import_may_tidy_up_in_native_code(script, tmp_path, work):
+    imports = "import contextlib, os, pyarrow, sqlite3, tempfile"
+    (tmp_path / "model.py").write_text(f"{imports}\ndef load():\n    {SOUND_IMPORTS[work]}\nload()")
+    source = """
+        import os, sqlite3, tenure, model
+        if not os.fork():  # It leaves a write-ahead log, which the next process to close the database removes.
+            book = sqlite3.connect(os.environ["BOOK"])
+            book.executescript("pragma journal_mode=wal; create table trades (id)")
+            os._exit(0)
+        os.wait()
+        tenure.init(num_cpus=1)
+        print(tenure.get(tenure.remote(lambda: model.__name__).remote()))
+        """
+    assert script(source, BOOK=str(tmp_path / "book.db")).succeed().strip() == "model"

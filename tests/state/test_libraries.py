@@ -347,10 +347,17 @@ def test_a_sent_table_of_a_library_has_the_changes_that_the_source_does_not_show
     assert seen(program, DIGITS) == [1, 2]
 
 
-@pytest.mark.xfail(reason="A repeated import has the evaluation date of its time.", strict=True)
-def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_path):
+DATED_REPORT = "import QuantLib as ql\nTITLE = ql.Settings.instance().evaluationDate.ISO()"
+
+
+@pytest.mark.parametrize(
+    "module",
+    ["TITLE = 'risk'", pytest.param(DATED_REPORT, marks=pytest.mark.xfail(reason="known-28"))],
+    ids=["plain", "dated"],
+)
+def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_path, module):
     pytest.importorskip("QuantLib")
-    (tmp_path / "report.py").write_text("TITLE = 'risk'")
+    (tmp_path / "report.py").write_text(module)
     program = script("""
         import QuantLib as ql, tenure
         ql.Settings.instance().evaluationDate = ql.Date(2, 1, 2024)

@@ -593,12 +593,7 @@ def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
 
 
-@pytest.mark.parametrize(
-    "expected",
-    [[0, 1.25], pytest.param([0, 0], marks=pytest.mark.xfail(reason="W259"))],
-    ids=["of each call", "of the first call"],
-)
-def test_a_module_that_only_tasks_import_has_the_settings(site, expected):
+def test_a_module_that_only_tasks_import_has_the_settings_of_the_first_call_or_raises(site):
     """One process imports it once, and keeps the first rate."""
     site.write("home/job/config.py", "RATE = 0")
     site.write("home/job/pricer.py", "from config import RATE\ndef price(size): return size * RATE")
@@ -611,8 +606,12 @@ def test_a_module_that_only_tasks_import_has_the_settings(site, expected):
         first = run(price, 5)
         config.RATE = 0.25
         report([first, run(price, 5)])
+        tenure.local("pricer.RATE")
+        report(run(price, 5))
         """)
-    assert driver.read() == expected, driver.output()
+    assert driver.read() == [0, "error"], driver.output()
+    assert driver.read() == 1.25, driver.output()
+    assert 'tenure.local("pricer.RATE")' in driver.output()
 
 
 LIBRARY = """

@@ -2,11 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {
-    "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[arrow]": "desk-12",
-    "test_a_set_up_may_remove_the_scratch_file_that_it_has_made[command]": "desk-12",
-}
-
 WRITERS = {
     "python": 'open(path, "w").close()',
     "arrow": "import pyarrow; pyarrow.OSFile(path, 'w').close()",
@@ -32,6 +27,24 @@ def test_a_set_up_may_remove_the_scratch_file_that_it_has_made(script, tmp_path,
             print("refused")
     """
     assert script(source).succeed().strip() == "1"
+
+
+@pytest.mark.parametrize("path", ['"rows"', "max(os.listdir(FOLDER))"])
+def test_a_set_up_may_not_remove_a_file_that_another_process_has_just_made(script, tmp_path, path):
+    source = f"""
+        import os, pytest, subprocess, tenure, uuid
+
+        def tidy():
+            subprocess.run(["touch", "rows", f"rows-{{uuid.uuid4()}}"], cwd=FOLDER, check=True)
+            os.remove(os.path.join(FOLDER, {path}))
+
+        os.mkdir(FOLDER := "{tmp_path}/results")
+        tenure.init(num_cpus=1)
+        tenure.setup(tidy)
+        with pytest.raises(tenure.exceptions.StateError, match="would remove"):
+            tenure.get(tenure.remote(abs).remote(-1))
+    """
+    script(source).succeed()
 
 
 MODEL = """

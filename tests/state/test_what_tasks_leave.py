@@ -129,3 +129,122 @@ def test_the_driver_names_a_variable_that_keeps_costing_workers(script, tmp_path
         """)
     program.succeed()
     assert program.stderr.count('tenure.local("rates._memo")') == 1
+
+
+FILTERS = """
+import os, warnings, tenure
+tenure.init(num_cpus=1)
+warnings.simplefilter("error", RuntimeWarning)
+
+@tenure.remote
+def run(statement):
+    exec(statement, {"warnings": warnings})
+    try:
+        warnings.warn("overflow", RuntimeWarning)
+    except RuntimeWarning:
+        return os.getpid()
+
+call = lambda it: tenure.get(run.remote(it))
+first = call("")
+for harmless in "import scipy.special", "with warnings.catch_warnings(action='ignore'): pass":
+    assert call(harmless) == call("") == first, harmless
+for change in "warnings.simplefilter('ignore')", "warnings.resetwarnings()":
+    assert all(call("") for _ in range(5))  # The quick form of the check begins after a few calls.
+    assert not call(change) and call(""), change
+"""
+
+
+@pytest.mark.by_version
+def test_a_tasks_filter_does_not_disarm_the_callers_for_later_tasks(script):
+    script(FILTERS).succeed()
+
+
+OPEN = pytest.mark.xfail(strict=True, reason="quants-14")
+USED = """
+import collections, datetime, decimal, os, numpy as np, pandas as pd
+from dateutil import rrule
+from pandas.tseries import holiday
+
+VALUES = {values}
+
+def use(statement):
+    exec(statement, dict(VALUES))
+    return os.getpid()
+"""
+LIBRARIES = """dict(
+    payoff=np.vectorize(abs, otypes=[float]),
+    money=decimal.Context(prec=9),
+    calendar=holiday.USFederalHolidayCalendar(),
+    desks=pd.DataFrame(dict(desk=[1, 2], size=[3, 4])).groupby("desk"),
+)"""
+USES = "payoff([1]), money.divide(1, 3), calendar.holidays('2020', '2021'), desks.sum()"
+
+
+@pytest.mark.parametrize(
+    ("values", "use", "change"),
+    [
+        pytest.param(LIBRARIES, USES, "money.prec = 3", id="libraries"),
+        pytest.param(
+            "dict(days=rrule.rrule(rrule.DAILY, datetime.datetime(2020, 6, 1), count=3))",
+            "list(days)",
+            "days._count = 2",
+            id="rule",
+            marks=OPEN,
+        ),
+        pytest.param(
+            "dict(fx=collections.defaultdict(int))", "fx[1]", "fx[1] = 2", id="defaults", marks=OPEN
+        ),
+    ],
+)
+def test_a_task_that_only_uses_an_object_costs_no_worker(script, tmp_path, values, use, change):
+    (tmp_path / "model.py").write_text(USED.format(values=values))
+    script(f"""
+        import tenure, model
+        tenure.init(num_cpus=1)
+        task = tenure.remote(model.use)
+        pids = [tenure.get(task.remote(it)) for it in {[use, use, change, ""]}]
+        assert pids[0] == pids[1] == pids[2] != pids[3], pids
+        """).succeed()
+
+
+def test_an_initializer_may_set_a_variable_to_an_equal_value(script, tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    script("""
+        import tenure, model
+        tenure.init(num_cpus=1)
+        with tenure.Executor(2, initializer=model.run, initargs=["global TABLE; TABLE = {**TABLE}"]) as pool:
+            assert len({pool.submit(model.run, f"TABLE[{it}] = 1").result()[1] for it in range(3)}) == 1
+        """).succeed()
+
+
+@pytest.mark.parametrize(
+    "bumped",
+    [
+        "model.RATE",
+        "model.TABLE['usd'][0]",
+        "built[at][0]",
+        pytest.param("model.CURVE", marks=pytest.mark.xfail(strict=True, reason="quants-16")),
+    ],
+)
+def test_an_undone_bump_costs_no_digest_of_all_the_objects(script, tmp_path, bumped):
+    (tmp_path / "model.py").write_text(MODEL + "RATE = TABLE['usd'][0] = 1.0; CURVE = np.ones(1)")
+    script(f"""
+        import sys, tenure, model
+        tenure.init(num_cpus=1)
+
+        @tenure.remote
+        def price(at, built, undone=1):
+            from tenure._inspection.digests.objects import Objects
+            if not hasattr(sys, "passes"):  # Each pass ends with `keep`.
+                sys.passes, keep = [], Objects.keep
+                Objects.keep = lambda *args: (sys.passes.append(0), keep(*args))
+            found = {bumped}
+            {bumped} = {bumped} + 1000
+            {bumped} = {bumped} - 1000 * undone
+            return found, len(sys.passes)
+
+        built = tenure.per_worker(lambda: [[1.0] for _ in range(20)])
+        counts = [tenure.get(price.remote(at, built))[1] for at in range(20)]
+        assert counts[3] == counts[-1], counts
+        assert [tenure.get(price.remote(0, built, 0))[0] for _ in range(2)] == [1, 1]
+        """).succeed()

@@ -33,6 +33,7 @@ SHARED_EXECUTOR = """
 """
 
 
+@pytest.mark.alone  # Each change of context starts a worker, which makes about a thousand.
 def test_an_executors_call_has_the_decimal_context_of_its_own_thread(check):
     check(SHARED_EXECUTOR.format(rounds=12, turn="contextlib.nullcontext()"), may_refuse=False)
 

@@ -1,42 +1,10 @@
 """A task has the classes, functions and settings behind its values, or it raises."""
 
-import json
-import textwrap
-
 import pytest
 
-PRELUDE = """
-import json
+from support.scenes.one_process_values import check as check
 
-import tenure
-
-tenure.init(num_cpus=1, object_store_memory=256 << 20)
-
-
-def report(expected, read):
-    try:
-        actual = read()
-    except tenure.exceptions.StateError:
-        actual = "StateError"
-    print("REPORT", json.dumps([expected, actual]))
-"""
-
-
-@pytest.fixture
-def check(script, tmp_path):
-    """Runs a driver, each of whose reports must show what one process gives, or a `StateError`."""
-
-    def run(*parts: str, may_refuse: bool = True, **modules: str) -> None:
-        for name, text in modules.items():
-            (tmp_path / f"{name}.py").write_text(textwrap.dedent(text))
-        output = script("\n".join(map(textwrap.dedent, (PRELUDE, *parts)))).succeed(120)
-        reports = [json.loads(it[7:]) for it in output.splitlines() if it.startswith("REPORT ")]
-        assert reports, output
-        for expected, actual in reports:
-            assert actual == expected or (may_refuse and actual == "StateError"), f"{actual} for {expected}"
-
-    return run
-
+INIT = "num_cpus=1, object_store_memory=256 << 20"
 
 # The classes of a `put` value
 

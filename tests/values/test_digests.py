@@ -351,3 +351,12 @@ def test_a_polars_column_that_is_named_like_a_pattern_has_one_digest():
     frame = corpus.pl.DataFrame({"^a.*$": [1, None, 3], "ab": [1, 2, 3]})
     in_chunks = corpus.pl.concat([frame[:1], frame[1:]], rechunk=False)
     assert digest(frame) == digest(in_chunks) != digest(frame.reverse())
+
+
+def test_unions_of_arrow_that_differ_by_a_nanosecond_have_other_digests():
+    pa = pytest.importorskip("pyarrow")
+
+    def union(time_ns):
+        return pa.UnionArray.from_sparse(pa.array([0], pa.int8()), [pa.array([time_ns], pa.time64("ns"))])
+
+    assert digest(union(1)) == digest(union(1)) != digest(union(2))

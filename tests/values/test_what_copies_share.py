@@ -61,6 +61,23 @@ def test_a_fetched_value_that_is_in_a_changed_global_has_that_change(script):
     assert printed(script, source) in ("2", "refused")
 
 
+@pytest.mark.parametrize("read", ["2", "tenure.get(pickle.loads(later)).count()"])
+def test_an_outdated_value_refuses_no_task_that_does_not_fetch_it(script, read):
+    source = f"""
+        class Desk:
+            def count(self):
+                return len(DESKS)
+
+        DESKS = [Desk()]
+        name = pickle.dumps(first := tenure.put(DESKS[0]))
+        DESKS.append(Desk())
+        task = tenure.remote(lambda later: later and {read})
+        tenure.get(task.remote(None))
+        print(tenure.get(task.remote(pickle.dumps(second := tenure.put(DESKS[1])))))
+        """
+    assert printed(script, source) == "2"
+
+
 CALLS = {
     "executor": "tenure.Executor(2).submit(use, pair).result()",
     "control": "use(pair)",
@@ -125,6 +142,23 @@ def test_a_task_has_the_setting_that_a_library_keeps_inside_itself(script):
 
 
 OPEN_CASES = {
-    "test_a_fetched_value_that_is_in_a_changed_global_has_that_change": "values-24",
     "test_a_task_has_the_setting_that_a_library_keeps_inside_itself": "known-26",
 }
+
+
+def test_a_module_that_a_task_imports_late_holds_the_tasks_own_function(script, tmp_path):
+    (tmp_path / "hooks.py").write_text("PRICE = None")
+    source = """
+        import hooks
+
+        def price():
+            pass
+
+        @tenure.remote
+        def is_hooked():
+            return __import__("HOOKS".lower()).PRICE is price
+
+        hooks.PRICE = price
+        print([tenure.get(is_hooked.remote()) for _ in range(3)])
+        """
+    assert printed(script, source) == "[True, True, True]"

@@ -104,7 +104,7 @@ impl Cluster {
         Ok(runtime()?.block_on(tenure_link::drain(nodes, &self.heads, &self.credentials))?.into())
     }
 
-    /// Gives the head a driver's last report. If none confirms it in time, these nodes keep it for the next.
+    /// Gives the head a driver's last report. If none has saved it in time, these nodes keep it until one has.
     pub fn report_end(&self, report: &JobReport, witnesses: &[Peer]) {
         let (Self { heads, credentials }, report) = (self, || Box::new(report.clone()));
         let leave_with = async |&peer| {
@@ -113,7 +113,7 @@ impl Cluster {
         let tell = async {
             let told =
                 timeout(END_PATIENCE, tenure_link::ask_ledger(ToLedger::Ended(report()), heads, credentials));
-            if !matches!(told.await, Ok(Ok(_))) {
+            if !matches!(told.await, Ok(Ok(is_saved)) if is_saved == "true") {
                 let _ = timeout(END_PATIENCE, future::join_all(witnesses.iter().map(leave_with))).await;
             }
         };

@@ -27,7 +27,7 @@ use crate::inbox::{Inbound, Post};
 use crate::listener::Call;
 use crate::policy::Backoff;
 use crate::present_head::PresentHead;
-use crate::search::Search;
+use crate::search::{Search, is_silence};
 use crate::throttle::Throttle;
 use crate::wire::{Gauge, Turn, Wire, was_closed_by_kernel};
 use crate::{Credentials, Heads, Listener, callback, frame, tunnel};
@@ -163,11 +163,14 @@ async fn find_leader(Caller { credentials, heads, post, .. }: &Caller, trusts_re
         };
         let is_machine_up = match cause {
             DialError::Refused => trusts_refusals,
-            DialError::Unreachable(_) | DialError::OutOfDescriptors(_) | DialError::Broke(_) => false,
-            _ => true,
+            _ => !is_silence(&cause),
         };
-        post.send(Inbound::HeadMissed { error: HeadError { heads: heads.clone(), cause }, is_machine_up })
-            .await;
+        post.send(Inbound::HeadMissed {
+            error: HeadError { heads: heads.clone(), cause },
+            is_machine_up,
+            is_any_out_of_reach: search.may_have_missed_leader(trusts_refusals),
+        })
+        .await;
     }
 }
 

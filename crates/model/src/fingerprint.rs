@@ -53,8 +53,10 @@ fn unordered(text: &mut &[u8]) -> u128 {
 
 /// What cannot change how a node behaves in the model. If one is renamed, there are only more states.
 fn is_inert(item: &[u8]) -> bool {
-    // It brings the next tick forward, and here a tick may come at any time.
-    let is_runnable = item.starts_with(b"is_runnable:");
+    // Each brings the next tick forward, and here a tick may come at any time.
+    let hastens_tick = item.starts_with(b"is_runnable:") || item.starts_with(b"has_had_events:");
+    // Only a heartbeat carries it, and here the head reads none.
+    let is_statistic = item.starts_with(b"messages_total:");
     // It starts the wait before a ping, and here the clock moves only in leaps that a node excuses.
     let is_young_watch = item.starts_with(b"NodeId(") && item.ends_with(b"stage: Waiting }");
     // Only an attempt that follows another reads it, and here none does.
@@ -63,7 +65,13 @@ fn is_inert(item: &[u8]) -> bool {
     let is_demand = item.starts_with(b"claims: Claims {");
     // It matters only when four peers are late, and here a node has three at most.
     let is_last_heard = item.starts_with(b"last_heard:");
-    item.is_empty() || is_last_heard || is_demand || is_recent_output || is_runnable || is_young_watch
+    item.is_empty()
+        || is_last_heard
+        || is_demand
+        || is_recent_output
+        || hastens_tick
+        || is_statistic
+        || is_young_watch
 }
 
 fn mix(hash: u128, item: u128) -> u128 {

@@ -44,9 +44,10 @@ pub struct Report {
 }
 
 impl Check {
+    /// It goes depth first, since the frontier of a breadth-first search takes tens of gigabytes.
     pub fn run(self, threads: usize) -> Report {
         let checker = self.clone().checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        self.report(checker.spawn_bfs().join(), true)
+        self.report(checker.spawn_dfs().join(), true)
     }
 
     /// The beginning of a search that is too long to finish. It goes depth first, in the same order each time.

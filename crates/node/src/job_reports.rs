@@ -202,7 +202,7 @@ impl JobReporter {
             if has_news || (is_head_new && is_running) || self.reported.get(&job) != Some(functions) {
                 reports.push(JobReport {
                     job,
-                    description: self.own.job.get().filter(|_| is_own).map(|job| self.describe(job)),
+                    description: self.own.job.get().filter(|_| is_own).map(|job| self.describe(job, core)),
                     outcome: outcome.filter(|_| is_own).cloned(),
                     functions: functions.clone().into_iter().collect(),
                     printed_at,
@@ -223,8 +223,9 @@ impl JobReporter {
         (is_head_new || !reports.is_empty()).then_some(ToHead::Ledger(ToLedger::Reports(self.node, reports)))
     }
 
-    fn describe(&self, job: &Job) -> JobDescription {
-        let [name, user, account] = [&job.name, &job.user, &job.account].map(|text| text.to_string());
+    fn describe(&self, job: &Job, core: &Node) -> JobDescription {
+        let [name, user, account] =
+            [&job.name, &job.user, core.accounts().name_of(&job.account)].map(str::to_owned);
         let Profile { ref hostname, pid, started, .. } = self.profile;
         JobDescription { name, user, account, hostname: hostname.clone(), pid, started }
     }

@@ -167,7 +167,7 @@ impl ObjectRef {
         {
             client.get().session.make_known(py, self.id())?;
             py.import("tenure._script_globals.manifest")?
-                .call_method1("note_escape", ([self.__hash__(py)],))?;
+                .call_method1("note_escape", ([self.__hash__(py).cast_signed()],))?;
         }
         Ok((py.import("tenure._native")?.getattr("load_name")?, (PyBytes::new(py, &self.binary(py)),)))
     }

@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
+use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
-use tenure_core::{Cause, Failure, ResultId};
+use tenure_core::{Failure, ResultId};
+
+use crate::actors::own_calls;
 
 #[derive(Default)]
 pub struct Misses {
@@ -22,6 +25,8 @@ struct OfTask {
     latest: Option<Arc<Failure>>,
     /// What the failed reads asked for, less what has been read since.
     unread: FxHashSet<ResultId>,
+    /// The failures of the calls that it has yet to make up for.
+    calls: Vec<Arc<Failure>>,
 }
 
 pub enum Missed {
@@ -33,12 +38,21 @@ pub enum Missed {
 
 impl Misses {
     pub fn begin_task(&self) {
+        own_calls::forget();
         *self.of_task.lock() = Some(OfTask::default());
     }
 
     /// An owner that has had its verdict may be a driver that returns. Only the node knows.
     pub fn on_failed(&self, asked: impl Iterator<Item = ResultId>, failure: &Arc<Failure>) {
-        if (failure.is_provisional || failure.cause == Cause::OwnerLost || failure.is_of_faulted_call())
+        if let Some(task) = &mut *self.of_task.lock()
+            && !failure.is_provisional
+        {
+            task.calls
+                .retain(|it| it.result != failure.result && !own_calls::makes_up_for(failure.result, it));
+            task.calls.extend(own_calls::must_be_made_up_for(failure).then(|| failure.clone()));
+            self.has_any.fetch_or(!task.calls.is_empty(), Ordering::Relaxed);
+        }
+        if (failure.is_provisional || failure.lost_owner().is_some())
             && let Some(task) = &mut *self.of_task.lock()
         {
             task.latest = Some(failure.clone());
@@ -51,14 +65,29 @@ impl Misses {
         if self.has_any.load(Ordering::Relaxed)
             && let Some(task) = &mut *self.of_task.lock()
         {
-            asked.for_each(|result| _ = task.unread.remove(&result));
+            for result in asked {
+                task.unread.remove(&result);
+                task.calls.retain(|it| !own_calls::makes_up_for(result, it));
+            }
         }
+    }
+
+    /// Raises if the task may have made a fallback for a call. It is not run again, which would repeat the calls that did run.
+    pub fn confirm_calls(&self, py: Python<'_>) -> PyResult<()> {
+        const NOTE: &str = "The task caught this error and went on. What it made does not count, because a fault would then have \
+                            decided it. Make the call again until it is answered, give it max_task_retries, or make a fallback \
+                            in the driver instead.";
+        let unanswered = || self.of_task.lock().as_ref()?.calls.last().cloned();
+        let Some(failure) = self.has_any.load(Ordering::Relaxed).then(unanswered).flatten() else {
+            return Ok(());
+        };
+        Err(crate::actors::answers::with_note(py, &failure, NOTE))
     }
 
     pub fn end_task(&self) -> Missed {
         self.has_any.store(false, Ordering::Relaxed);
         match self.of_task.lock().take() {
-            Some(OfTask { latest: Some(_), unread }) if unread.is_empty() => Missed::ForAWhile,
+            Some(OfTask { latest: Some(_), unread, .. }) if unread.is_empty() => Missed::ForAWhile,
             Some(OfTask { latest: Some(failure), .. }) => Missed::ToTheEnd(failure),
             _ => Missed::Nothing,
         }

@@ -56,6 +56,9 @@ pub fn inject(fault: Fault, world: &mut World) -> Checked {
             .machines
             .running_in(slot)
             .map(|node| begin(Trouble::DiskFull(node), "fault: full disk", span, world)),
+        Fault::MeasureDisk(slot, free_bytes) => world.machines.running_in(slot).map(|node| {
+            world.env.agenda.after(Duration::ZERO, Action::Tell(node, Event::DiskMeasured { free_bytes }));
+        }),
         Fault::FailDisk(slot, span) => world
             .machines
             .running_in(slot)

@@ -51,6 +51,9 @@ struct Kind {
     /// Give the drivers priorities and caps.
     #[arg(long)]
     accounts: bool,
+    /// Make some of the tasks generators.
+    #[arg(long)]
+    generators: bool,
 }
 
 impl Kind {
@@ -60,6 +63,7 @@ impl Kind {
             Self { small_drivers: true, .. } => Plan::with_small_drivers,
             Self { writers: true, .. } => Plan::with_writers,
             Self { accounts: true, .. } => Plan::with_accounts,
+            Self { generators: true, .. } => Plan::with_generators,
             _ => Plan::from_seed,
         }
     }

@@ -4,22 +4,16 @@ A process has one copy of each class. A call's own arguments set it, whoever the
 does so only if it stems from a later state of the driver's. No class changes under a call that is running.
 """
 
-import contextlib
 import dis
 import functools
-import io
 import itertools
-import marshal
-from types import CodeType, FunctionType
-from typing import Any, NamedTuple
+from types import FunctionType
+from typing import NamedTuple
 
-from cloudpickle import cloudpickle
-
-from tenure import _native
 from tenure._actors import uses
 from tenure._actors.uses import Use
-from tenure._inspection import declarations, reach
-from tenure._values import classes
+from tenure._inspection import declarations
+from tenure._values import class_digests, classes
 from tenure.exceptions import StateError
 
 _CONSTRUCTORS = "__init__", "__new__", "__post_init__"
@@ -82,26 +76,6 @@ def _leave(use: Use, cls: type) -> None:
         del _in_use[cls]
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Its pickles are only compared. They do not depend on which processes a class has come through."""
-
-    def persistent_id(self, obj: Any) -> object:
-        if isinstance(obj, type):  # Each class is compared by itself.
-            return id(obj)
-        if type(obj) is _native.ObjectRef:
-            return obj.binary()
-        if type(obj) in (str, bytes, tuple, set, frozenset, CodeType):
-            with contextlib.suppress(ValueError):  # This version says nothing of which parts are shared.
-                return marshal.dumps(obj, 2)
-        return None
-
-    def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is not FunctionType or not reach.is_pickled_by_value(obj):
-            return super().reducer_override(obj)
-        names = sorted(cloudpickle._extract_code_globals(obj.__code__))
-        return list, (), None, iter([obj.__code__, *map(obj.__globals__.get, names), *reach.kept_by(obj)])
-
-
 def assigned_by_constructors(body: classes.Attributes) -> set[str]:
     assigned = set[str]()
     for method in filter(None, map(body.get, _CONSTRUCTORS)):
@@ -120,14 +94,6 @@ def _is_self(step: dis.Instruction) -> bool:
 def _as_sent(body: classes.Attributes) -> _InUse:
     making = body.keys() & {*_CONSTRUCTORS, *assigned_by_constructors(body)}
     rest = {name: it for name, it in sorted(body.items()) if name not in making}
-    return _InUse(_digest(rest), {name: _digest({name: body[name]}) for name in making}, set())
-
-
-def _digest(compared: classes.Attributes) -> str:
-    pickler = _Pickler(file := io.BytesIO(), protocol=4)
-    # A part that leads back to the class may be only half loaded. What comes before it still counts.
-    for name, value in compared.items():
-        if name[:2] != "__" or callable(value):
-            with contextlib.suppress(Exception):
-                pickler.dump((name, value))
-    return _native.checksum(file.getvalue())
+    return _InUse(
+        class_digests.of(rest), {name: class_digests.of({name: body[name]}) for name in making}, set()
+    )

@@ -7,6 +7,7 @@ from tenure._functions import loaded
 from tenure._inspection import refusal
 from tenure._script_globals import arguments, namespaces
 from tenure._state import copied_parts, turns
+from tenure._state.surroundings import seeds
 from tenure._values import classes
 
 _misled: list[str] = []
@@ -14,9 +15,12 @@ _misled: list[str] = []
 
 
 def begin_building() -> None:
-    assert classes.running is not None
+    seeds.is_actor = True
+    task = classes.running
+    assert task is not None
+    task.of_the_function = task.origins | task.of_the_function
     own_globals.note_creation(namespaces.of_the_running_task)
-    own_classes.note_creation(list(classes.running.of_the_function))
+    own_classes.note_creation(list(task.of_the_function))
 
 
 def begin_serving() -> None:

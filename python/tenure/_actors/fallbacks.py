@@ -27,10 +27,11 @@ def watch_actor() -> Callable[[], bool]:
     return lambda: before != _digests()
 
 
-def follow_wakings() -> None:
-    """Only from the first such read, since it slows every step of the event loop."""
+def follow_wakings() -> bool:
+    """Returns whether it can. It begins at the first such read, since it slows every step of the loop."""
     if loop is not None:
         loop.call_soon = _call_soon
+    return loop is not None
 
 
 def _call_soon(callback: Callable[..., object], *args: object, context: Context | None = None) -> Any:

@@ -1,4 +1,4 @@
-"""The script's classes that an actor's own code uses. They have the state of its creation, and are its own.
+"""The script's classes of an actor's code and of its constructor's arguments, which become its own.
 
 An argument of such a class would have the caller's state in one process. So the call may use no attribute
 that the caller has changed since, and no method that reads a global which the caller has changed.
@@ -19,11 +19,20 @@ from tenure._values import classes
 _REMEDY = "Keep the value in the object, pass it in the call, or create the actor after the change."
 
 _at_creation: dict[type, dict[str, object]] = {}
+_globals: dict[type, dict[str, own_globals.Variable]] = {}
+"""Those that each one's methods mention."""
 
 
 def note_creation(own: list[type]) -> None:
     for cls in own:
-        _at_creation[cls] = {name: _digest_of(it) for name, it in _compared(cls, dict(vars(cls))).items()}
+        body = _compared(cls, dict(vars(cls)))
+        _at_creation[cls] = {name: _digest_of(it) for name, it in body.items()}
+        _globals[cls] = {
+            name: own_globals.variable(function.__globals__, name)
+            for function in _functions_behind([*body.values()])
+            for name in _globals_of(function)
+            if name[:2] != "__" and not own_globals.is_exempt(name)
+        }
 
 
 def note_pickle(cls: type, body: classes.Attributes, newer_by: float) -> None:
@@ -32,6 +41,8 @@ def note_pickle(cls: type, body: classes.Attributes, newer_by: float) -> None:
         return
     if use.stage == uses.OWN_ARGUMENTS or (use.stage == uses.INPUTS and newer_by > 0):
         use.after_loading.append(lambda: _compare(use, cls, _compared(cls, body)))
+    elif use.stage == uses.RUNNING and newer_by > 0:
+        _compare(use, cls, _compared(cls, body))
 
 
 def _compared(cls: type, body: classes.Attributes) -> classes.Attributes:
@@ -55,7 +66,8 @@ def _compare(use: uses.Use, cls: type, body: classes.Attributes) -> None:
     every = {it for each in functions.values() for it in each}
     read = {name: it.__globals__.get(name) for it in every for name in _globals_of(it)}
     caches = set[str]().union(*(globals_changed_by(it.__code__) for it in every))
-    stale = {name for name in read.keys() - caches if own_globals.lacks_change(name, read[name])}
+    own = _globals[cls]
+    stale = {name for name in own.keys() & read.keys() - caches if own[name].lacks_change(read[name])}
     for name, value in body.items():
         changed = [each for it in functions[name] for each in _globals_of(it) if each in stale]
         is_new = (digest := _digest_of(value)) != _at_creation[cls].get(name)

@@ -1,36 +1,78 @@
 """The script's variables that both an actor and its argument's code have, where one process would have one.
 
 Such a variable has three values: that of the actor's creation, the actor's own, and the caller's.
-**The argument's code reads whichever has changed, and raises if both have.**
+**If the caller has changed none of them, the argument's code has the actor's very objects.** Otherwise it
+reads whichever value has changed, and raises if both have. It is all or none, since one may be a cache of
+what was computed from another.
 """
 
 import builtins
 import functools
 import sys
 from collections import ChainMap
-from collections.abc import Callable
+from collections.abc import Callable, ItemsView, Iterator, ValuesView
 from types import CodeType
 from typing import Any
 
 from tenure._actors import uses
-from tenure._inspection import declarations, digests, modules
-from tenure._interpreter.bytecode import globals_changed_by
+from tenure._inspection import declarations, digests, modules, reach
+from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
 from tenure._script_globals.namespaces import Namespace
 from tenure._values.watch import Watch
 
 _JOINED = "__tenure_globals__"
 
+
+class Variable:
+    """A global that the actor has had since its creation."""
+
+    def __init__(self, namespace: Namespace, name: str) -> None:
+        self._namespace, self._name = namespace, name
+        self.at_creation = digest_of(namespace.get(name, modules.ABSENT))
+        self.definitions = _definitions_in(namespace.get(name))
+        self._known: tuple[Watch, int] | None = None
+
+    def digest(self) -> int:
+        if (known := self._known) is None or known[0].has_changed():
+            (watch := Watch()).add_variables(self._namespace, [self._name])
+            watch.begin()
+            known = self._known = watch, digest_of(self._namespace.get(self._name, modules.ABSENT))
+        return known[1]
+
+    def lacks_change(self, callers: object) -> bool:
+        """Whether the caller has changed it, and the actor's own code would not see that."""
+        return (digest := digest_of(callers)) != self.at_creation and digest != self.digest()
+
+    def began_as(self, callers: object) -> bool:
+        return digest_of(callers) == self.at_creation and _definitions_in(callers) == self.definitions
+
+
 _own: Namespace = {}
-_at_creation: dict[str, int] = {}
-_present: dict[str, tuple[Watch, int]] = {}
+_variables: dict[tuple[int, str], Variable] = {}
+"""By namespace and name. A constructor's argument that is a task's result has a namespace of its own."""
 
 
 def note_creation(namespace: Namespace) -> None:
     global _own
     _own = namespace
-    for name, value in namespace.copy().items():
+    for name in namespace.copy():
         if name[:2] != "__" and not is_exempt(name):
-            _at_creation[name] = digest_of(value)
+            variable(namespace, name)
+
+
+def variable(namespace: Namespace, name: str) -> Variable:
+    if (key := (id(namespace), name)) not in _variables:
+        _variables[key] = Variable(namespace, name)
+    return _variables[key]
+
+
+def _own_variable(name: str) -> Variable | None:
+    if name not in _own:
+        return None
+    if (key := (id(_own), name)) not in _variables and not is_exempt(name):
+        new = Variable(_own, name)
+        new.at_creation, _variables[key] = digest_of(modules.ABSENT), new  # The actor has defined it since.
+    return _variables.get(key)
 
 
 def is_exempt(name: str) -> bool:
@@ -44,50 +86,87 @@ def digest_of(value: object) -> int:
     return digests.digest_of(value, scope._replace(names_the_script=True)).digest
 
 
-def lacks_change(name: str, callers: object) -> bool:
-    """Whether the caller has changed the variable, and the actor's own code would not see that."""
-    if name not in _at_creation or (digest := digest_of(callers)) == _at_creation[name]:
-        return False
-    return digest != _digest_of_own(name)
+def _definitions_in(value: Any) -> object:
+    """A digest has only the names of the script's functions, which the caller may have defined again."""
+    inner = [value.__wrapped__] if type(value) is reach.Cached else []
+    functions = reach.functions_among(reach.with_closures(inner or [value]))
+    return {it.__code__ for it in functions}, digest_of([*inner, *map(reach.kept_by, functions)])
 
 
-def _digest_of_own(name: str) -> int:
-    if (known := _present.get(name)) is None or known[0].has_changed():
-        (watch := Watch()).add_variables(_own, [name])
-        watch.begin()
-        known = _present[name] = watch, digest_of(_own.get(name, modules.ABSENT))
-    return known[1]
+def _has_state(value: object) -> bool:
+    return type(value) is reach.Cached or bool(reach.mutable_among(reach.objects_in([value])))
 
 
 class _Globals(dict[str, Any]):
     """Those of one argument. Every read is checked, since an actor may undo a change between two."""
 
     def __init__(self, copy: Namespace) -> None:
-        super().__init__(copy)
-        self.changed_here: set[str] = set()
-        """What the argument's code changes is its own, such as a cache."""
+        super().__init__(dict.items(copy))
+        self.assigned_here, self.changed_here = set[str](), set[str]()
+        """Unless it is shared, what the argument's code changes is its own, such as a cache."""
+        self._shared: set[str] | None = None
+        self._is_comparing = False
         self._as_sent: dict[str, int] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return dict, (), None, None, iter(self.items())
+        return dict, (), None, None, iter(super().items())
 
     def copy(self) -> "_Globals":
         """Pandas looks up a query's variables in a copy."""
-        other = _Globals(self)
-        other.changed_here = self.changed_here.copy()
+        shared, other = self._shared_names(), _Globals(self)
+        other.changed_here, other._shared = self.changed_here.copy(), shared
         return other
 
+    def __iter__(self) -> Iterator[str]:
+        """Unless this is overridden, `dict(...)`, `**` and `update` copy the entries unchecked."""
+        return super().__iter__()
+
+    def items(self) -> Any:
+        return ItemsView(self)
+
+    def values(self) -> Any:
+        return ValuesView(self)
+
+    def get(self, name: str, default: Any = None, /) -> Any:
+        if name in self._shared_names():
+            return _own.get(name, default)
+        value = super().get(name, modules.ABSENT)
+        if name not in self.changed_here and (own := _own_variable(name)) is not None:
+            value = self._latest(name, value, own)
+        return default if value is modules.ABSENT else value
+
     def __getitem__(self, name: str) -> Any:
-        value = self.get(name, modules.ABSENT)
-        if name in _own and name not in self.changed_here and (name in _at_creation or not is_exempt(name)):
-            value = self._latest(name, value)
-        if value is not modules.ABSENT:
+        if (value := self.get(name, modules.ABSENT)) is not modules.ABSENT:
             return value
         builtin = vars(builtins)[name]
         return functools.partial(_run_text, builtin) if name in ("eval", "exec") else builtin
 
-    def _latest(self, name: str, sent: object) -> object:
-        if (own := _digest_of_own(name)) == (first := _at_creation.get(name, 0)):
+    def _shared_names(self) -> set[str]:
+        if self._shared is None:
+            if (use := uses.current.get()) is not None and use.stage < uses.RUNNING:
+                return set()  # The pickle may be only half loaded.
+            with uses.lock:
+                if self._shared is None:
+                    if self._is_comparing:  # Taking a digest may read these globals.
+                        return set()
+                    self._is_comparing = True
+                    self._shared = self._find_shared()
+        return self._shared
+
+    def _find_shared(self) -> set[str]:
+        sent = super().__getitem__
+        common = {name: it for name in self if name[:2] != "__" and (it := _own_variable(name))}
+        # Python does not tell this class of an assignment. And a flag must stay with its table.
+        if self.assigned_here or not self.changed_here <= common.keys():
+            return set()
+        if not all(it.began_as(sent(name)) for name, it in common.items()):
+            return set()
+        if reach.held_elsewhere(list(map(sent, common))):  # The argument has another way to reach its copy.
+            return set()
+        return {name for name in common if _has_state(sent(name))}
+
+    def _latest(self, name: str, sent: object, variable: Variable) -> object:
+        if (own := variable.digest()) == (first := variable.at_creation):
             return sent
         if name not in self._as_sent:
             self._as_sent[name] = digest_of(sent)
@@ -115,5 +194,6 @@ def _run_text(
 def for_an_argument(copy: Namespace, code: CodeType) -> Namespace:
     """`copy` is the dict that a pickle gives to each of its functions."""
     joined: _Globals = copy.get(_JOINED) or copy.setdefault(_JOINED, _Globals(copy))
+    joined.assigned_here.update(globals_assigned_by(code))
     joined.changed_here.update(globals_changed_by(code))
     return joined

@@ -52,8 +52,9 @@ _BUILT_IN: dict[str, Callable[..., object]] = {
 class Actor:
     """The one that this process runs."""
 
-    def __init__(self, description: bytes, name: str | None, concurrency: int) -> None:
-        self._may_overlap = concurrency > 1
+    def __init__(self, description: bytes, name: str | None, may_overlap: bool) -> None:
+        self._may_overlap = may_overlap
+        """Whether two calls may be using their arguments' classes at once."""
         self.client = session.client()
         task = self.client.running_task()
         assert task is not None
@@ -185,7 +186,8 @@ def live(
 ) -> NoReturn:
     """An exception that leaves here is the constructor's."""
     description, name, namespace, concurrency, is_async = settings
-    cluster.running_actor = actor = Actor(description, name, concurrency)
+    may_overlap = concurrency > 1 and not getattr(cls, "__tenure_only_carries__", False)
+    cluster.running_actor = actor = Actor(description, name, may_overlap)
 
     def build() -> ActorServer:
         checks.begin_building()

@@ -9,19 +9,24 @@ the file removes those of a dead node's.
 """
 
 import contextlib
+import dataclasses
 import errno
 import fcntl
 import filecmp
+import functools
 import os
 import re
 import shutil
 import stat
+import sys
+import threading
 import warnings
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path, PosixPath
+from types import FrameType
 from typing import Any, Self
 
-from tenure._native import DRAFT_PREFIX, Worker, checksum
+from tenure._native import DRAFT_PREFIX, Worker, add_audit_hook, checksum
 
 _LOCK = f"{DRAFT_PREFIX}lock"
 """An empty file beside each draft, which is locked for as long as its writer lives."""
@@ -29,14 +34,97 @@ _LOCK = f"{DRAFT_PREFIX}lock"
 _ACL = "system.posix_acl_access"
 
 _own_folders: set[Path] = set()
-_draft_names: dict[Path, str] = {}
+
+
+@dataclasses.dataclass
+class _Block:
+    draft: str
+    has_read_name: bool = False
+    """Until it has, no name that it gives is made from the draft's, however like that it looks."""
+    others: set[str] = dataclasses.field(default_factory=set)
+    """The names that are known to be of files in their own right."""
+
+    def may_be_scratch(self, name: str) -> bool:
+        stem = self.draft.lstrip(".").partition(".")[0]
+        is_alike = re.match(rf"\.?{re.escape(stem)}([\W_]|$)", name)
+        return name == self.draft or (bool(is_alike) and name not in self.others)
+
+
+_blocks: dict[Path, _Block] = {}
+"""Those that are running, by the folders of their drafts."""
+
+
+class _Listings(threading.local):
+    def __init__(self) -> None:
+        self.are_own = False
+        self.from_above: set[Path] = set()
+        """The drafts' folders that this thread may come to in a walk from their outputs' folders."""
+
+
+_listings = _Listings()
+
+
+@contextlib.contextmanager
+def _listing_freely() -> Iterator[None]:
+    outer, _listings.are_own = _listings.are_own, True
+    try:
+        yield
+    finally:
+        _listings.are_own = outer
+
+
+@functools.cache
+def _watch_listings() -> None:
+    add_audit_hook(["os.listdir", "os.scandir"], _check_listing)
+
+
+def _check_listing(_event: str, args: tuple[Any, ...]) -> None:
+    """A block that merged what it finds in its draft's folder would publish a file with nothing in it."""
+    if not _blocks or _listings.are_own or isinstance(args[0], int):
+        return
+    if sys._getframe(1).f_code.co_filename.startswith("<frozen importlib."):
+        return
+    try:
+        folder = Path(os.path.abspath(os.fsdecode(args[0] or ".")))
+    except OSError:  # The working directory has been removed.
+        return
+    walked = _listings.from_above
+    _listings.from_above = {it for it in [*_blocks] if it in walked or it.parent == folder}
+    if (block := _blocks.get(folder)) and folder not in walked:
+        with os.scandir(around := folder.parents[1]) as entries:
+            if any(it.name != block.draft and not it.name.startswith(DRAFT_PREFIX) for it in entries):
+                raise RuntimeError(
+                    f"tenure.output has the draft of {block.draft} in a folder of its own, so a listing "
+                    f"of that would miss the files beside the output. List {around} instead."
+                )
 
 
 class _DraftPath(PosixPath):
     """It leads to the files that are beside the final one already, so that a block can change them."""
 
+    @property
+    def name(self) -> str:
+        self._note_reader(sys._getframe(1))
+        return super().name
+
+    @property
+    def stem(self) -> str:
+        self._note_reader(sys._getframe(1))
+        return super().stem
+
+    def _note_reader(self, frame: FrameType) -> None:
+        is_own = str(frame.f_globals.get("__name__")).startswith(("pathlib", __name__))
+        if not is_own and (block := _blocks.get(self.parent)) and block.may_be_scratch(self.parts[-1]):
+            block.has_read_name = True
+
+    def joinpath(self, *other: str | os.PathLike[str]) -> Self:
+        return super().joinpath(*other)._placed()
+
     def with_name(self, name: str) -> Self:
         return super().with_name(name)._placed()
+
+    def with_suffix(self, suffix: str) -> Self:
+        return type(self)(Path(self).with_suffix(suffix))  # Since Python 3.13 it would call `with_name`.
 
     def __truediv__(self, key: str | os.PathLike[str]) -> Self:
         return super().__truediv__(key)._placed()
@@ -51,8 +139,10 @@ class _DraftPath(PosixPath):
         return self._with_neighbours(lambda folder: folder.rglob(*args, **kwargs))
 
     def _with_neighbours(self, search: Callable[[Path], Iterable[Path]]) -> Iterator[Path]:
-        yield from (it for it in search(Path(self)) if it.name != _LOCK)
-        if self in _draft_names:
+        with _listing_freely():
+            own = [it for it in search(Path(self)) if it.name != _LOCK]
+        yield from own
+        if self in _blocks:
             found = search(Path(self.parents[1]))
             yield from (it for it in found if not any(part.startswith(DRAFT_PREFIX) for part in it.parts))
 
@@ -60,10 +150,14 @@ class _DraftPath(PosixPath):
         return Path, (str(self),)
 
     def _placed(self) -> Self:
-        draft = _draft_names.get(self.parent)
-        if draft is None or self.name == ".." or _is_named_after(self.name, draft) or os.path.lexists(self):
+        if (block := _blocks.get(self.parent)) is None or self.name == "..":
             return self
-        return other if os.path.lexists(other := self.parents[2] / self.name) else self
+        if not block.has_read_name:
+            block.others.add(self.name)
+        if block.may_be_scratch(self.name) or os.path.lexists(self):
+            return self
+        other, is_pattern = self.parents[2] / self.name, "*" in self.name or "?" in self.name
+        return other if is_pattern or os.path.lexists(other) else self
 
 
 @contextlib.contextmanager
@@ -78,18 +172,20 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
     """
     target = Path(os.path.realpath(path))  # A link is written through, as it is by `open`.
     _check_target(target)
+    if outer := _blocks.get(Path(path).parent):
+        outer.others.add(target.name)
     job, task = Worker.task_across_attempts() or (os.urandom(8).hex(), "0")
     folder = _make_folder(target, f"{job}-{task}-{os.urandom(8).hex()}")
     draft = folder / Path(path).name
-    _draft_names[folder] = draft.name
     try:
         with open(folder / _LOCK, "xb") as lock:
             with contextlib.suppress(OSError):  # Where nobody can lock it, nobody takes it for lost.
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             try:
                 _share_as_the_target(folder, target)
-                yield _DraftPath(draft)
-                _publish(draft, target)
+                with _lending(draft) as block:
+                    yield _DraftPath(draft)
+                _publish(draft, target, block)
             except BaseException:
                 if not folder.exists():  # Another attempt has removed it, and the task must not see that.
                     Worker.end_if_confined()
@@ -98,7 +194,16 @@ def output(path: str | os.PathLike[str]) -> Iterator[Path]:
         if not os.path.isdir(draft):
             _remove(folder)
         _note(folder, is_unfinished=False)
-        del _draft_names[folder]
+
+
+@contextlib.contextmanager
+def _lending(draft: Path) -> Iterator[_Block]:
+    _watch_listings()
+    _blocks[draft.parent] = block = _Block(draft.name)
+    try:
+        yield block
+    finally:
+        del _blocks[draft.parent]
 
 
 def _check_target(target: Path) -> None:
@@ -166,10 +271,10 @@ def _remove(folder: Path) -> None:
         folder.parent.rmdir()
 
 
-def _publish(draft: Path, target: Path) -> None:
+def _publish(draft: Path, target: Path, block: _Block) -> None:
     try:
         lost = list(_lost_drafts(draft.parent))
-        _move_into_place(draft, target)
+        _move_into_place(draft, target, block)
     except FileNotFoundError:
         if draft.parent.exists() or not target.is_file():
             raise
@@ -179,16 +284,19 @@ def _publish(draft: Path, target: Path) -> None:
             _remove(folder.rename(draft.with_name(DRAFT_PREFIX + folder.name)))
 
 
-def _move_into_place(draft: Path, target: Path) -> None:
+def _move_into_place(draft: Path, target: Path, block: _Block) -> None:
     if draft.is_dir():
         message = "tenure.output is for one file, but a folder was made at its draft, and is left there"
         raise IsADirectoryError(errno.EISDIR, message, str(draft))
     if not draft.exists():
         message = f"nothing was written at the draft that tenure.output gave for {target}"
         raise FileNotFoundError(errno.ENOENT, message, str(draft))
+    if os.path.exists(log := f"{draft}-wal") and os.path.getsize(log):
+        message = "a database's last rows are still in its log. Close it within the block of tenure.output"
+        raise OSError(errno.EBUSY, message, str(target))
     for name in sorted({*os.listdir(draft.parent)} - {_LOCK, draft.name}):
         # One that is named after the draft may be a scratch file, and must not replace a file of the user's.
-        if _is_named_after(name, draft.name):
+        if block.may_be_scratch(name):
             message = f"tenure.output drops {name!r}, which was left beside the draft of {target}. "
             warnings.warn(message + "Give it a tenure.output of its own, or remove it.", stacklevel=5)
         elif _would_lose(other := target.with_name(name), draft.with_name(name)):
@@ -203,11 +311,6 @@ def _move_into_place(draft: Path, target: Path) -> None:
         # This user may be unable to read the folder, and some file systems cannot sync one.
         if error.errno not in (errno.EACCES, errno.EINVAL):
             raise
-
-
-def _is_named_after(name: str, draft: str) -> bool:
-    stem = draft.lstrip(".").partition(".")[0]
-    return name == draft or bool(re.match(rf"\.?{re.escape(stem)}([\W_]|$)", name))
 
 
 def _would_lose(old: Path, new: Path) -> bool:

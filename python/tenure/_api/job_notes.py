@@ -8,6 +8,9 @@ import contextlib
 import json
 import os
 import sys
+import time
+from pathlib import Path
+from typing import NoReturn
 
 from tenure._native import append_after_failure
 from tenure.exceptions import JobKilledError
@@ -21,6 +24,7 @@ was_killed = False
 """Whether `tenure kill` has ended a session of this process."""
 
 _WORD_OF_KILL = "killed"
+_POLL_S, _RECENT_S = 0.01, 2.0
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
 
@@ -42,6 +46,20 @@ def note_launch(address: str, folder: str) -> None:
         # A script may succeed though this subprocess of its has failed.
         append_after_failure(_path, _line(_launch, is_to_be_closed=False))
         atexit.register(_leave_alone_after_ctrl_c, _launch, os.getpid())
+        _leave_alone_after_a_direct_exit(_launch, os.getpid())
+
+
+def _leave_alone_after_a_direct_exit(launch: tuple[str, str], pid: int) -> None:
+    """A child of `multiprocessing` ends with `os._exit`, which runs no exit handler."""
+    exit_now = os._exit
+
+    def _exit(status: int) -> NoReturn:
+        if status and os.getpid() == pid:
+            with contextlib.suppress(OSError):
+                _append(launch, is_to_be_closed=False)
+        exit_now(status)
+
+    os._exit = _exit
 
 
 def _leave_alone_after_ctrl_c(launch: tuple[str, str], pid: int) -> None:
@@ -73,6 +91,61 @@ def note_end_of_session(is_killed: bool) -> None:
         was_killed = True
         leave_run_alone()
     _launch = None
+
+
+class SaveRequests:
+    """A driver asks its supervisor to save the notes and the script's files before it saves a name.
+
+    A later launch skips the function of a saved name, so it would not write those files again.
+    The sizes of two files count the requests and the answers.
+    """
+
+    def __init__(self, folder_of_notes: Path) -> None:
+        self._asked, self._answered = folder_of_notes / "asked", folder_of_notes / "answered"
+
+    @classmethod
+    def of_this_script(cls) -> "SaveRequests | None":
+        return cls(Path(_path).parent) if _path else None
+
+    def ask(self) -> int:
+        with contextlib.suppress(OSError), self._asked.open("ab", buffering=0) as file:
+            file.write(b".")
+            return file.tell()
+        return 0  # The folder has gone, is full, or is another user's, so this process cannot write there.
+
+    def is_answered(self, request: int, within_s: float) -> bool:
+        deadline = time.monotonic() + within_s
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            while self._answered.stat().st_size < request:
+                if time.monotonic() > deadline:
+                    return False
+                time.sleep(_POLL_S)
+        return True
+
+    def is_being_served(self) -> bool:
+        """Whether the supervisor has just saved a file."""
+        with contextlib.suppress(OSError):
+            return abs(time.time() - self._answered.stat().st_mtime) < _RECENT_S
+        return False
+
+    def note_progress(self) -> None:
+        with contextlib.suppress(OSError):
+            os.utime(self._answered)
+
+    def open(self) -> None:
+        for path in self._asked, self._answered:
+            path.touch()
+
+    def latest_unanswered(self) -> int | None:
+        return asked if (asked := self._asked.stat().st_size) > self._answered.stat().st_size else None
+
+    def answer(self, request: int) -> None:
+        os.truncate(self._answered, request)
+
+    def close(self) -> None:
+        """A daemon that outlives the script waits for no more answers."""
+        with contextlib.suppress(OSError):
+            self._answered.unlink()
 
 
 def runs_to_close(notes: bytes) -> dict[str, str]:

@@ -27,7 +27,7 @@ def get(refs: object, /, timeout: float | None = None) -> Any:
         GetTimeoutError: They were not all ready within `timeout` seconds.
         TenureError: One of them failed. See `tenure.exceptions`.
     """
-    runs.note_wait()
+    runs.note_wait(refs)
     if isinstance(refs, ObjectRef):
         return (session.current or _client_for([refs])).get([refs], timeout)[0]
     if isinstance(refs, composite.Compound):
@@ -71,7 +71,7 @@ def wait(
         raise ValueError(
             f"num_returns must be from 1 to the number of handles, {len(refs)}, not {num_returns}."
         )
-    runs.note_wait()
+    runs.note_wait(refs)
     client: Any = _client_for(refs)
     try:
         divided: tuple[list[Waitable], list[Waitable]] = client.wait(

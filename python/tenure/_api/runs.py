@@ -21,7 +21,7 @@ class Launch(Protocol):
         self, name: str, function: Callable[..., T], args: tuple[object, ...], kwargs: Mapping[str, object]
     ) -> T: ...
 
-    def note_wait(self) -> None: ...
+    def note_wait(self, handles: object) -> None: ...
 
     def finish(self) -> None: ...
 
@@ -35,10 +35,10 @@ begin: Callable[[Client, RuntimeEnv, Resume, Sequence[str]], Launch | None]
 """`tenure._resume` sets it as it is imported."""
 
 
-def note_wait() -> None:
-    """The program is about to read a result, or to wait for one."""
+def note_wait(handles: object = None) -> None:
+    """The program is about to read these results, or to wait for them. `None` stands for any."""
     if (current := launch) is not None:
-        current.note_wait()
+        current.note_wait(handles)
 
 
 def end() -> None:

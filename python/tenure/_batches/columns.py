@@ -3,6 +3,7 @@
 import bisect
 import functools
 import itertools
+import pickle
 import sys
 import weakref
 from collections import deque
@@ -12,12 +13,13 @@ from typing import Any, TypeVar
 from tenure._api import session
 from tenure._batches import copies
 from tenure._batches.batch import Batch
+from tenure._batches.loading import load_items
 from tenure._batches.plan import Source
 from tenure._functions import loaded
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef, checksum, unpickle
 from tenure._script_globals import arguments
-from tenure._values import builtin_values, pickling
+from tenure._values import builtin_values, pickling, private_memory
 from tenure._values.stand_ins import Loads
 from tenure.exceptions import StateError
 
@@ -190,7 +192,12 @@ class Packer:
         data, buffers, handles = pickled
         # Arrays are left to the runtime, so that they arrive as views of the store. So is the loading of
         # functions and classes, which must come before the task starts.
-        copy = items if buffers else data if is_plain else Loads(unpickle, data, None, handles)
+        views = [*map(pickle.PickleBuffer, buffers)]
+        copy: Any = Loads(load_items if len(span) > 1 else unpickle, data, views, handles)
+        if buffers and (type(items) is not list or len(span) == 1 or data.endswith(private_memory.MARK)):
+            copy = items
+        elif is_plain and not buffers:
+            copy = data
         is_small = copy is data and len(data) <= _INLINE_BYTES
         return "pickled items" if copy is data else "items", copy if is_small else self._put(copy, pickled)
 

@@ -50,8 +50,10 @@ def submit_map(
         packer, manifest = columns.Packer(), frozen.manifest
         if not is_together:
             packed = manifest.filled_by(packer.arguments, table, spans)
-            code = packer.store(frozen.code) if chunksize is None and len(spans) < length else None
-            fixed = Fixed(keywords, list(packer.definitions.values()), code, frozen.options, {})
+            code = packer.store(frozen.code) if len(spans) < length else None
+            fixed = Fixed(
+                keywords, list(packer.definitions.values()), code, frozen.options, {}, chunksize is None
+            )
             harnesses = [manifest.filled_by(client.put, Harness(run_part, fixed))] * len(spans)
             manifest.handles += map(hash, packer.inputs)
             is_together = together.does_code_know(manifest, given)

@@ -26,10 +26,11 @@ class Fixed(NamedTuple):
     definitions: list[object]
     """The items' classes as they are at the call, since the items may have been stored for an earlier one."""
     code: ObjectRef[Code] | None
-    """The caller's own pickle of the function, for a part's children. `None` if no part may be split."""
+    """The caller's own pickle of the function, for a part's children. `None` if each item is a part."""
     options: Options
     columns: dict[int, list[Any]]
     """By position, the items that had to be pickled with the keywords (`together`)."""
+    may_split: bool = False
 
     def inputs(self) -> dict[str, ObjectRef[Any]]:
         return {key: it for key, it in self.keywords.items() if type(it) is ObjectRef}

@@ -17,11 +17,13 @@ from tenure import _per_worker
 from tenure._api import session
 from tenure._batches import copies, sizes, splitting
 from tenure._batches.fixed import FixedArguments
+from tenure._batches.loading import load_items
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, errors_of_items, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._functions import loaded
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
 from tenure._state.surroundings import directory
+from tenure.exceptions import GetTimeoutError
 
 _PAUSES_IN_A_REBUILD_S = 0.1, 0.3, 0.9
 
@@ -36,7 +38,7 @@ def run_part(
     **inputs: object,
 ) -> Part:
     splitting.cost_of_a_worker_s()
-    run = _Run(function, fixed, order, arguments, inputs)
+    run = _Run(function, fixed, order, arguments, inputs, handles is None)
     return run.one_item() if handles is None else run.all_items(handles)
 
 
@@ -48,6 +50,7 @@ class _Run:
         order: bytes,
         arguments: Sequence[Any],
         inputs: dict[str, object],
+        is_one_item: bool,
     ) -> None:
         start, stop, self._first, sources = marshal.loads(order)
         self._items, self._sources = range(start, stop), list[Source](sources)
@@ -57,13 +60,16 @@ class _Run:
         self._name = running[1]
         # Its keys are positions and keywords.
         given: dict[Any, Any] = {**dict(enumerate(arguments)), **fixed.keywords, **inputs}
-        given |= {at: unpickle(given[at], None, []) for at, it in enumerate(sources) if it == "pickled items"}
+        load = unpickle if is_one_item else load_items
+        given |= {at: load(given[at], [], []) for at, it in enumerate(sources) if it == "pickled items"}
         given |= {
             at: [fixed.columns[at][given[at]]] for at, it in enumerate(sources) if it == "in the harness"
         }
         self._built = _per_worker.build_among(given)
         self._given = given | {key: it.value for key, it in self._built.items()}
         self._has_failures = any(type(it) is int and given[at][1] for at, it in enumerate(sources))
+        lists = (given[at] for at, it in enumerate(sources) if it in ("items", "pickled items"))
+        self._has_failures |= any(type(it) is list and Failure in map(type, it) for it in lists)
         self._function = functools.partial(_unless_failed, function) if self._has_failures else function
         self._sharing, self._values = copies.sharing(), list[Any]()
         self._own = len(self._items)
@@ -126,7 +132,7 @@ class _Run:
         assert self._handles is not None
         by_position = self._handles[1]
         [fresh] = self._client.get([by_position[at]], None) if at in by_position else [self._arguments[at]]
-        return unpickle(fresh, None, []) if self._sources[at] == "pickled items" else fresh
+        return load_items(fresh, [], []) if self._sources[at] == "pickled items" else fresh
 
     def _shared_keys(self) -> list[Any]:
         """Those of the arguments that all the items share, apart from per-worker objects."""
@@ -147,18 +153,25 @@ class _Run:
             except errors_of_items() as error:
                 name_item(error, self._name, self._items[len(values)])
                 # A confined attempt's error may be the doing of the attempt that it overlaps.
-                if isinstance(error, ERRORS_OF_THE_TASK) or is_disrupted() or loaded.attempt.is_confined:
+                is_timeout = isinstance(error, GetTimeoutError)
+                if (
+                    (isinstance(error, ERRORS_OF_THE_TASK) and not is_timeout)
+                    or is_disrupted()
+                    or loaded.attempt.is_confined
+                ):
                     raise
                 values.append(Failure.of(error))
+                if is_timeout and len(values) < self._own:  # It may have left a table here half filled.
+                    self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
                 self._has_failures, self._has_raised, columns = True, True, self._columns()
                 if should_stop is not None and should_stop():
                     return
             elapsed_s = time.perf_counter() - checked_at
-            if self._fixed.code is not None and elapsed_s >= splitting.CHECK_EVERY_S:
+            if self._fixed.may_split and elapsed_s >= splitting.CHECK_EVERY_S:
                 left_s = (self._own - len(values)) * elapsed_s / (len(values) - done_by_then)
                 build_s = sum(it.seconds for it in self._built.values())
                 if splitting.is_worthwhile(self._client, left_s, elapsed_s, build_s):
-                    self._split(left_s)
+                    self._hand_over(sizes.pieces(self._items[len(values) : self._own], left_s)[1:])
                     columns = self._columns()
                 checked_at, done_by_then = time.perf_counter(), len(values)
 
@@ -204,16 +217,15 @@ class _Run:
         args = [given.pop(at) for at in range(len(row))]
         return self._function(*args, **given)
 
-    def _split(self, left_s: float) -> None:
+    def _hand_over(self, pieces: list[range]) -> None:
         """The children run the caller's own pickle of the function, so they have the caller's state."""
         client, fixed = self._client, self._fixed
         assert self._handles is not None and fixed.code is not None
         (harness, by_position), [code] = self._handles, client.get([fixed.code], None)
         submitter = Submitter(client, client.define(code, self._name, fixed.options), harness, fixed.inputs())
         columns = [(it, by_position.get(at, self._arguments[at])) for at, it in enumerate(self._sources)]
-        own, *others = sizes.pieces(self._items[len(self._values) : self._own], left_s)
-        self._children[:0] = [submitter.submit(it, columns, self._first) for it in others]
-        self._own = own.stop - self._items.start
+        self._children[:0] = [submitter.submit(it, columns, self._first) for it in pieces]
+        self._own -= sum(map(len, pieces))
 
 
 def _unless_failed(function: Callable[..., object], /, *row: object, **keywords: object) -> object:

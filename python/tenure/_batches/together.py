@@ -16,6 +16,7 @@ from tenure._batches.harness import Harness
 from tenure._batches.plan import Fixed, Source
 from tenure._batches.running import run_part
 from tenure._inspection import reach
+from tenure._interpreter.bytecode import attributes_handed_on_by, names_in
 from tenure._native import ObjectRef
 from tenure._script_globals import arguments, keys, puts
 from tenure._script_globals.manifest import Manifest
@@ -86,20 +87,33 @@ def does_code_know(manifest: Manifest, values: list[object]) -> bool:
 
 
 def may_return_a_member(code_and_values: list[object]) -> bool:
-    """Whether they lead to a class of the script that has instances of its own which equal only themselves.
+    """Whether they lead to a class of the script with a mutable part that an item's value may come to have.
 
     A part copies each shared value, so only a part of one item keeps such a value with its class.
     """
     classes = [it for it in arguments.callers_namespace().copy().values() if issubclass(type(it), type)]
-    with_members = [
-        cls
-        for cls in filter(keys.is_found_only_by_identity, classes)
-        if reach.is_pickled_by_value(cls) and any(cls in type(it).__mro__ for it in reach.kept_by(cls))
-    ]
-    if not with_members:
+    sent = (it for it in classes if reach.is_pickled_by_value(it) and not isinstance(it, enum.EnumType))
+    attributes = ((cls, name, it) for cls in sent for name, it in dict(vars(cls)).items() if name[:2] != "__")
+    members = [(*it, parts) for it in attributes if (parts := reach.mutable_among(reach.objects_in(it[2:])))]
+    if not (
+        members := [
+            it for it in members if not hasattr(type(it[2]), "__get__") and it[1] != "_field_defaults"
+        ]
+    ):
         return False
     objects = reach.mentioned_by(*code_and_values)
-    return any(id(it) in objects for it in with_members)
+    objects |= {id(base): base for it in set(map(type, objects.values())) for base in it.__mro__}
+    methods = [
+        it for cls in classes if id(cls) in objects for base in cls.__mro__[:-1] for it in vars(base).values()
+    ]
+    code = [it.__code__ for it in reach.functions_among(objects | reach.mentioned_by(*methods))]
+    named, handed_on = (set[str]().union(*map(it, code)) for it in (names_in, attributes_handed_on_by))
+    reached = {id(base) for it in classes if id(it) in objects for base in it.__mro__}
+    return any(
+        cls in type(value).__mro__ or name in (handed_on if parts.keys() == {id(value)} else named)
+        for cls, name, value, parts in members
+        if id(cls) in reached
+    )
 
 
 def pack(

@@ -36,6 +36,9 @@ class Outputs:
         """Whether it has any of them. One with no name stands for all in its folder."""
         return any(it in self._names and (name is None or name in self._names[it]) for it, name in keys)
 
+    def has_file(self, path: str) -> bool:
+        return self.has(list(_keys_of(path)))
+
 
 def _keys_of(path: str) -> Iterator[Key]:
     """Its own, and then those of the folders above it."""

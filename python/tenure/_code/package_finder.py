@@ -24,6 +24,8 @@ class JobsPackages:
     def find_spec(
         self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
+        if name in ("sitecustomize", "usercustomize"):
+            return self._staying_first(PathFinder.find_spec(name, path, target))
         if name.partition(".")[0] not in self._names:
             return None
         spec = PathFinder.find_spec(name, path, target)
@@ -43,6 +45,20 @@ class JobsPackages:
                 name=name,
             )
         return own
+
+    def _staying_first(self, spec: ModuleSpec | None) -> ModuleSpec | None:
+        """Such a module runs after every `.pth` file, and may add a hook too."""
+        if spec is not None and spec.loader is not None:
+            execute = spec.loader.exec_module
+
+            def execute_and_install(module: ModuleType) -> None:
+                try:
+                    execute(module)
+                finally:
+                    install(self._folder, self._names)
+
+            vars(spec.loader)["exec_module"] = execute_and_install
+        return spec
 
     def _is_the_nodes(self, file: str) -> bool:
         return file.startswith(self._behind) and not file.startswith(self._folder)

@@ -24,6 +24,8 @@ _MOST_NAMES = 1000
 _SAFE_SUBJECTS = {
     "copied_draw",
     "first_draw",
+    "first_environment",
+    "first_import",
     "has_data",
     "has_imported",
     "import_variables",
@@ -54,7 +56,6 @@ def answer(key: str, others: Subjects) -> bytes:
         "modules": lambda folder: [(it.name, it.ispkg) for it in pkgutil.iter_modules([folder])],
         "existing": lambda paths: list(filter(_is_data, paths)),
         "files": lambda paths: list(filter(os.path.isfile, paths)),
-        "is_on_path": lambda folder: folder in map(os.path.realpath, local.search_path()),
         "has_data": _is_data,
         "has_imported": lambda name: name in sys.modules,
         "size": os.path.getsize,

@@ -21,12 +21,14 @@ frozen when a task first imports it. These are the keys that workers ask for:
 """
 
 import contextlib
+import functools
 import importlib.util
 import json
 import os
 import sys
 import threading
 import warnings
+from collections.abc import Callable
 from importlib.machinery import ModuleSpec, PathFinder
 from types import FunctionType, ModuleType
 from zipimport import zipimporter
@@ -60,8 +62,15 @@ class Sender:
         self._client = client
         self._until_stopped = Signs()
         """Functions keep this, where a reference to the sender would keep the store open."""
-        self._outputs = outputs.Outputs()
-        self._subjects = {**subjects, "is_output": self._outputs.has}
+        self.outputs = outputs.Outputs()
+        self.searched_by_tasks = set[str]()
+        """The folders that only tasks have on their path."""
+        is_on_path = functools.partial(_is_on_path, self.searched_by_tasks)
+        self._subjects: questions.Subjects = {
+            **subjects,
+            "is_output": self.outputs.has,
+            "is_on_path": is_on_path,
+        }
         # These names, and the modules in these folders, are left to `runtime_env`.
         self._names_sent = env.module_names() | local.NEVER_SENT
         self._folders_sent = {path for path in local.import_paths() if env.within_working_dir(path)}
@@ -82,7 +91,9 @@ class Sender:
         client.offer(pins.MISSED_KEY, b"[]")
         self.missed: list[str] = []
         self.found_by_tasks: list[str] = []
-        """The files of the modules in folders that only tasks have on their path."""
+        """The files of the modules in those folders."""
+        self.on_found: Callable[[], None] = lambda: None
+        """It is called for each new one, before the task gets it."""
         self._pin(pins.Pins())
         from_env = env.module_names().union(*map(local.candidates_in, self._folders_sent))
         client.offer("runtime_env_names", json.dumps(sorted(from_env)).encode())
@@ -264,13 +275,14 @@ class Sender:
             if key.startswith(questions.PREFIX):
                 self._client.offer(key, questions.answer(key, self._subjects))
             elif key.startswith(outputs.PREFIX):
-                self._outputs.note(key)
+                self.outputs.note(key)
             elif key.startswith(pins.LISTED_PREFIX):
                 self.missed.append(key.removeprefix(pins.LISTED_PREFIX))
                 self._client.offer(pins.MISSED_KEY, json.dumps(self.missed).encode())
             elif key.startswith(first_texts.PREFIX):
                 with contextlib.suppress(ValueError):
                     self.found_by_tasks += json.loads(key.removeprefix(first_texts.PREFIX))[1:]
+                self.on_found()
                 self._client.offer(key, first_texts.answer(key))
             elif key.startswith(FOLDER_PREFIX):
                 answer = b"null"
@@ -289,6 +301,7 @@ class Sender:
         if folder in local.search_path():
             return b"null"
         if name is None:
+            self.searched_by_tasks.add(os.path.realpath(folder))
             return json.dumps(sorted(local.candidates_in(folder) - local.NEVER_SENT)).encode()
         spec = None if name in sys.modules else PathFinder.find_spec(name, [folder])
         if spec is None or spec.origin is None or not (paths := local.locations(spec)):
@@ -300,6 +313,7 @@ class Sender:
             return Source.unsent(paths[0], f"{error}.", {}).encode()
         archive.offer(self._client)
         self.found_by_tasks += files.values()
+        self.on_found()
         return Source.sent(paths[0], archive.parcel).encode()
 
     def _serve_module(self, key: str) -> None:
@@ -324,6 +338,13 @@ def note_signs(signs: Signs) -> None:
         signs.include(sender._until_stopped)
         signs.add_length(reloads.suspects, 0)
         sender._data.note_signs(signs)
+
+
+def _is_on_path(others: set[str], folder: str) -> bool:
+    """If not, it adds the folder to `others`."""
+    if not (is_on_path := folder in map(os.path.realpath, local.search_path())):
+        others.add(folder)
+    return is_on_path
 
 
 def _is_made_by_hand(module: object) -> bool:

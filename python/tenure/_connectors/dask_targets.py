@@ -13,6 +13,7 @@ from tenure._batches.copies import Copier
 from tenure._code import folders, questions, writes
 from tenure._code.unsent import places
 from tenure._inspection import reach
+from tenure._native import NativeFiles
 from tenure._values import derived
 from tenure._values.checksums import checksum_of
 from tenure._values.shared_memory import writes_to_shared_memory
@@ -49,9 +50,11 @@ def store_chunk(x: Any, out: Any, index: Any, region: Any, *rest: Any, **options
     _watch_writes()
     before, cells, fresh = _private_contents(out), _cells_of(out), _as_it_is(out)
     _written.append(paths := set[str]())
+    NativeFiles.note_writes(True)
     try:
         stored = load_store_chunk(x, out, index, region, *rest, **options)
     finally:
+        paths.update(it for it in NativeFiles.note_writes(False) if not it.startswith(("/proc/", "/sys/")))
         _written[:] = [it for it in _written if it is not paths]
     files = [it for it in paths.copy() if os.path.isfile(it) and "/__pycache__/" not in it]
     if before is not None and _private_contents(out) not in (before, None):

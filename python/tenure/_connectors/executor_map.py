@@ -23,6 +23,7 @@ from tenure._connectors.pool import Apart, Call, as_raised
 from tenure._functions import loaded
 from tenure._inspection import reach
 from tenure._values.writable import loader
+from tenure.exceptions import GetTimeoutError
 
 if TYPE_CHECKING:
     from tenure._connectors.executor import Executor
@@ -199,9 +200,14 @@ def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tup
 
     values: list[Any] = []
     began = time.perf_counter()
-    sizes.run_for(
-        2 * sizes.PART_S, call if stop - start == 1 else call_or_fail, zip(rows[start:stop]), values
-    )
+    try:
+        sizes.run_for(
+            2 * sizes.PART_S, call if stop - start == 1 else call_or_fail, zip(rows[start:stop]), values
+        )
+    except GetTimeoutError as error:  # It may have left a table half filled, so the task ends here.
+        if not values or loaded.attempt.is_confined:
+            raise
+        values.append(Failure.of(error))
     return values, time.perf_counter() - began
 
 

@@ -103,9 +103,9 @@ def load_call(load: Callable[[], _T] | bytes) -> _T:
         call = loader(load)()
     finally:
         namespaces.loading = None
-    if (script := arguments.Script.of(functions)) is not None:
+    if functions:
         _leave_script()
-        script.enter()
+        (script := arguments.Script.of(functions)).enter()
         script.is_loading_arguments = False
         at_end.append(_leave_script)
     return call

@@ -26,9 +26,13 @@ _RUNTIMES_OWN = ("cloudpickle", "tblib", "tenure")
 _LIMIT_BYTES = 100_000
 """A node hands the lock to its fork server in an environment variable, which holds 128 KiB."""
 
+current: list[_Table] = []
+"""The packages in the lock of this driver's job, which its run compares."""
+
 
 def of(runtime_env: Mapping[str, object]) -> str:
     """The encoded lock, or nothing if the job asks for no packages."""
+    current.clear()
     fields = [field for field in ("pip", "uv") if runtime_env.get(field) is not None]
     if len(fields) > 1:
         raise ValueError("runtime_env takes either 'pip' or 'uv', and not both. They mean the same.")
@@ -39,7 +43,8 @@ def of(runtime_env: Mapping[str, object]) -> str:
             raise RuntimeEnvSetupError(f"A job's own packages need {tool}. {uv_command.NOT_INSTALLED}")
     import tomli_w
 
-    text = tomli_w.dumps(_resolve(f"runtime_env[{fields[0]!r}]", runtime_env[fields[0]]))
+    text = tomli_w.dumps(lock := _resolve(f"runtime_env[{fields[0]!r}]", runtime_env[fields[0]]))
+    current.extend(lock["packages"])
     encoded = base64.b85encode(zlib.compress(text.encode(), 9)).decode()
     if len(encoded) > _LIMIT_BYTES:
         raise RuntimeEnvSetupError(

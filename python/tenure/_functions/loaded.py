@@ -66,7 +66,8 @@ class Loaded:
         self._classes = {cls: classes.Saved(cls) for cls in classes.running.settled}
         self._as_sent = classes.running.origins.copy()
         functions, _namespaces.loading = _namespaces.loading, None
-        self._script, self._anchors = arguments.Script.of(functions), anchors.of_the_running_task
+        self._script = arguments.Script.of(functions) if functions or self._received else None
+        self._anchors = anchors.of_the_running_task
         self._functions, copied_parts.loading = functions, []
         self._held, _loading_held[:] = _loading_held.copy(), []
         parts.finish_loading()
@@ -112,9 +113,9 @@ class Loaded:
             if not (self._at_rest and self._at_rest.hold()):
                 _state.check()
             surroundings.start_task(self._received[0], self._names_of_functions)
-        for place, held in self._held:
-            if (modules_own := _replace(place, held)) is not None:
-                _replaced.append((place, modules_own))
+        if self._held:
+            self._lend_held()
+            _state.proof.worker.after_import = self._lend_held
         bodies, task.bodies = task.bodies, []
         if self._script is not None and task.settled:
             self._script.prefer_own_methods(bodies)
@@ -124,6 +125,12 @@ class Loaded:
             generator.note_start()
         function = unsent.with_paths_checked(self._function)
         return function if around_calls is None else functools.partial(around_calls, function)
+
+    def _lend_held(self) -> None:
+        lent = {place for place, _ in _replaced}
+        for place, held in self._held:
+            if place not in lent and (modules_own := _replace(place, held)) is not None:
+                _replaced.append((place, modules_own))
 
     def _names_of_functions(self) -> set[str]:
         return {it.__code__.co_qualname for it in self._functions}
@@ -214,6 +221,7 @@ def _replace(place: held_functions.Held, function: object) -> object:
 
 
 def _give_back_held() -> None:
+    _state.proof.worker.after_import = None
     while _replaced:
         _replace(*_replaced.pop())
 

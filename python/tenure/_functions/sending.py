@@ -20,7 +20,7 @@ from tenure._inspection import declarations, modules, reach
 from tenure._interpreter import expiry, lazy_annotations, singletons
 from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
 from tenure._native import ObjectRef, Parts, Signs
-from tenure._script_globals import anchors, keys, namespaces, puts
+from tenure._script_globals import anchors, keys, namespaces, puts, result_globals
 from tenure._script_globals.arguments import callers_namespace
 from tenure._state import caller, copied_parts, held_functions, parts, subclasses, surroundings
 from tenure._values import classes as _classes
@@ -101,6 +101,7 @@ class Sending:
         self.classes = weakref.WeakSet[type]()
         self.aliases: frozenset[str] | None = None
         """The globals that it does not mention, but brings since they lead to its own objects."""
+        self.links: anchors.Links = {}
         self.keys: dict[int, str] = {}
         """By `id`, the objects that its globals find by identity. The watch keeps them alive."""
         self.checked = set[object]()
@@ -228,10 +229,15 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     pickler = _TaskPickler(file := io.BytesIO(), protocol=5)
     function, mention = sending.function, None
     if sending.given and sending.has_state:
-        mention = puts.function_that_mentions(sending.given)
+        # A task may have filled one with a connection or the like.
+        mention = puts.function_that_mentions(
+            puts.that_can_travel(sending.given) if loaded.is_worker else sending.given
+        )
         function = Loads(operator.getitem, (Loads(puts.note_given, mention), function), 1)
     if of_aliases := sending.aliases and puts.function_that_mentions(sending.aliases):
         function = Loads(operator.getitem, (of_aliases, function), 1)
+    if sending.links:
+        function = Loads(operator.getitem, (function, Loads(result_globals.receive_links, sending.links)), 0)
     reducers = script_reducers.to_send(sending.reducers) if sending.has_state else []
     if extra or reducers:
         function = Loads(operator.getitem, (extra, reducers, function), 2)
@@ -241,9 +247,10 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
     sending.watch.cover([*pickler.script_functions, *pickler.script_classes])
     _confirm_globals(pickler, sending.watch)
     if sending.aliases is None and sending.has_state:
-        others = anchors.other_names(pickler.script_functions, pickler.memo.copy)
+        others, links = anchors.other_names(pickler.script_functions, pickler.memo.copy)
         sending.aliases = frozenset(others | sending.globals.overlapping) - puts.shared_with_values()
-        if sending.aliases:
+        sending.links = {name: it for name, it in links.items() if name not in sending.aliases}
+        if sending.aliases or sending.links:
             return _dump(sending, extra)
     if extra is None and sending.has_state and (extra := sending.choose_subclasses(pickler)):
         return _dump(sending, extra)

@@ -53,6 +53,27 @@ def assigns_attribute(code: CodeType, name: str) -> bool:
     return any(it.opname == "STORE_ATTR" and it.argval == name for it in steps)
 
 
+@functools.lru_cache(maxsize=4096)
+def attributes_handed_on_by(code: CodeType) -> frozenset[str]:
+    """Those that it reads, unless it only compares one, indexes it, calls its method, or loops over it."""
+    steps = [step for it in with_inner(code) for step in dis.get_instructions(it)]
+    found = set[str]()
+    for at, step in enumerate(steps):
+        if step.opname == "LOAD_ATTR" and steps[at + 1].opname not in ("CONTAINS_OP", "GET_ITER"):
+            users = (it.opname for it in steps[at + 1 :] if _start_of(it) == _start_of(step))
+            if next(users, None) not in (
+                "BINARY_OP",
+                "COMPARE_OP",
+                "IS_OP",
+                "BINARY_SUBSCR",
+                "LOAD_ATTR",
+                "LOAD_METHOD",
+                "STORE_SUBSCR",
+            ):
+                found.add(step.argval)
+    return frozenset(found)
+
+
 def _start_of(instruction: dis.Instruction) -> object:
     return instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
 

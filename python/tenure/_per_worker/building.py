@@ -1,11 +1,12 @@
 """One call of a builder, and what is known of its object afterwards."""
 
+import collections
 import contextlib
 import dataclasses
 import os
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from tenure._api import session
@@ -19,17 +20,6 @@ from tenure._script_globals import anchors
 from tenure._script_globals.arguments import Script
 from tenure._state.surroundings import options, seeds
 from tenure._values import copied_generators, streams
-
-_GENERATORS = frozenset(
-    {
-        "random.Random",
-        "numpy.random.BitGenerator",
-        "numpy.random.Generator",
-        "numpy.random.RandomState",
-        "numpy.random.SeedSequence",
-    }
-)
-"""A draw is no reason to build again, which would only repeat it."""
 
 
 @dataclasses.dataclass(eq=False)
@@ -63,7 +53,9 @@ class Built:
     def watch(self) -> None:
         if not declarations.is_local(self.builder):
             scope = declarations.scope(declarations.in_force, ())
-            scope = scope._replace(local=scope.local | _GENERATORS, names_the_script=True, is_for_calls=False)
+            scope = scope._replace(
+                local=scope.local | streams.CLASS_NAMES, names_the_script=True, is_for_calls=False
+            )
             self.watched = digests.WatchedValue(self.value, scope)
 
 
@@ -111,10 +103,10 @@ class Plan:
                 refusal.spoil_if_replaceable()
             raise
         premises.save()
-        generators = copied_generators.among(reach.with_closures([value]).values())
+        generators = copied_generators.among(reach.with_closures([value, ties.own, ties.after]).values())
         copied_generators.receive(
-            (it, f"{name, self._state} {streams.state_of(it)}")
-            for it in generators
+            (it, f"{name, self._state} {number} {streams.state_of(it)}")
+            for number, it in _numbered_among_equals(generators)
             if not seeds.is_watched(it)
         )
         return Built(
@@ -164,3 +156,11 @@ def _resident_bytes() -> int:
         _, resident, shared, *_ = map(int, file.read().split())
         return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
     return 0
+
+
+def _numbered_among_equals(generators: list[Any]) -> Iterator[tuple[int, Any]]:
+    """One object may have several with one seed, for common random numbers."""
+    counts = collections.Counter[str]()
+    for it in generators:
+        counts[state := streams.state_of(it)] += 1
+        yield counts[state], it

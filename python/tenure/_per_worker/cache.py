@@ -5,9 +5,12 @@ it is given a cached object only if building that now would start from the same 
 changes of its own objects' builders and of no others.
 """
 
+import collections
 import dataclasses
+import functools
 import gc
 import itertools
+import os
 import threading
 import time
 import weakref
@@ -15,6 +18,8 @@ from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeVar
 
 from tenure._api import session
+from tenure._code import cache as code_cache
+from tenure._code import writes
 from tenure._functions import loaded
 from tenure._inspection import refusal
 from tenure._per_worker import process
@@ -22,7 +27,7 @@ from tenure._per_worker.building import Built, Plan, apply, by_place
 from tenure._per_worker.definitions import Definitions, Variable
 from tenure._per_worker.recipe import Recipe
 from tenure._per_worker.ties import Changes, name_of
-from tenure._script_globals import arguments, namespaces
+from tenure._script_globals import arguments
 from tenure._state.surroundings import leftovers, quantlib
 from tenure._values import classes
 
@@ -58,6 +63,9 @@ _objects: dict[Built, None] = {}
 
 _functions = weakref.WeakKeyDictionary[object, _Function]()
 
+_writers = weakref.WeakSet[Built]()
+"""Those whose builders have begun a file, which another build in this process would empty."""
+
 _lent: set[Built] = set()
 """Those that a task may have changed."""
 
@@ -77,7 +85,7 @@ class _Loan:
         self._loaded, self._state = loaded.running_function()
         self._own, self._of_arguments = loaded.variables_of_running_task()
         if self._loaded not in _functions:
-            _functions[self._loaded] = _Function(arguments.current or _script_for_builders())
+            _functions[self._loaded] = _Function(arguments.current or arguments.Script.of([]))
         self._function, self._names = _functions[self._loaded], names
         self._own |= self._function.script.names
         self._taken: dict[bytes, Built] = {}
@@ -165,7 +173,10 @@ class _Loan:
     def _build(self, plan: Plan, inner: dict[Any, Built]) -> Built:
         latest = {it.name: it for it in _objects if it.name in self._names}
         _drop(_surplus([*latest.values(), *self._taken.values()]))
+        begun = _begun_files().copy()
         built = plan.build(inner, self._function.script, self._own, self._process_changes)
+        if any(map(os.path.isfile, _begun_files() - begun)):
+            _writers.add(built)
         self.has_built = True
         built.premises.note_changes(self._changes_so_far())
         if built.ties.changes is not None:
@@ -236,18 +247,12 @@ class _ActorsLoan(_Loan):
         return built
 
 
-def _script_for_builders() -> arguments.Script:
-    """For a function that mentions only code, and so shares no globals with its other arguments."""
-    namespace = namespaces.of_the_running_task or {"__name__": "__main__"}
-    return arguments.Script(namespace, {it for it in namespace if not it.startswith("__")}, [])
-
-
 def _is_an_actor() -> bool:
     return classes.running is not None and classes.running.is_serving
 
 
 def _must_not_run_again(built: Built) -> bool:
-    return _is_an_actor() and bool(built.ties.changes or built.process_changes)
+    return _is_an_actor() and bool(built.ties.changes or built.process_changes or built in _writers)
 
 
 _prepared: weakref.ref[classes.Task] | None = None
@@ -290,10 +295,26 @@ def _call_without_others_changes(
 def _drop_changed() -> None:
     changed = [it for it in _lent if it.watched and not _must_not_run_again(it) and it.watched.has_changed()]
     builders = [it.builder for it in changed]
+    has_written = bool(changed) and any(not it.with_parts().isdisjoint(changed) for it in _writers)
     _drop(changed)
     _lent.clear()
     for name in builders:
         leftovers.report(f"the per-worker object of {name}", name)
+    if has_written:  # A fresh worker takes the task.
+        refusal.refuse("A task has changed a per-worker object whose builder writes a file.")
+
+
+@functools.cache
+def _begun_files() -> collections.Counter[str]:
+    """How often a builder has opened each path for writing from its start."""
+    counts = collections.Counter[str]()
+
+    def note(path: str, event: str) -> None:
+        if event == "open" and classes.running is not None and classes.running.listeners:
+            counts[path] += "/__pycache__/" not in path and not path.startswith(code_cache.roots())
+
+    writes.watch_all(note, tells_appends=True)
+    return counts
 
 
 def drop_freed() -> None:

@@ -14,23 +14,26 @@ import itertools
 import operator
 import pickle
 import sys
+import warnings
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from typing import Any
 
-from tenure._inspection import declarations, reach
+from tenure._inspection import declarations, modules, reach
+from tenure._interpreter.bytecode import names_in
 from tenure._resume import draws, handles, values
 from tenure._resume.digests import Digest, Marked, combine, global_generators, is_own
 from tenure._resume.index import Changes
 from tenure._resume.inputs import Reach
 from tenure._resume.live_digests import LiveDigester
 from tenure._resume.readings import Reading
-from tenure._resume.uses import Use
+from tenure._resume.uses import Use, uses_in
 from tenure._state import filling
 
 _MOST_BYTES = 64 << 10
 """The index has a patch for each name."""
-_SETTINGS = "the settings"
+_SETTINGS, _RESULT = "the settings", "the result"
+IMPORT = "the import of "
 ABSENT, ANYTHING = "absent", ""
 
 _Key = tuple[object, int]
@@ -42,7 +45,20 @@ def states_of(now: Reach) -> dict[str, str]:
     return dict.fromkeys(now.variables.places, ABSENT) | states | {_SETTINGS: combine(now.settings).value}
 
 
-def between(before: Reach, after: Reach, imports: Iterable[str], despite: Container[str]) -> Changes | None:
+def of_the_interpreter(now: Reach) -> dict[str, object]:
+    """Its lists that the driver's code may change by name. A library's import may change them too."""
+    names = set[str]().union(*(names_in(it.__code__) for it in now.variables.in_the_driver))
+    lists: dict[str, object] = {}
+    if names & {"filterwarnings", "resetwarnings", "simplefilter"}:
+        lists["warnings.filters"] = list(warnings.filters)
+    if names >= {"sys", "path"}:
+        lists["sys.path"] = [*dict.fromkeys(sys.path)]
+    return lists
+
+
+def between(
+    before: Reach, after: Reach, imports: Collection[str], others: Iterable[str], despite: Container[str]
+) -> Changes | None:
     then, now, new_modules = states_of(before), states_of(after), tuple(f"{it}." for it in imports)
     changed = {}
     for name in sorted(now):
@@ -58,7 +74,21 @@ def between(before: Reach, after: Reach, imports: Iterable[str], despite: Contai
         ):
             is_read = before.variables.uses.get(name) is not Use.ASSIGN
             changed[name] = [then.get(name, ABSENT) if is_read else ANYTHING, now[name]]
-    return Changes(changed, _dump(changed, before, after)) if changed else None
+    unrestorable = {IMPORT + it: [ABSENT, "imported"] for it in imports if _imports_others(it, imports)}
+    unrestorable |= {it: [ABSENT, "changed"] for it in others if it not in despite}
+    changed |= unrestorable
+    return Changes(changed, None if unrestorable else _dump(changed, before, after)) if changed else None
+
+
+def _imports_others(module: str, new: Collection[str]) -> bool:
+    """Whether it imports one of the job's older modules, with which a plugin may have registered itself."""
+    namespace = modules.namespace_of(sys.modules.get(module))
+    with contextlib.suppress(Exception):  # It has no code, as a namespace package has none.
+        imported = uses_in(namespace["__loader__"].get_code(module)).modules_imported_from(
+            namespace["__package__"]
+        )
+        return any(it in sys.modules and it not in new and is_own(it) for it in imported)
+    return False
 
 
 def mark_of(changes: Changes, after: Reach, result: object) -> Marked:
@@ -80,7 +110,7 @@ def restore(changes: Changes, names: Collection[str], before: Reach, read: Calla
         readings = {
             name: it for name, it in before.readings.items() if name in names or name not in changes.variables
         }
-        assigned, patches = _Unpickler(base64.b64decode(changes.patch), readings).load()
+        assigned, patches = load(changes.patch, readings)
         # Two variables may share an object, so all patches are read against what it has now.
         for target, contents in [(it, _patched(it, patch)) for name, it, patch in patches if name in names]:
             undoing.callback(_fill, target, _contents_of(target))
@@ -94,6 +124,20 @@ def restore(changes: Changes, names: Collection[str], before: Reach, read: Calla
             undoing.pop_all()
             return True
     return False
+
+
+def dump(value: object, before: Reach, after: Reach | None = None, result: object = None) -> str | None:
+    """`None` if it has no pickle, or has a new object that a variable of `after` has too."""
+    shared = {key for it in (after.readings.values() if after else ()) for key in it.mutable_objects()}
+    try:
+        _Pickler(file := _SmallFile(), before.readings, shared, result).dump(value)
+    except Exception:  # Whatever a reducer raises.
+        return None
+    return base64.b64encode(file.getvalue()).decode()
+
+
+def load(dumped: str, readings: Mapping[str, Reading], result: object = None) -> Any:
+    return _Unpickler(base64.b64decode(dumped), readings, result).load()
 
 
 def _has_other(old: Reading | None, new: Reading | None, *lists: str) -> bool:
@@ -127,10 +171,9 @@ def _dump(names: Collection[str], before: Reach, after: Reach) -> str | None:
                 assigned[name] = new.value
             if old and new:
                 patches += ((name, it, _patch_for(it, old)) for it in _changed_objects(old, new))
-        _Pickler(file := _SmallFile(), before.readings).dump((assigned, patches))
     except Exception:  # Whatever a reducer raises.
         return None
-    return base64.b64encode(file.getvalue()).decode()
+    return dump((assigned, patches), before)
 
 
 def _changed_objects(old: Reading, new: Reading) -> Iterator[object]:
@@ -215,27 +258,35 @@ class _SmallFile(io.BytesIO):
 
 
 class _Pickler(values.Pickler):
-    """An object that was there before the call goes by its key."""
+    """An object that was there before the call goes by its key. The call's own handle has one too."""
 
-    def __init__(self, file: io.BytesIO, readings: Mapping[str, Reading]) -> None:
+    def __init__(
+        self, file: io.BytesIO, readings: Mapping[str, Reading], shared: Container[int], result: object
+    ) -> None:
         super().__init__(file)
+        self._shared, self._result = shared, result
         self._readings, self._keys_of = readings, functools.cache(_keys_of)
 
     def persistent_id(self, obj: object) -> object:
+        if obj is self._result is not None:
+            return _RESULT
         for name, reading in self._readings.items():
             if id(obj) in reading.objects:
                 return name, *self._keys_of(reading)[id(obj)]
-        if _may_share_its_state(obj):
+        if id(obj) in self._shared or _may_share_its_state(obj):
             raise pickle.PicklingError("a copy of it would not do")
         return None
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, data: bytes, readings: Mapping[str, Reading]) -> None:
+    def __init__(self, data: bytes, readings: Mapping[str, Reading], result: object) -> None:
         super().__init__(io.BytesIO(data))
+        self._result = result
         self._readings, self._objects = readings, dict[str, dict[_Key, object]]()
 
     def persistent_load(self, pid: Any) -> object:
+        if pid == _RESULT:
+            return self._result
         if (reading := self._readings.get(name := pid[0])) is None:
             return None  # That variable is not being restored.
         if name not in self._objects:

@@ -1,32 +1,39 @@
 """What `checkpoint` does with a name: it loads the saved value, calls the function, or does both."""
 
+import contextlib
 import functools
 import sys
-from collections.abc import Callable, Container, Mapping
+import threading
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import changes, draws, format_1, handles
+from tenure._resume import changes, channels, draws, format_1, handles, seeding, tallies
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
-from tenure._resume.inputs import InputReader, Inputs, Reach
+from tenure._resume.inputs import HANDLES, InputReader, Inputs, Reach
 from tenure._resume.loader import Loader
 from tenure._resume.maps import ITEMS, Maps
 from tenure._resume.notices import Reasons
 from tenure._resume.reads import Reads
 from tenure._resume.saver import Named, Saver, script_class
 from tenure._resume.stems import Stems
-from tenure._resume.tallies import Tallies, sizes_of
+from tenure._resume.tallies import Tallies
 
 
 class _Request(NamedTuple):
     name: str
     call: Callable[[], object]
     read: Callable[[], Reach]
+    threads: set[int]
+    """Those that have been in a checkpoint meanwhile. With two, nothing shows which has changed what."""
+
+    def holding_back(self) -> "_Request":
+        return self._replace(call=functools.partial(completing.call_holding_back, self.call))
 
 
 class _Called(NamedTuple):
@@ -38,8 +45,31 @@ class _Called(NamedTuple):
     changes: Changes | None
     afterwards: Marked | None
     tallies: list[str]
+    additions: str | None
+    seeded: list[str] | None
     reach: Reach
     """As it is after the call."""
+
+
+class _Overlaps:
+    def __init__(self) -> None:
+        self._blocks: dict[object, set[int]] = {}
+        self._lock = threading.Lock()
+
+    @contextlib.contextmanager
+    def noting(self) -> Iterator[set[int]]:
+        """The set gains the threads that are in such a block during this one."""
+        key, threads = object(), {own := threading.get_ident()}
+        with self._lock:
+            for others in self._blocks.values():
+                others.add(own)
+                threads |= others
+            self._blocks[key] = threads
+        try:
+            yield threads
+        finally:
+            with self._lock:
+                del self._blocks[key]
 
 
 class Checkpoints:
@@ -55,21 +85,27 @@ class Checkpoints:
     ) -> None:
         self._index, self._reader, self._marks = index, reader, marks
         self._comparer, self._loader, self._saver = comparer, loader, saver
-        self._stems = Stems(index, marks, comparer.is_same)
+        self._stems = Stems(index, marks, comparer.is_same, comparer.is_worth_waiting_for, loader.handle)
         self._sequences = draws.Sequences(index.draw_starts)
         self.reads = Reads(index, loader)
         self.puts = set[int]()
-        self._tallies = tallies
+        self._tallies, self._overlaps = tallies, _Overlaps()
+        self._changing_nothing = set[frozenset[object]]()
+        """The code of the calls of format 1 that have been made once to find that out."""
         self._repeated = Reasons("has its function called again")
+        self._unsaved = Reasons("will be computed again by a later launch")
         self._outdated = Reasons("is computed again")
 
     def load_or_call(
         self, name: str, function: Callable[..., Any], args: tuple[object, ...], kwargs: Mapping[str, object]
     ) -> Handle:
-        saved = self._index.latest(name)
         read = functools.partial(self._reader.read, function, args, kwargs)
-        request = _Request(name, functools.partial(function, *args, **kwargs), read)
-        self._tallies.check(name, reach := read())
+        with self._overlaps.noting() as threads:
+            return self._answer(_Request(name, functools.partial(function, *args, **kwargs), read, threads))
+
+    def _answer(self, request: _Request) -> Handle:
+        saved = self._index.latest(name := request.name)
+        self._tallies.check(name, reach := request.read())
         self._comparer.check_skipped(reach)
         variables = changes.states_of(reach) if self._index.draw_starts else {}
         states = self._sequences.look_at(reach.generators, variables)
@@ -91,15 +127,29 @@ class Checkpoints:
         waits = entry.kind == "put" or (
             entry.items is not None and _items_in(self._intact(saved)) < entry.items[2]
         )
-        follows_a_change = functools.partial(self._stems.follows_a_replaced_value, stamp)
-        agreement = self._comparer.compare(saved[0], reach, follows_a_change, waits)
+
+        def is_explained(inputs: list[str]) -> bool:
+            has_only_handles = all(it.startswith(HANDLES) for it in inputs)  # Tasks read without the script.
+            return self._stems.may_explain_a_difference(
+                stamp, bool if has_only_handles else self.reads.may_have_read
+            )
+
+        follows_a_change = self._stems.follows_a_replaced_value(stamp)
+        agreement = self._comparer.compare(saved[0], reach, is_explained if follows_a_change else None, waits)
         if stamp.is_format_1:
             reached = self._tallies.read_among(format_1.mutable_variables(reach))
+            reached += self._tallies.read_among(
+                reach.variables.tallies.keys() - reach.variables.only_in_workers, reach
+            )
             for it in reached or format_1.likely_changes(reach, self._comparer.is_unimported):
                 raise OutdatedError(f"the release that saved it has no record of what its call did to {it}")
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
-        drawn = {name: it for name, it in (entry.draws or {}).items() if name not in reach.self_seeded}
+        drawn = {
+            name: it
+            for name, it in (entry.draws or {}).items()
+            if name not in (entry.seeded or ()) and name.removesuffix(".mtrand") not in self._comparer.despite
+        }
         if not self._sequences.are_in_step(drawn, states):
             raise OutdatedError("it comes at another place in the sequence of a seeded generator")
         for name, change in self._changed_by(entry).items():
@@ -113,14 +163,16 @@ class Checkpoints:
                 f"{agreement.reordered} has a set whose order differs in each process. Use a sorted list, or "
                 "set PYTHONHASHSEED"
             )
-        if (source := self.reads.source_of(stamp)) is not None:
+        if (source := self.reads.source_of(stamp, reach)) is not None:
             raise OutdatedError(f"the script may have read {source!r}, which has been computed again")
         self._check_sources(reach.sources, saved)
         return agreement
 
     def _changed_by(self, entry: Entry) -> dict[str, list[str]]:
         changed = Changes(*entry.changes).variables if entry.changes else {}
-        return {name: it for name, it in changed.items() if name not in self._comparer.despite}
+        imported = (it for it in changed if it.startswith(changes.IMPORT) and it.split()[-1] in sys.modules)
+        ignored = {*imported, *(it for it in changed if it in self._comparer.despite)}
+        return {name: it for name, it in changed.items() if name not in ignored}
 
     def _check_sources(self, sources: list[frozenset[str]], saved: list[Found]) -> None:
         if (source := self._stems.changed(sources, {it.stamp for it in saved})) is not None:
@@ -137,17 +189,31 @@ class Checkpoints:
         entry = saved[0].entry
         if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
             return self._complete(request, saved, reach, entry.items[2], agreed)
-        if missing := self._tallies.read_among(entry.tallies) or self._restore(request, entry, reach, states):
+        if saved[0].stamp.is_format_1:
+            code = frozenset(it.__code__ for it in reach.variables.in_the_driver)
+            if code not in self._changing_nothing and not format_1.is_seen_to_change_nothing(entry, reach):
+                return self._try_out(request, saved, reach, agreed, code)
+        added = self._tallies.read_among(entry.tallies, reach)
+        lost = added if added and not tallies.can_add(entry, added, reach) else []
+        if missing := lost or self._restore(request, entry, reach, states):
             self._repeated.warn(
                 entry.name, f"its change to {missing[0]} cannot be restored. {remedy(missing[0])}"
             )
             return self._repeat(request, saved, reach, agreed)
-        draws.repeat(entry.draws or {}, reach.generators, states, reach.self_seeded)
+        drawn = entry.draws or {}
+        # If the call did not seed a generator after all, that has no seed, and any state will do.
+        may_have_seeded = seeding.may_be_unseen(reach.variables.in_the_driver, entry.seeded is not None)
+        self._sequences.repeat(
+            drawn, reach.generators, states, drawn if may_have_seeded else entry.seeded or ()
+        )
         self._tallies.note_call(entry.tallies, reach, is_skipped=True)
         if saved[0].stamp.is_format_1:
             self._tallies.unrecorded.update(format_1.mutable_variables(reach))
         self._comparer.note_skipped(entry.name, agreed)
-        return self._load(saved, reach, agreed)
+        result = self._load(saved, reach, agreed)
+        if added:
+            tallies.add(entry, added, reach, result)
+        return result
 
     def _restore(self, request: _Request, entry: Entry, reach: Reach, states: Mapping[str, str]) -> list[str]:
         """Returns the variables if it cannot. A local one that has another state is left alone."""
@@ -166,26 +232,37 @@ class Checkpoints:
 
     def _repeat(self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
         """Calls the function for what it changes. If that is the same as before, the saved value stands."""
-        holding_back = functools.partial(completing.call_holding_back, request.call)
-        called = self._call(request._replace(call=holding_back), reach)
+        called = self._call(request.holding_back(), reach)
         if (
             (left := called.afterwards) is not None
             and not self._comparer.unlike_once_imported(agreed.unimported, called.reach)
-            and not self._tallies.read_among(called.tallies)
+            and not self._tallies.read_among(called.tallies, called.reach)
             and not any(map(self._loader.has_paths, saved))  # The call may have written those files again.
             and self._comparer.has_same(AFTERWARDS, saved[0], left.mark)
             and self._stems.changed([left.sources], {it.stamp for it in saved}) is None
         ):
-            return self._load(saved, reach, agreed)
+            return self._load(saved, reach, agreed, is_called=True)
         return self._keep(request.name, called, sets_aside=True)
 
-    def _load(self, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
+    def _try_out(
+        self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement, code: frozenset[object]
+    ) -> Handle:
+        """Format 1 has no record of what a call changes, so only a call can show that."""
+        self._repeated.warn(request.name, "the release that saved it has no record of what its call changed")
+        called = self._call(request.holding_back(), reach)
+        if not called.changes and (called.draws or {}).keys() <= (saved[0].entry.draws or {}).keys():
+            self._changing_nothing.update([] if format_1.assigns_attributes(reach) else [code])
+            if not any(map(self._loader.has_paths, saved)):
+                return self._load(saved, reach, agreed, is_called=True)
+        return self._keep(request.name, called, sets_aside=True)
+
+    def _load(self, saved: list[Found], reach: Reach, agreed: Agreement, is_called: bool = False) -> Handle:
         if (entry := saved[0].entry).items is None:
             result: Handle = handles.after(agreed.verdict, self._loader.handle(saved[0]))
         else:
             parts = self._parts(saved, agreed)
             result = Batch(entry.name, [it.start for it in parts], [*parts.values()], entry.items[2])
-        self.reads.note_name(entry.name, reach, sets_aside=False)
+        self.reads.note_name(entry.name, result, reach, is_called, sets_aside=False)
         self._marks.name(result, entry.name, agreed.verdict)
         return result
 
@@ -196,8 +273,7 @@ class Checkpoints:
         self, request: _Request, saved: list[Found], reach: Reach, length: int, agreed: Agreement
     ) -> Handle:
         """Only a call shows whether a batch still has the same items. It runs no part that is not needed."""
-        name, holding_back = request.name, functools.partial(completing.call_holding_back, request.call)
-        called = self._call(request._replace(call=holding_back), reach)
+        name, called = request.name, self._call(request.holding_back(), reach)
         if not isinstance(batch := called.result, Batch) or called.items is None or len(batch) != length:
             raise ValueError(
                 f"The checkpoint {name!r} was a batch of {length:,} items, and is now {batch!r}. "
@@ -219,15 +295,20 @@ class Checkpoints:
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
     def _call(self, request: _Request, reach: Reach) -> _Called:
-        sizes = sizes_of(reach)
         before, maps, known_modules = (
             draws.states_of(reach.generators),
             Maps(self._marks, reach.variables),
             len(sys.modules),
         )
+        lists = changes.of_the_interpreter(reach)
         token = completing.on_map.set(maps.note)
         try:
-            result = request.call()
+            with (
+                seeding.watching(reach.variables.in_the_driver, reach.generators, before) as seeded,
+            ):
+                sizes, result = tallies.sizes_of(reach), request.call()
+                grown = [name for name, it in tallies.sizes_of(reach).items() if it != sizes.get(name)]
+                added = tallies.additions_since(sizes, grown, reach)
         finally:
             completing.on_map.reset(token)
         if not isinstance(result, ObjectRef | Batch):
@@ -239,20 +320,37 @@ class Checkpoints:
         new = [*sys.modules][known_modules:] if len(sys.modules) > known_modules else []
         imports = [it for it in new if modules.is_job(it)]
         inputs, after, changed, afterwards = reach.inputs, reach, None, None
-        if imports or not self._reader.is_current(reach):
+        others = [name for name, it in changes.of_the_interpreter(reach).items() if it != lists[name]]
+        if imports or others or not self._reader.is_current(reach):
             self._reader.note_call(imported=imports)
             self._comparer.check_skipped(after := request.read())
             inputs = inputs.with_those_of_imports(after.inputs) if imports else inputs
-            if changed := changes.between(reach, after, imports, self._comparer.despite):
+            if changed := changes.between(reach, after, imports, others, self._comparer.despite):
                 self._reader.note_call(changed=changed.variables)
                 self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
-        tallies = [name for name, it in sizes_of(reach).items() if it != sizes.get(name)]
-        self._tallies.note_call(tallies, reach, is_skipped=False)
+                changed = changed if len(request.threads) == 1 else changed._replace(patch=None)
+        if imports:  # Nothing shows what the call has added to the variables of those.
+            grown += (
+                after.variables.tallies.keys()
+                - reach.variables.tallies.keys()
+                - after.variables.only_in_workers
+            )
+        self._tallies.note_call(grown, reach, is_skipped=False)
+        needed = (
+            {it: added[it] for it in self._tallies.read_among(added, reach)}
+            if len(request.threads) == 1
+            else {}
+        )
+        additions = changes.dump(needed, reach, after if changed else None, result) if needed else None
+        for it in self._tallies.read_among(grown, reach) if additions is None else ():
+            self._unsaved.warn(request.name, f"what it adds to {it} cannot be saved. {remedy(it)}")
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
-        drawn = draws.since(before, reach.generators)
-        return _Called(result, inputs, drawn, imports, items, changed, afterwards, tallies, after)
+        drawn = draws.since(before, reach.generators, seeded or ())
+        return _Called(
+            result, inputs, drawn, imports, items, changed, afterwards, grown, additions, seeded, after
+        )
 
     def _keep(
         self,
@@ -284,15 +382,21 @@ class Checkpoints:
                     called.imports,
                     called.changes,
                     called.tallies,
+                    called.additions,
+                    called.seeded,
                     is_put,
                     items,
                     is_nested,
                 )
             )
-        old = self._index.latest(name) if sets_aside and None in results else []
-        is_upgraded = old and old[0].stamp.is_format_1 and not called.changes
-        self._stems.note_call(name, results, sets_aside, self._loader.handle(old[0]) if is_upgraded else None)
-        self.reads.note_call(name, called.reach, sets_aside)
+        if sets_aside:
+            # Nothing shows whether what could not be saved is the same.
+            is_unknown = called.additions is None and self._tallies.read_among(called.tallies, called.reach)
+            effects = () if is_unknown else (called.changes and called.changes.variables, called.additions)
+            old = self._index.latest(name)[0].entry
+            self._stems.note_replacement(old, result, effects, channels.may_write(called.reach))
+        self._stems.note_call(name, results, sets_aside)
+        self.reads.note_name(name, result, called.reach, True, sets_aside)
         self._marks.name(result, name, verdict)
         return result
 

@@ -9,14 +9,14 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Container
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure._inspection import declarations
 from tenure._native import Client, ObjectRef
-from tenure._resume import format_1, handles, manifest
+from tenure._resume import changes, format_1, handles, manifest
 from tenure._resume.digests import Digest, Digests, Mark
-from tenure._resume.index import Found, Index, Stored
-from tenure._resume.inputs import ARGUMENT, FUNCTION, GENERATOR, HANDLES, STATE, Reach
+from tenure._resume.index import Found, Index, Stamp, Stored
+from tenure._resume.inputs import ARGUMENT, DRAWS, FUNCTION, GENERATOR, HANDLES, STATE, Reach
 from tenure._resume.maps import ITEMS
 from tenure._resume.notices import Reasons
 from tenure._resume.run import Run
@@ -26,6 +26,8 @@ AFTERWARDS = "after the call"
 """Stands among the inputs for what the call has changed."""
 
 _LEAST_PATIENCE_S = 60.0
+_SLACK_S = 8.0
+"""Two rounds of saving, since the index has the times of those and not of results."""
 
 
 class OutdatedError(Exception):
@@ -49,6 +51,7 @@ class Comparer:
         self._manifest, self._compares_code = code, not code.allows_other_code()
         self._patience_s = max(_LEAST_PATIENCE_S, index.longest_launch_s)
         """For how much longer this launch waits for digests. In that time it could compute all again."""
+        self._waited_s = 0.0
         self._new_verdicts = deque[ObjectRef[Digest]]()
         self._unsettled = set[ObjectRef[Digest]]()
         self._verdicts = client.completions(fetch=True)
@@ -58,36 +61,48 @@ class Comparer:
         self._unread = Reasons("will be computed again by a later launch, with those that stem from it")
 
     def compare(
-        self, found: Found, reach: Reach, follows_a_change: Callable[[bool], bool], waits: bool
+        self, found: Found, reach: Reach, is_explained: Callable[[list[str]], bool] | None, waits: bool
     ) -> Agreement:
         """Raises `OutdatedError` or `ResumeError` if they differ. With `waits`, it does so at once.
 
-        `follows_a_change` says whether a difference may stem from a value that has been computed again.
-        It is told whether to wait for such values, which may come out the same.
+        `is_explained` says whether a difference in some inputs may stem from a value that has been computed
+        again. It is `None` if there is no such value.
         """
         entry, inputs, then = found.entry, reach.inputs, self._saved_inputs(found)
-        ignored = {ITEMS, AFTERWARDS, *reach.variables.tallies, *(GENERATOR + it for it in reach.self_seeded)}
+        ignored = {
+            ITEMS,
+            AFTERWARDS,
+            *reach.variables.tallies,
+            *(GENERATOR + it for it in entry.seeded or ()),
+        }
+        for name, (before, _) in (entry.changes[0] if entry.changes else {}).items():
+            ignored |= {name, HANDLES + name} if before == changes.ANYTHING else set()
         unimported = self._of_unimported_modules(then)
         then = {name: it for name, it in then.items() if name not in unimported}
         if is_format_1 := found.stamp.is_format_1:
             then |= format_1.implied_inputs(entry, reach)
         compares_code = self._compares_code and not is_format_1
         is_trusted = found.stamp.launch not in self._index.refused_launches
-        may_refuse = is_trusted and not is_format_1 and not follows_a_change(False)
+
+        def refuses(inputs: list[str]) -> bool:
+            return is_trusted and not (is_explained and is_explained(inputs))
+
+        may_refuse = None if is_format_1 else refuses
         pending = {name: it for name, it in inputs.pending.items() if not self.is_exempt(name)}
         now = inputs.common | inputs.own | {name: then.get(name, Digest("")) for name in pending}
         then, now = ({name: it for name, it in side.items() if name not in ignored} for side in (then, now))
         if is_format_1 and is_trusted:  # Only built-in data is sure to have been read alike.
             basic = (it for it in sorted(then.keys() & now.keys() & reach.basic) if not self.is_exempt(it))
             unlike = [it for it in basic if then[it].value != now[it].value and not now[it].is_unstable]
-            if unlike and not follows_a_change(True):
+            if unlike and refuses(unlike):
                 raise self._refusal(entry.name, unlike)
         self._check(entry.name, then, now, compares_code, may_refuse)
         orders = (name for name, it in now.items() if then.get(name, it).order != it.order)
         reordered = next((it for it in orders if it not in self.despite), None)
         if not pending:
             return Agreement(None, reordered, unimported)
-        if may_refuse and not waits and not any(_is_unstable(it, then, now) for it in pending):
+        always_refuses = is_trusted and not is_format_1 and is_explained is None
+        if always_refuses and not waits and not any(_is_unstable(it, then, now) for it in pending):
             expected = [(then[it], self._refusal(entry.name, [it])) for it in pending]
             self._new_verdicts.append(
                 verdict := handles.compare(entry.name, expected, [*pending.values()], compares_code)
@@ -129,6 +144,16 @@ class Comparer:
     def is_same(self, mark: Mark, then: Digest) -> bool:
         return not then.unread and self._awaited(mark).equals(then, self._compares_code)
 
+    def is_worth_waiting_for(self, source: ObjectRef[Any], stamp: Stamp) -> bool:
+        """Waits until it is ready, but no longer in all than the run went on after it had been ready there.
+
+        The script submits nothing meanwhile, and in that time it could compute what stems from the source.
+        """
+        start, at_stake_s = time.monotonic(), self._index.ran_s[-1] - self._index.ran_s[stamp.segment]
+        ready, _ = self._client.wait([source], 1, max(at_stake_s + _SLACK_S - self._waited_s, 0), False)
+        self._waited_s += time.monotonic() - start
+        return bool(ready)
+
     def warn_of_unread(self, name: str, digests: Digests) -> None:
         for input_, digest in digests.items():
             if digest.unread and input_ not in (ITEMS, AFTERWARDS) and not self.is_exempt(input_):
@@ -168,7 +193,14 @@ class Comparer:
         late = self._index.late_inputs.get((found.stamp.launch, entry.name), {})
         return self._common[entry.common_inputs] | _parsed(entry.own_inputs | late)
 
-    def _check(self, name: str, then: Digests, now: Digests, compares_code: bool, may_refuse: bool) -> None:
+    def _check(
+        self,
+        name: str,
+        then: Digests,
+        now: Digests,
+        compares_code: bool,
+        refuses: Callable[[list[str]], bool] | None,
+    ) -> None:
         if then == now and not any(it.unread for it in now.values()):
             return
         pairs = {it: [side[it] for side in (then, now) if it in side] for it in sorted({*then, *now})}
@@ -180,7 +212,7 @@ class Comparer:
         plain = [
             it for it, sides in unlike.items() if _is_plain(it, sides) and not _is_unstable(it, then, now)
         ]
-        if may_refuse and plain:
+        if plain and refuses and refuses(plain):
             raise self._refusal(name, plain)
         for input_, sides in unlike.items():
             if unread := max(it.unread for it in sides):
@@ -201,6 +233,8 @@ class Comparer:
         return digest
 
     def is_exempt(self, input_: str) -> bool:
+        if input_.startswith(DRAWS):
+            return _variable_of(input_) in self.despite
         return any(it in self.despite or declarations.is_local(it) for it in {input_, _variable_of(input_)})
 
     def _refusal(self, name: str, unlike: list[str]) -> ResumeError:
@@ -231,7 +265,7 @@ def _is_unstable(input_: str, *sides: Digests) -> bool:
 def _variable_of(input_: str) -> str:
     if input_.startswith(GENERATOR):
         return input_.removeprefix(GENERATOR).rpartition(" ")[0]
-    return input_.removeprefix(HANDLES)
+    return input_.removeprefix(HANDLES).removeprefix(DRAWS)
 
 
 def _cannot_compare(input_: str, unread: str) -> str:

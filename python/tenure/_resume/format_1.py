@@ -1,16 +1,26 @@
 """Reads the inputs of format 1, which has functions only by their names and has few states of generators."""
 
+import builtins
 import functools
 import inspect
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType
 
-from tenure._interpreter.bytecode import globals_changed_by
+from tenure._interpreter.bytecode import globals_changed_by, names_in, with_inner
 from tenure._resume.digests import Digest, Digests
 from tenure._resume.index import Entry
 from tenure._resume.inputs import CODE, GENERATOR, Reach
-from tenure._resume.uses import uses_in
+from tenure._resume.uses import calls_in, steps_of, uses_in
+
+_HARMLESS = {
+    *(vars(builtins).keys() - {"__import__", "delattr", "eval", "exec", "next", "setattr"}),
+    *("checkpoint", "get", "options", "put", "reduce", "remote", "wait"),
+    *("add", "append", "extend"),  # `likely_changes` and `tallies` deal with these.
+    *("debug", "info", "items", "join", "keys", "sleep", "split", "values", "warning"),
+}
+_STORES = "DELETE_ATTR", "DELETE_SUBSCR", "STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR"
 
 
 def implied_inputs(entry: Entry, reach: Reach) -> Digests:
@@ -32,6 +42,42 @@ def likely_changes(reach: Reach, is_unimported: Callable[[str], bool]) -> Iterat
         changed = (f"{namespace.get('__name__')}.{it}" for it in sorted(globals_changed_by(code)))
         yield from (it for it in changed if it in reach.variables.digests and it in mutable_variables(reach))
         yield from (name for name, it in reach.readings.items() if it.has_a_cache)
+
+
+def is_seen_to_change_nothing(entry: Entry, reach: Reach) -> bool:
+    """Whether the driver's code stores no item, and calls only what is followed, recorded or harmless."""
+    functions, own = _mentioned(reach), reach.variables.functions + reach.variables.classes
+    known = _HARMLESS.union(it.__name__ for it in own)
+    if entry.draws:
+        known |= {name for it in (*reach.generators.values(), _numpys_generator()) for name in dir(it)}
+    for code in (it for function in functions for it in with_inner(function.__code__)):
+        called = {it[-1] for it in calls_in(code).values() if it[1:] or it[0] in code.co_names}
+        if "shuffle" in called or called - known or any(it.opname in _STORES for it in steps_of(code)):
+            return False
+    return True
+
+
+def assigns_attributes(reach: Reach) -> bool:
+    """Then one call that has changed nothing says little of the next."""
+    codes = (code for it in _mentioned(reach) for code in with_inner(it.__code__))
+    return any(it.opname == "STORE_ATTR" for code in codes for it in steps_of(code))
+
+
+def _mentioned(reach: Reach) -> list[FunctionType]:
+    """The driver's functions, without the methods whose names none of them has."""
+    functions = reach.variables.in_the_driver
+    names = set[str]().union(*(names_in(it.__code__) for it in functions))
+    return [
+        it
+        for it in functions
+        if it.__name__ in names | {"__call__"}
+        or it in reach.variables.roots
+        or it.__code__.co_varnames[:1] not in (("self",), ("cls",))
+    ]
+
+
+def _numpys_generator() -> object:
+    return getattr(sys.modules.get("numpy.random"), "Generator", None)
 
 
 def mutable_variables(reach: Reach) -> list[str]:

@@ -51,9 +51,9 @@ class Marks:
         digest: ObjectRef[Digest] = self._outcome.remote(is_part, handle)
         return digest
 
-    def difference(self, *handles: ObjectRef[Any]) -> ObjectRef[Digest]:
-        """It is the empty digest if the two values are equal."""
-        difference: ObjectRef[Digest] = _subtracting.remote(*map(self._submit, handles))
+    def difference(self, handle: ObjectRef[Any], digest: ObjectRef[Digest]) -> ObjectRef[Digest]:
+        """It is the empty digest if the value has that digest."""
+        difference: ObjectRef[Digest] = _subtracting.remote(self._submit(handle), digest)
         return difference
 
     def _of_one(self, handle: Handle | Marked) -> Marked:

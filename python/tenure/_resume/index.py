@@ -74,6 +74,10 @@ class Entry(NamedTuple):
     has_paths: bool | None = None
     """Whether the value has a text that looks like a path, if that is known."""
     may_have_text: bool = True
+    additions: str | None = None
+    """What its call added to `tallies`, as a pickle in Base64, if that could be made."""
+    seeded: Sequence[str] | None = None
+    """The generators that its call seeded before it drew from them, if that is known."""
 
     @property
     def place(self) -> values.Place:
@@ -159,6 +163,9 @@ class Index:
         self.draw_starts: dict[str, set[str]] = {}
         self.refused_launches = set[str]()
         self.longest_launch_s = 0.0
+        self.ran_s: list[float] = []
+        """By segment, for how long all launches together had run."""
+        self._ages_s: dict[str, float] = {}
         self.imports, self.read_tallies = set[str](), set[str]()
         self.has_format_1 = False
         self.replacements: dict[str, Stamp] = {}
@@ -221,6 +228,8 @@ class Index:
         self.has_format_1 |= stamp.is_format_1
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
         self.longest_launch_s = max(self.longest_launch_s, segment.age_s)
+        self._ages_s[stamp.launch] = max(self._ages_s.get(stamp.launch, 0), segment.age_s)
+        self.ran_s.append(sum(self._ages_s.values()))
 
     def _note_generation(self, record: Entry | Unsaved, stamp: Stamp) -> None:
         if record.generation > self.generations.get(record.name, 0):

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from tenure import _state
 from tenure._inspection import declarations, modules
 from tenure._native import ObjectRef, checksum
-from tenure._resume import draws, seeding
+from tenure._resume import draws
 from tenure._resume.digests import Digest, Digester, Digests, Marked, combine, global_generators
 from tenure._resume.live_digests import LiveDigester, Marker
 from tenure._resume.readings import LiveReadings, Reading, Readings
@@ -26,6 +26,8 @@ STATE = "="
 """Starts the digest of a set-up, a sent value or a setting."""
 ARGUMENT, GENERATOR, CODE, HANDLES = "argument ", "state of ", ".<code>", "handles in "
 """The names of inputs that are no variables, or how those start or end."""
+DRAWS = "draws from "
+"""Starts the input that stands for a local variable which cannot be read."""
 
 ARGUMENTS, FUNCTION = "the arguments", "function"
 
@@ -71,8 +73,6 @@ class Reach(NamedTuple):
     readings: dict[str, Reading]
     """Those of the variables, the arguments and the function."""
     settings: Digests
-    self_seeded: set[str]
-    """The generators that the function seeds before it does anything else."""
     basic: set[str]
     """The inputs that have only numbers, strings, dates and built-in containers."""
 
@@ -151,7 +151,6 @@ class InputReader:
             context.variables,
             context.variables.readings | {ARGUMENTS: arguments, FUNCTION: context.of_function},
             context.state.digests,
-            seeding.seeded_first_by(function, generators),
             basic,
         )
 
@@ -194,6 +193,7 @@ class InputReader:
         called = of_function.digest._replace(value=of_function.digest.value + method.digest.value)
         digests = self._with_stability({FUNCTION: called} | variables.digests) | state.digests
         digests |= {module + CODE: it for module, it in variables.code().items()}
+        digests |= {DRAWS + name: it for name, it in variables.unreadable.items()}
         marks = state.marks | ({} if of_function.marked is None else {"the function": of_function.marked})
         marks |= variables.marks
         inputs = self._divide(digests)

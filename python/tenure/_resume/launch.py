@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from tenure._api import job_notes
+from tenure._code import sender
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._decorator import remote
 from tenure._native import Client
@@ -54,13 +55,21 @@ class Launch:
             self._run, self._claim, self._index.count, lambda: self._stop(self._why_superseded())
         )
         self._saver = Saver(
-            client, folder, root, self._manifest, self._lease.append, self._review, comparer.warn_of_unread
+            client,
+            folder,
+            root,
+            self._manifest,
+            self._lease.append,
+            self._review,
+            comparer.warn_of_unread,
         )
-        tallies = Tallies(self._index.read_tallies, self._lease.append, comparer.is_exempt)
+        tallies = Tallies(self._index.read_tallies, self._lease.append, self._despite.__contains__)
         self._checkpoints = Checkpoints(
             self._index, self._reader, marks, comparer, Loader(folder), self._saver, tallies
         )
         self.puts = self._checkpoints.puts
+        if sender.current is not None:
+            sender.current.on_found = self._check_found_files
 
     def _begin(self) -> Claim:
         run, last = self._run, self._run.last_claim()
@@ -85,7 +94,12 @@ class Launch:
         run.renew(claim, index.count)
         run.keep_copy(claim)
         mounts.remember(run.storage.address)
-        sharing.check_nodes_may_write(self._client, run, claim)
+        self._sharing = sharing.Sharing(self._client, run.storage.address, claim.folder)
+        try:
+            self._sharing.check_at_the_start()
+        except ResumeError:
+            run.renew(claim, index.count, is_released=True)
+            raise
         if not self.is_resumed:
             run.delete_values(before=claim.number)  # The driver that closed the last run may have died first.
         for text in index.warnings[:_MOST_WARNINGS]:
@@ -111,6 +125,7 @@ class Launch:
                 )
             self._names.add(name)
         try:
+            self._sharing.ask()
             if self.is_resumed:
                 self._check_the_manifest()
             try:
@@ -129,8 +144,8 @@ class Launch:
             self._check_a_worker()
         self._manifest.check_modules()
 
-    def note_wait(self) -> None:
-        self._checkpoints.reads.note_wait()
+    def note_wait(self, handles: object) -> None:
+        self._checkpoints.reads.note_wait(handles)
 
     def finish(self) -> None:
         self._check_not_stopped()
@@ -167,8 +182,16 @@ class Launch:
         if self._comparer.has_a_task_refused():
             self._note_refusal()
         try:
+            self._sharing.check(0)
             self._manifest.note_sent_modules()
         except ResumeError as error:
+            self._stop(str(error))
+
+    def _check_found_files(self) -> None:
+        try:
+            self._manifest.check_found_files()
+        except ResumeError as error:
+            self._note_refusal()
             self._stop(str(error))
 
     def _note_refusal(self) -> None:
@@ -178,7 +201,7 @@ class Launch:
     def _stop(self, failure: str) -> None:
         """Ends the session from another thread. Every call then raises, also one that waits."""
         self._failure = failure
-        warn(failure)
+        warn(f"ResumeError: {failure}")
         self._client.note_outcome(failure, is_exiting=False)
         self._client.close()
 

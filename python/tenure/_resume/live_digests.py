@@ -6,6 +6,7 @@ import decimal
 import gc
 import itertools
 import marshal
+import threading
 import zlib
 from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Any, NamedTuple
@@ -44,7 +45,7 @@ class LiveDigester(Digester):
         self.chunks: Chunks = {}
         self.references: list[int] = []
         """The `id` of an object for each time that another has it."""
-        self.is_basic = True
+        self.is_basic, self.is_local = True, False
         self.hidden: list[object] = []
         """What it has read where other searches stop: in caches, in tasks, and beside an object's pickle."""
         self.resources: list[object] = []
@@ -68,7 +69,7 @@ class LiveDigester(Digester):
         return {key: it for key, it in self._known.items() if key in lasting}
 
     def _parts(self, value: Any) -> Iterable[object]:
-        kind, parts = type(value), list(super()._parts(value))
+        kind, parts = type(value), (self.is_local and self._local_parts(value)) or list(super()._parts(value))
         self.is_basic = self.is_basic and kind in _BASIC
         if kind is ObjectRef:
             return parts
@@ -80,13 +81,28 @@ class LiveDigester(Digester):
         self.resources += [value] if parts and (parts[0] is RESOURCE or parts[0] is UNREADABLE) else []
         if reach.is_code(kind):
             self.hidden += (it for it in parts if it is not None and type(it) is not str)
-        self.references += (id(it) for it in parts if type(type(it)) is not type or type(it) not in ATOMS)
         self._has_order |= issubclass(kind, dict | list | tuple) and len(parts) > 2
         if len(parts) > _CHUNK_PARTS and self._earlier is not None and (kind is list or kind is dict):
             parts[1:] = self._in_chunks(parts[1:], self._earlier)
         else:
             self._unordered += _sum_of(parts)
+        self.references += (id(it) for it in parts if type(type(it)) is not type or type(it) not in ATOMS)
         return parts
+
+    def _local_parts(self, value: object) -> list[object]:
+        """For those that cannot be compared, but of which it can tell whether a call has changed them."""
+        if type(value) is threading.local:
+            self.hidden.append(vars(value))
+            return [RESOURCE, vars(value)]
+        return [RESOURCE] if _is_a_connection(value) else []
+
+    def _left_unread(self, value: object) -> list[object]:
+        has_only_attributes = all(
+            is_own(it.__module__) and "__slots__" not in vars(it) for it in type(value).__mro__[:-1]
+        )
+        return (
+            [RESOURCE, type(value)] if self.is_local and has_only_attributes else super()._left_unread(value)
+        )
 
     def _attributes_left_out(self, value: object, pickled: list[Any]) -> list[object]:
         """The driver's own code has those too. One that cannot be read is taken to be a connection."""
@@ -105,7 +121,7 @@ class LiveDigester(Digester):
         others = {
             name: it
             for name, it in attributes.items()
-            if id(it) not in kept and not Digester("").digest(it).unread
+            if id(it) not in kept and (hasattr(type(it), "__next__") or not Digester("").digest(it).unread)
         }
         self.hidden += others.values()
         self.shallow.append(attributes)
@@ -152,9 +168,19 @@ class LiveDigester(Digester):
         return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, marked)
 
 
+def _is_a_connection(value: object) -> bool:
+    """Or a library's client, pool or thread. Its state is elsewhere. A file or a cursor has a position."""
+    if reach.is_code(kind := type(value)) or is_own(kind.__module__) or hasattr(kind, "__next__"):
+        return False
+    can_end = any(hasattr(kind, it) for it in ("close", "dispose", "is_alive", "shutdown"))
+    return can_end and bool(Digester("").digest(value).unread)
+
+
 def _are_constants(parts: tuple[object, ...]) -> bool:
     kinds = (type(it) for each in parts for it in (each if type(each) is tuple else [each]))
-    return all(type(it) is type and (it in ATOMS or reach.is_constant(it)) for it in kinds)
+    return all(
+        type(it) is type and it is not object and (it in ATOMS or reach.is_constant(it)) for it in kinds
+    )
 
 
 def _sum_of(parts: list[Any]) -> int:

@@ -15,6 +15,7 @@ from zipimport import zipimporter
 
 from tenure._code import local, packages, sender
 from tenure._code.runtime_env import RuntimeEnv
+from tenure._environments import lock
 from tenure._interpreter.main_module import script_globals
 from tenure._native import checksum, file_checksum
 from tenure._resume import task_imports
@@ -31,6 +32,17 @@ _WITH_VERSIONS = ("python", "package", "worker_package")
 def packages_here() -> dict[str, str]:
     found = packages.Inventory.of_this_process().distributions
     return {name: it.version for name, it in found.items() if name != "tenure"}
+
+
+def _locked_builds() -> dict[str, str]:
+    """A package may be built again with no new version. A wheel for another platform is no difference."""
+    builds = {}
+    for it in lock.current:
+        files = it.get("wheels") or [it.get("sdist") or it.get("archive") or {}]
+        hashes = sorted(each[:16] for file in files for each in file.get("hashes", {}).values())
+        if build := it.get("vcs", {}).get("commit-id") or " or ".join(hashes):
+            builds[f"locked_package {it['name']}"] = build
+    return builds
 
 
 def refusal(run: Run, problem: str, names: Collection[str]) -> ResumeError:
@@ -51,6 +63,7 @@ class Manifest:
             "python": "{}.{}".format(*sys.version_info),
             **{f"env_vars {name}": _checksums_of(it) for name, it in env.env_vars.items()},
             **{f"package {name}": it for name, it in packages_here().items()},
+            **_locked_builds(),
         }
         for archive in env.archives():
             kind = "working_dir" if archive is env.working_dir else "py_modules"
@@ -59,6 +72,7 @@ class Manifest:
         self._additions: dict[str, str] = {}
         self._sent_modules = set[str]()
         self._unchecked_modules = set[str]()
+        self._late_files: dict[str, str] = {}
         self._searched: object = None
         self._imports_of_tasks = task_imports.TaskImports(os.path.dirname(script_path()))
 
@@ -71,11 +85,16 @@ class Manifest:
         self._compare({key: (old.get(key), self.entries.get(key)) for key in compared})
         of_tasks = {key: it for key, it in old.items() if _kind(key) in task_imports.KINDS}
         if "module" not in self._despite:
-            self._compare({key: (it, self._imports_of_tasks.now(key, it)) for key, it in of_tasks.items()})
+            self._compare({key: (it, self._imports_of_tasks.now(key, old)) for key, it in of_tasks.items()})
         self.entries |= of_tasks
         self.entries |= {key: it for key, it in old.items() if _kind(key) in ("module", "worker_package")}
         # A package may be missing for one launch, as during its upgrade.
         self.entries = {key: it for key, it in old.items() if _kind(key) == "package"} | self.entries
+        self._late_files = {
+            key: it
+            for key, it in of_tasks.items()
+            if _kind(key) == task_imports.LATE_FILE and "module" not in self._despite
+        }
         self._unchecked_modules = {_name(it) for it in old if _kind(it) == "module"}
         self.check_modules()
 
@@ -94,6 +113,19 @@ class Manifest:
         if self._unchecked_modules and self._searched != (now := (sys.path.copy(), len(sys.modules))):
             self._unchecked_modules -= self._note_modules(self._unchecked_modules.copy())
             self._searched = now
+        if self._late_files:
+            self._compare(
+                {
+                    key: (it, self._imports_of_tasks.now(key, self._late_files))
+                    for key, it in self._late_files.items()
+                }
+            )
+
+    def check_found_files(self) -> None:
+        """A task is about to import one, whether or not this launch has written it."""
+        if self._late_files and (code := sender.current) is not None:
+            found = {_name(key): it for key, it in self._imports_of_tasks.files(code).items()}
+            self._compare({key: (it, found.get(_name(key), it)) for key, it in self._late_files.items()})
 
     def note_sent_modules(self) -> None:
         if (code := sender.current) is not None and len(code.frozen) != len(self._sent_modules):
@@ -159,7 +191,7 @@ class Manifest:
             key: (old, new)
             for key, (old, new) in sorted(pairs.items())
             if not _are_alike(old, new)
-            and _kind(key) not in self._despite
+            and _kind(key).replace("locked_", "worker_") not in self._despite
             and _name(key) not in self._despite
         }
         if differing:

@@ -30,7 +30,7 @@ def are_in_pickle(data: bytes, most_opcodes: int) -> bool | None:
 
 
 def among(value: object) -> set[str]:
-    (finder := _Finder()).digest([value])
+    (finder := Finder()).digest([value])
     return finder.found
 
 
@@ -43,7 +43,7 @@ def was_written_since(began: float, path: str) -> bool:
     return "://" in path
 
 
-class _Finder(Digester):
+class Finder(Digester):
     def __init__(self) -> None:
         super().__init__("")
         self.found = set[str]()

@@ -15,8 +15,6 @@ _RECENT_S = 3600.0
 _NEWS_S = 3.0
 """The nodes that stand by, and so `tenure wait`, have read a job's outcome within this time."""
 _POLL_S = 0.5
-_SILENCE_S = 7 * 24 * 3600.0
-"""For this long, a driver on another machine that has not said that it left may only be paused or cut off."""
 
 
 def prune(own: Contents, submissions: list[Contents]) -> bool:
@@ -51,12 +49,13 @@ def prune(own: Contents, submissions: list[Contents]) -> bool:
 
 
 def may_have_a_silent_driver(own: Contents) -> bool:
+    """A driver on another machine that has not said that it left may only be paused or cut off."""
     if own.last is None or own.last.is_end or (lease := own.run.lease(own.last)) is None:
         return False
     is_elsewhere = lease.processes is None or lease.processes != processes.table()
     job = _job_of(own)
     has_left = lease.is_released or bool(job and job.last and job.last.is_end)
-    return is_elsewhere and not has_left and time.time() - lease.time < _SILENCE_S
+    return is_elsewhere and not has_left
 
 
 def _job_of(own: Contents) -> Contents | None:

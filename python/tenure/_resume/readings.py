@@ -116,6 +116,7 @@ class LiveReadings(Readings):
             return known
         mark, chunks = self._mark if is_compared else None, known.chunks if known else {}
         digester = LiveDigester(self._root, False, mark, chunks if self._makes_chunks else None)
+        digester.is_local = not is_compared
         reading = Reading(value, digester.digest(value), digester, mark)
         if name in self._despite:
             reading.stop_watching()

@@ -48,6 +48,8 @@ class Named(NamedTuple):
     imports: Sequence[str]
     changes: Changes | None
     tallies: Sequence[str]
+    additions: str | None
+    seeded: Sequence[str] | None
     is_put: bool = False
     items: Items | None = None
     is_nested: bool = False
@@ -175,7 +177,9 @@ class Saver:
                     if not has_warned:
                         has_warned, address = True, self._folder.address
                         warn(f"Cannot save checkpoints at {address}, and will try again: {outcome}")
-            time.sleep(values.RETRY_S if failed else 0)
+            if failed:
+                time.sleep(values.RETRY_S)
+                self._each_poll()
             unsaved = failed
         self._enter_late_inputs(segment, wait_for_late_s)
         known = self._ready_digests([it.inputs.pending for group, _ in written for it in group], _INPUTS_S)
@@ -305,7 +309,9 @@ class Saver:
             entry = entry._replace(
                 changes=named.changes, tallies=named.tallies, has_paths=saved.has_paths[position]
             )
-            entry = entry._replace(may_have_text=position not in saved.textless)
+            entry = entry._replace(
+                may_have_text=position not in saved.textless, additions=named.additions, seeded=named.seeded
+            )
             entries.append(entry._replace(imports=named.imports, kind=kind, classes=sorted(needed)))
             if key not in self._common_inputs:
                 self._common_inputs.add(key)

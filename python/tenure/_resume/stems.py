@@ -10,52 +10,79 @@ from typing import Any
 from tenure._native import ObjectRef
 from tenure._resume.digests import Digest, Mark
 from tenure._resume.handles import Marks
-from tenure._resume.index import Index, Items, Stamp
+from tenure._resume.index import Entry, Found, Index, Items, Stamp
+
+_MOST_COMPARED = 100
+"""Each costs a task. Any further value that is computed again is taken to differ."""
 
 
 class Stems:
-    def __init__(self, index: Index, marks: Marks, has_outcome: Callable[[Mark, Digest], bool]) -> None:
+    def __init__(
+        self,
+        index: Index,
+        marks: Marks,
+        has_outcome: Callable[[Mark, Digest], bool],
+        becomes_ready: Callable[[ObjectRef[Any], Stamp], bool],
+        load: Callable[[Found], ObjectRef[Any]],
+    ) -> None:
         self._index, self._marks, self._has_outcome = index, marks, has_outcome
+        self._becomes_ready, self._load = becomes_ready, load
         self._set_aside = set[str]()
         """The names whose saved values this launch does not use."""
         self._outcomes: dict[tuple[str, tuple[int, ...]], ObjectRef[Digest]] = {}
-        self._upgraded: dict[str, ObjectRef[Digest]] = {}
+        self._new_digests: dict[str, ObjectRef[Digest]] = {}
+        self._with_other_effects = set[str]()
         self._called = set[str]()
         self._suspects: dict[frozenset[str], list[str]] = {}
         self._known: dict[tuple[str, Stamp], bool] = {}
         unsaved = [it for each in index.unsaved.values() for it in each]
-        self._first_unread = min(
-            (at for it, at in unsaved if Digest.from_json(it.outcome).unread), default=None
-        )
+        self._unread = {it.name: at for it, at in reversed(unsaved) if Digest.from_json(it.outcome).unread}
+        self._first_unread = min(self._unread.values(), default=None)
+        self._same: dict[tuple[str, Stamp], bool] = {}
         self._nested = sorted((at, it.name) for it, at in unsaved if it.is_nested)[:1]
         self._first_set_aside: Stamp | None = None
 
-    def follows_a_replaced_value(self, stamp: Stamp, waits: bool) -> bool:
-        """Whether a value that was saved up to there has since been computed again.
-
-        With `waits`, those of format 1 do not count if they all come out the same.
-        """
-        if self._first_unread is not None and self._first_unread <= stamp:
-            return True
-        is_after = self._first_set_aside is not None and self._first_set_aside <= stamp
-        if is_after and not (waits and self._have_come_out_the_same()):
+    def follows_a_replaced_value(self, stamp: Stamp) -> bool:
+        """Whether a value that was saved up to there has since been computed again."""
+        if any(it is not None and it <= stamp for it in (self._first_unread, self._first_set_aside)):
             return True
         return any(it <= stamp and stamp.is_before(by) for by, it in self._index.replacements.items())
 
-    def _have_come_out_the_same(self) -> bool:
-        return self._upgraded.keys() == self._set_aside and all(
-            self._has_outcome(it, Digest("")) for it in self._upgraded.values()
-        )
+    def may_explain_a_difference(self, stamp: Stamp, was_read: Callable[[str], bool]) -> bool:
+        """Whether one of those has since left other variables, or has come out differently and been read."""
+        if any(at <= stamp and was_read(name) for name, at in self._unread.items()):
+            return True
+        for name in (*self._set_aside, *self._index.generations):
+            if old := [it for it in self._index.entries.get(name, ()) if it.stamp <= stamp]:
+                later = [it.entry for it in self._index.latest(name)]
+                if name in self._with_other_effects or any(
+                    _effects(it) != _effects(old[-1].entry) for it in later
+                ):
+                    return True
+                if was_read(name) and not self._has_come_out_as(old[-1]):
+                    return True
+        return False
 
-    def note_call(
-        self,
-        name: str,
-        results: Mapping[Items | None, ObjectRef[Any]],
-        sets_aside: bool,
-        in_format_1: ObjectRef[Any] | None,
+    def _has_come_out_as(self, old: Found) -> bool:
+        if (name := old.entry.name) not in self._set_aside:
+            return [it.entry.checksum for it in self._index.latest(name)] == [old.entry.checksum]
+        if name not in self._new_digests or old.file.path in self._index.damaged_files:
+            return False
+        if (name, old.stamp) not in self._same:
+            difference = self._marks.difference(self._load(old), self._new_digests[name])
+            self._same[name, old.stamp] = self._has_outcome(difference, Digest(""))
+        return self._same[name, old.stamp]
+
+    def note_replacement(
+        self, old: Entry, result: object, effects: tuple[object, ...], may_write: bool
     ) -> None:
-        if in_format_1 is not None:
-            self._upgraded[name] = self._marks.difference(in_format_1, results[None])
+        """`effects` are its changes and additions. A value does not show what a call has written."""
+        if effects != _effects(old):
+            self._with_other_effects.add(old.name)
+        elif isinstance(result, ObjectRef) and not may_write and len(self._new_digests) < _MOST_COMPARED:
+            self._new_digests[old.name] = self._marks.outcome(result, False)
+
+    def note_call(self, name: str, results: Mapping[Items | None, ObjectRef[Any]], sets_aside: bool) -> None:
         self._called.update([name] if self._index.entries else [])
         if sets_aside:
             self._set_aside.add(name)
@@ -103,7 +130,12 @@ class Stems:
             return False
         return all(
             (now := self._outcomes.get((name, tuple(it.items or ())))) is not None
+            and self._becomes_ready(now, at)
             and self._has_outcome(now, Digest.from_json(it.outcome))
             for it, at in unsaved
             if at.launch == stamp.launch
         )
+
+
+def _effects(entry: Entry) -> tuple[object, ...]:
+    return entry.changes and entry.changes[0], entry.additions

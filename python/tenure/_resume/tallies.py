@@ -1,24 +1,62 @@
-"""The lists and counters to which calls only add, as in `started.append(name)`.
+"""The lists and numbers to which calls only add, as in `priced.append(name)`.
 
-A skipped call adds nothing, which is how a script tells what it has skipped. That does no harm until a later
-checkpoint reads one. From then on, the run does not skip the calls that add to it.
+Such a call does not read them, so they are not among its inputs, and names may come in any order. A launch
+that skips the call adds what it added. It leaves out only the variables that `progress` finds, for as long as
+no checkpoint reads those.
 """
 
-from collections.abc import Callable, Iterable, Sized
+import contextlib
+from collections.abc import Callable, Iterable, Mapping, Sized
+from typing import Any
 
-from tenure._resume.index import Changes, Segment
+from tenure._resume import changes
+from tenure._resume.index import Changes, Entry, Segment
 from tenure._resume.inputs import Reach
 from tenure._resume.variables import Place
 from tenure.exceptions import ResumeError
 
 
-def sizes_of(reach: Reach) -> dict[str, object]:
+def sizes_of(reach: Reach) -> dict[str, Any]:
     now = {name: it.read() for name, it in reach.variables.tallies.items()}
     return {
-        name: len(it) if isinstance(it, Sized) else it
+        name: len(it) if type(it) in (list, set) else it if type(it) in (int, float) else None
         for name, it in now.items()
         if not _is_read(name, it, reach)
     }
+
+
+def additions_since(sizes: Mapping[str, Any], names: Iterable[str], reach: Reach) -> dict[str, object]:
+    """The new items of each list, and the old and new values of each number."""
+    now = {name: reach.variables.tallies[name].read() for name in names if name in sizes}
+    return {
+        name: it[sizes[name] :] if type(it) is list else (sizes[name], it)
+        for name, it in now.items()
+        if type(it) is not set
+    }
+
+
+def can_add(entry: Entry, names: Iterable[str], reach: Reach) -> bool:
+    with contextlib.suppress(Exception):  # There is no record, or a class's hook has raised.
+        added, places = changes.load(entry.additions or "", reach.readings), reach.variables.tallies
+        return all(_fits(added[it], places[it].read()) for it in names)
+    return False
+
+
+def add(entry: Entry, names: Iterable[str], reach: Reach, result: object) -> None:
+    added = changes.load(entry.additions or "", reach.readings, result)
+    for name in names:
+        if type(now := (place := reach.variables.tallies[name]).read()) is list:
+            now.extend(added[name])
+        else:
+            old, new = added[name]
+            place.write(new if now == old else now + (new - old))
+
+
+def _fits(added: Any, now: object) -> bool:
+    if type(added) is list or type(now) is list:
+        return type(added) is type(now)
+    old, new = added
+    return bool(now == old or (type(new) in (int, float) and abs(new - old) < float("inf")))
 
 
 class Tallies:
@@ -31,13 +69,19 @@ class Tallies:
         self.unrecorded = set[str]()
         """The variables that skipped calls of format 1 could have changed."""
 
-    def read_among(self, names: Iterable[str]) -> list[str]:
-        return [it for it in names if it in self._read and not self._is_exempt(it)]
+    def read_among(self, names: Iterable[str], reach: Reach | None = None) -> list[str]:
+        """Those that a checkpoint has read, or, with `reach`, that any code may read."""
+        return [
+            it
+            for it in names
+            if (it in self._read or (reach and it not in reach.variables.progress))
+            and not self._is_exempt(it)
+        ]
 
     def note_call(self, names: Iterable[str], reach: Reach, is_skipped: bool) -> None:
-        for name in reach.variables.tallies.keys() & names:
+        for name in reach.variables.tallies.keys() & reach.variables.progress.intersection(names):
             self._added_to[name] = reach.variables.tallies[name]
-            self._incomplete.update([name] if is_skipped else [])
+            self._incomplete.update([name] if is_skipped and name not in self._read else [])
 
     def check(self, checkpoint: str, reach: Reach) -> None:
         """Raises if the checkpoint reads one that lacks what a skipped call had added."""

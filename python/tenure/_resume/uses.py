@@ -9,6 +9,7 @@ import enum
 import functools
 import importlib.util
 import itertools
+import re
 from types import CodeType
 from typing import NamedTuple
 
@@ -18,6 +19,9 @@ from tenure._interpreter.bytecode import with_inner
 _READS_OF_GLOBALS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"
 _READS = *_READS_OF_GLOBALS, "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _STORES = "STORE_GLOBAL", "STORE_DEREF"
+_IMPORTING = "__import__", "import_module"
+_PACKING = "BUILD_", "CALL_INTRINSIC", "DICT_", "KW_NAMES", "LIST_", "LOAD_CONST"
+"""These gather a call's arguments."""
 ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
 
 
@@ -41,6 +45,8 @@ class Uses(NamedTuple):
     """Variables and attributes."""
     imported: list[str]
     """A relative name starts with its dots."""
+    looked_up: list[str]
+    """How the names start of the modules that it finds by a text, as far as it shows that. Or `__name__`."""
 
     def modules_imported_from(self, package: str | None) -> list[str]:
         names = set[str]()
@@ -50,6 +56,7 @@ class Uses(NamedTuple):
         return sorted(names)
 
 
+@functools.lru_cache(maxsize=256)
 def steps_of(code: CodeType) -> list[dis.Instruction]:
     return [
         it for it in dis.get_instructions(code) if it.opname not in ("EXTENDED_ARG", "PRECALL", "PUSH_NULL")
@@ -60,6 +67,17 @@ def start_together(one: dis.Instruction, other: dis.Instruction) -> bool:
     """All the instructions that `a.b(...)` has for itself begin at the same place in the source."""
     first, second = (it.positions or dis.Positions() for it in (one, other))
     return first.col_offset is not None and first[::2] == second[::2]
+
+
+@functools.lru_cache(maxsize=4096)
+def calls_in(code: CodeType) -> dict[int, list[str]]:
+    """By its offset, the words of what each call calls. Anything but a name or an attribute is empty."""
+    calls, steps = {}, steps_of(code)
+    for at, step in enumerate(steps):
+        if step.opname in ("CALL", "CALL_FUNCTION_EX", "CALL_KW"):
+            own = (it for it in steps[:at] if start_together(it, step) and not it.opname.startswith(_PACKING))
+            calls[step.offset] = [it.argval if type(it.argval) is str else "" for it in own] or [""]
+    return calls
 
 
 @functools.lru_cache(maxsize=4096)
@@ -78,14 +96,27 @@ def uses_in(code: CodeType) -> Uses:
         _arguments(bare, *_READS_OF_GLOBALS),
         _arguments(steps, *_STORES, "STORE_ATTR"),
         sorted({"." * level + name for level, name in imports}),
+        sorted({it for at in range(len(steps)) if (it := _looked_up_at(steps, at)) is not None}),
     )
+
+
+def _looked_up_at(steps: list[dis.Instruction], at: int) -> str | None:
+    is_the_table = (steps[at - 1].argval, steps[at].argval) == ("sys", "modules")
+    if not steps[at].opname.startswith("LOAD_") or not (is_the_table or steps[at].argval in _IMPORTING):
+        return None
+    given = steps[at + 1 + _is_method(steps[at + 1], "get")]
+    if given.opname == "LOAD_CONST" and type(given.argval) is str:
+        return "" if given.argval.startswith(".") else re.split("[%{]", given.argval)[0]
+    return None if given.opname == "CONTAINS_OP" else "__name__" * (given.argval == "__name__")
 
 
 def _use_at(steps: list[dis.Instruction], at: int) -> Use:
     before, step, after = steps[at - 1 : at + 2]
     opposite = _READS if step.opname in _STORES else _STORES
     if any(it.opname in opposite and it.argval == step.argval and start_together(it, step) for it in steps):
-        return Use.ADD  # Only an augmented assignment reads and assigns one word of the source.
+        # Only an augmented assignment reads and assigns one word of the source.
+        operations = (it.argrepr for it in steps if it.opname == "BINARY_OP" and start_together(it, step))
+        return Use.ADD if next(operations, None) in ("+=", "-=") else Use.READ | Use.ASSIGN
     if step.opname in _STORES:
         return Use.ASSIGN
     if _is_method(after, "add", "append", "extend"):

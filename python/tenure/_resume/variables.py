@@ -13,9 +13,12 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
-from tenure._interpreter.bytecode import names_in
+from tenure._inspection.reach import is_code
+from tenure._interpreter.bytecode import names_in, strings_in
+from tenure._resume import progress
 from tenure._resume.digests import (
     Digest,
+    Digester,
     Digests,
     Marked,
     OnlyInWorkers,
@@ -54,6 +57,7 @@ _DERIVED = frozenset(
 )
 """The attributes of a class that follow from its text or from its others. All the rest are read."""
 _DERIVED_PREFIXES = "_abc_", "__pydantic_", "__tenure"
+_LOOKUPS = "__dict__", "attrgetter", "getattr", "getmembers", "methodcaller", "vars"
 _FUNCTIONS_OF_DESCRIPTORS = "fget", "fset", "fdel", "func", "__func__"
 
 
@@ -97,12 +101,19 @@ class Variables:
         self.local_generators: list[Any] = []
         self.marks: dict[str, Marked] = {}
         self.functions: list[FunctionType] = []
+        self.classes: list[Any] = []
+        self.roots = list(definitions)
         self.readings: dict[str, Reading] = {}
         """Those that are not compared have one too."""
         self.places: dict[str, tuple[Place, object]] = {}
         """Each with its value."""
         self.tallies: dict[str, Place] = {}
-        """The lists, sets and numbers to which this code only adds. No result can depend on those."""
+        """The lists, sets and numbers to which this code only adds. Its result cannot depend on those."""
+        self.progress = set[str]()
+        """Those that no code at all reads, but to print them."""
+        self.only_in_workers = set[str]()
+        self.unreadable: Digests = {}
+        """The local ones from which the driver may draw, with nothing to show it."""
         self.uses = defaultdict[str, Use](lambda: Use(0))
         self.assigned = set[str]()
         """The last words of the variables and attributes that this code may assign."""
@@ -110,17 +121,25 @@ class Variables:
         """Those of the functions that may run there."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
         self._is_in_workers, self._apart_from = False, apart_from
+        self._of_locals, self._is_in_locals = list[Any](), False
+        """The code that only local variables lead to. Its own variables count as local too."""
         self._sizes: list[tuple[Sized, int]] = []
         """Those of the namespaces in which a new name may be a new variable."""
         self._modules: dict[str, ModuleType] = {}
         self._attributes, self._closures = set[str](), Counter[str]()
         self._labels: dict[int, str] = {}
         self._holders: dict[str, list[Any]] = {}
-        self._follow(list(definitions))
+        self._passed = [it for it in self.roots if issubclass(type(it), ModuleType)]
+        """The modules that are arguments, or parts of values."""
+        self._found_by_name: list[ModuleType] = []
+        self._follow(self.roots)
         seen: dict[int, object] = {}
-        while self._pending or self._of_workers:
-            if not self._pending:
+        while self._pending or self._of_workers or self._of_locals:
+            if not self._pending and self._of_workers:
                 self._pending, self._of_workers, self._is_in_workers = self._of_workers, [], True
+            elif not self._pending:
+                self._pending, self._of_locals = self._of_locals, []
+                self._is_in_workers, self._is_in_locals = False, True
             if id(definition := self._pending.pop()) not in seen:
                 seen[id(definition)] = definition
                 self._visit(definition)
@@ -133,13 +152,19 @@ class Variables:
         reads_what_it_adds = any(Use.ADD in self.uses[it] for it in self.places)
         blind_to_order = Use.LOOK_UP if reads_what_it_adds else Use.LOOK_UP | Use.BE_APPENDED
         for name, digest in list(self.digests.items()):
-            if self.uses[name] is Use.ASSIGN:
+            if self.uses[name] is Use.ASSIGN and self._is_of_the_driver(name):
+                # A call that leaves it as it was may have assigned that very value, or nothing.
+                self.digests[name] = digest._replace(is_unstable=True)
+            elif self.uses[name] is Use.ASSIGN:
                 del self.digests[name]
                 self.marks.pop(name, None)
             elif self.uses[name] in blind_to_order and (
                 self.uses[name] is Use.BE_APPENDED or _is_a(self.places[name][1], set, frozenset)
             ):
                 self.digests[name] = digest._replace(order="")
+
+    def _is_of_the_driver(self, name: str) -> bool:
+        return isinstance(self._readings, LiveReadings) and name not in self.only_in_workers
 
     def of_script(self) -> Digests:
         """Closures travel with their functions as the script's variables do, whichever module made them."""
@@ -197,13 +222,18 @@ class Variables:
     def _visit_function(self, function: FunctionType) -> None:
         namespace, own, uses = function.__globals__, self._label(function), uses_in(function.__code__)
         module = namespace.get("__name__")
-        self.functions.append(function)
+        self.functions += [] if self._is_in_locals else [function]
         self.in_the_driver += [] if self._is_in_workers else [function]
         self._attributes |= names_in(function.__code__)
         self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
-        self._pending += (sys.modules[it] for it in imported if modules.is_job(it))
+        self._pending += (sys.modules[it] for it in imported if is_own(it))
         self._sizes += ((it, len(it)) for it in [vars(function)] + [sys.modules] * bool(imported))
+        if Use.ADD in uses.of.values():
+            shown = progress.variables_in(function.__code__.co_filename)
+            self.progress.update(f"{own}.{it}" for it in uses.of if (it, False) in shown)
+            if module == "__main__":  # Other files can read a module's globals.
+                self.progress.update(f"{module}.{it}" for it in uses.of if (it, True) in shown)
         quoted.note(function)  # The pickler also sends the globals that strings name.
         for name in sorted({*uses.read_globals, *cloudpickle._extract_code_globals(function.__code__)}):
             self._add(f"{module}.{name}", Place(namespace, name), uses.of.get(name, Use.READ))
@@ -215,8 +245,38 @@ class Variables:
             self._add(f"{own}.__dict__.{name}", Place(vars(function), name), is_unstable=True)
         for name in uses.passed_globals:
             self._read_all_of(modules.namespace_of(namespace.get(name)), apart_from=self._attributes)
+        if uses.looked_up:
+            self._follow_modules_by_name(
+                tuple(str(module) if it == "__name__" else it for it in uses.looked_up)
+            )
         if {"globals", *(() if self._is_in_workers else ("eval", "exec"))}.intersection(uses.read_globals):
             self._read_all_of(namespace, apart_from=uses.of)
+
+    def _follow_modules_by_name(self, starts: tuple[str, ...]) -> None:
+        found = [it for it in sorted(sys.modules) if it.startswith(starts) and is_own(it)]
+        found = [it for it in found if it != "__main__" or it in starts]
+        self._sizes.append((sys.modules, len(sys.modules)))
+        self._pending += (each := [sys.modules[it] for it in found if it in sys.modules])
+        self._found_by_name += each
+
+    def _follow_lookups(self) -> None:
+        """Code that looks attributes up by a text may reach any of those of a module that it was given."""
+        if "__subclasses__" in self._attributes:
+            self._pending += {
+                it: None for cls in self.classes for it in type.__subclasses__(cls) if it not in self.classes
+            }
+        if self._attributes.isdisjoint(_LOOKUPS):
+            return
+        while self._passed:
+            self._read_all_of(modules.namespace_of(self._passed.pop()), apart_from=())
+        # With the rest of the script, a function would reach the script's own results.
+        texts = {text for it in self.functions for text in strings_in(it.__code__)}
+        while self._found_by_name:
+            namespace = modules.namespace_of(self._found_by_name.pop())
+            of_script = namespace.items() if namespace.get("__name__") == "__main__" else ()
+            self._read_all_of(
+                namespace, [name for name, it in of_script if name not in texts and not _is_a_step(it)]
+            )
 
     def _read_all_of(self, namespace: dict[str, Any], apart_from: Iterable[str]) -> None:
         """Code that has a module itself, as `getattr` does, may read any of its variables."""
@@ -239,6 +299,7 @@ class Variables:
     def _visit_class(self, cls: type) -> None:
         own, members = f"{cls.__module__}.{cls.__qualname__}", vars(cls)
         self._pending += (it for it in (*cls.__bases__, type(cls)) if is_own(it.__module__))
+        self.classes.append(cls)
         self._sizes.append((members, len(members)))
         for name, value in list(members.items()):
             kind = type(value)
@@ -261,6 +322,20 @@ class Variables:
             for part in ("default", "default_factory"):
                 if _is_unseen_default(value := getattr(field, part), members.get(name, ABSENT)):
                     self._add(f"{own}.{name}.{part}", Place(field, part))
+            if hasattr(field, "annotation"):  # Pydantic builds the inner models, and runs the validators.
+                self._follow_types(field.annotation)
+                if field.metadata:
+                    self._add(f"{own}.{name}.metadata", Place(field, "metadata"))
+        if hasattr(cls, "__struct_defaults__"):  # It is msgspec's.
+            self._follow_types(cls.__annotations__)
+            defaults = (
+                it.factory if type(it).__name__ == "Factory" else it for it in cls.__struct_defaults__
+            )
+            self._add(f"{own}.__struct_defaults__", Place({"": tuple(defaults)}, ""))
+
+    def _follow_types(self, annotations: object) -> None:
+        (digester := Digester("")).digest(annotations)
+        self._follow(digester.definitions)
 
     def _follow_methods(self, found: Iterable[object]) -> None:
         """A library generates some from the class's fields, which are read in their place."""
@@ -268,9 +343,10 @@ class Variables:
         self._pending += (it for it in functions if not _is_generated(getattr(it, "__wrapped__", it)))
 
     def _read_modules(self) -> None:
+        self._follow_lookups()
         for own, module in sorted(self._modules.items()):
-            names = self._attributes & modules.namespace_of(module).keys()
-            for name in sorted(it for it in names if not it.startswith("__")):
+            names = {"__getattr__", *self._attributes} & modules.namespace_of(module).keys()
+            for name in sorted(it for it in names if not it.startswith("__") or it == "__getattr__"):
                 self._add(f"{own}.{name}", Place(module, name))
 
     def _add(self, name: str, place: Place, use: Use = Use.READ, is_unstable: bool = False) -> None:
@@ -278,19 +354,31 @@ class Variables:
         if name in self.places:
             return
         value, is_of_a_call = place.read(), self._apart_from or isinstance(self._readings, LiveReadings)
-        if use is Use.ADD and is_of_a_call and _is_a(value, list, set, int, float):
+        if self._is_in_workers and name not in self.tallies:
+            self.only_in_workers.add(name)
+        # A set does not show that a call has added a member which it had, so that could not be repeated.
+        is_never_restored = self._is_in_workers or self._apart_from or name in self.progress
+        is_tally = _is_a(value, list, int, float) or (_is_a(value, set) and is_never_restored)
+        if use is Use.ADD and is_of_a_call and is_tally:
             self.tallies[name] = place
             return
         self.places[name] = place, value
         known = self._apart_from.readings.get(name) if self._apart_from else None
         if value is ABSENT or (known and known.value is value and not known.has_changed()):
             return
-        is_local = declarations.is_local(name)
+        is_local = self._is_in_locals or declarations.is_local(name)
         self.readings[name] = reading = self._readings.of(name, value, is_compared=not is_local)
         digest, definitions, marked = reading.digest, reading.definitions, reading.marked
+        compared = [*self.generators.values()] if self._is_in_locals and reading.generators else []
         self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
         if is_local:
-            self.local_generators += reading.generators
+            self.local_generators += (it for it in reading.generators if it not in compared)
+            if isinstance(self._readings, LiveReadings) and not self._is_in_workers:
+                remote = {id(it.definition) for it in definitions if type(it) is OnlyInWorkers}
+                self._of_locals += (
+                    it for it in definitions if type(it) is not OnlyInWorkers and id(it) not in remote
+                )
+                self.unreadable |= {name: Digest("", unread=digest.unread)} if digest.unread else {}
             return
         if is_unstable or self._is_in_workers:
             # A worker's copy of a set has its own order, and that of a `TypedDict`'s keys reaches no value.
@@ -299,7 +387,15 @@ class Variables:
         self.digests[name], self._holders[name] = digest, definitions
         if marked is not None:
             self.marks[name] = marked
+        self._passed += (it for it in definitions if issubclass(type(it), ModuleType) and it is not value)
         self._follow(definitions)
+
+
+def _is_a_step(value: object) -> bool:
+    """Whether it is a definition, and not one that makes checkpoints itself."""
+    return (
+        "checkpoint" not in names_in(value.__code__) if type(value) is FunctionType else is_code(type(value))
+    )
 
 
 def _is_part_of_the_layout(cls: type, name: str, kind: type) -> bool:

@@ -23,7 +23,7 @@ from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.digests.scope import module_of, namespace_of
 from tenure._inspection.mapped_files import bounds_of
 from tenure._interpreter import expiry
-from tenure._interpreter.bytecode import names_in
+from tenure._interpreter.bytecode import globals_changed_by
 from tenure._script_globals import namespaces
 from tenure._values.pickling import failure_to_pickle
 from tenure._values.stand_ins import Loads
@@ -34,6 +34,8 @@ StandIns = list[tuple[object, Loads]]
 Wanted = set[str | int | tuple[str]]
 """The globals whose objects are to be anchors, and the `id`s of the objects that have lacked one.
 A name in a tuple is of a global that the function is to bring, since its arrays overlap the function's."""
+Links = dict[str, list[str]]
+"""For a global that a function does not mention, those of its own that share an object or memory with it."""
 
 _METHOD_WRAPPERS = classmethod, property, staticmethod
 
@@ -137,15 +139,42 @@ def _arrays_among(objects: reach.Objects) -> list[object]:
     return [it for it in objects.values() if type(it) is array]
 
 
-def other_names(functions: list[FunctionType], pickled: Callable[[], Container[int]]) -> set[str]:
-    """The globals that the script's methods mention, and that are parts of what these functions bring.
+def other_names(
+    functions: list[FunctionType], pickled: Callable[[], Container[int]]
+) -> tuple[set[str], Links]:
+    """The other globals that the script's methods mention, and that share something with these functions'.
 
-    A result may have such a method, and its globals are matched with the task's only by their names.
+    A result may have such a method, and its globals are matched with the task's only by their names. So the
+    functions are to bring those that are parts of their own, or that share what they visibly change. The
+    rest may be far larger than the functions, and only their names are sent.
     """
     namespace = namespaces.of_the_caller()
-    own = set[str]().union(*(names_in(it.__code__) for it in functions if it.__globals__ is namespace))
+    code = [it.__code__ for it in functions if it.__globals__ is namespace]
+    own = set[str]().union(*map(cloudpickle._extract_code_globals, code))
     if not reach.mutable_among({id(it): it for it in map(namespace.get, own)}):
-        return set()
+        return set(), {}
+    values = {it: namespace.get(it) for it in _mentioned_by_methods(namespace) - own}
+    parts = {name: found for name, it in values.items() if (found := _parts_and_memory_of(it))}
+    own_parts = {name: _parts_and_memory_of(namespace.get(name)) for name in sorted(own) if parts}
+    links = {
+        name: [at for at, it in own_parts.items() if not it.isdisjoint(parts[name])] for name in sorted(parts)
+    }
+    present, changed = pickled() if parts else (), set[str]().union(*map(globals_changed_by, code))
+    brought = {
+        name
+        for name in parts
+        if (id(values[name]) in parts[name] and id(values[name]) in present)
+        or not (changed.isdisjoint(links[name]) or failure_to_pickle(values[name]))
+    }
+    return brought, {name: it for name, it in links.items() if it}
+
+
+def _parts_and_memory_of(value: object) -> set[int]:
+    objects = reach.mutable_among(reach.objects_in([value]))
+    return {*objects, *(Memory(it).key for it in _arrays_among(objects))}
+
+
+def _mentioned_by_methods(namespace: namespaces.Namespace) -> set[str]:
     classes = (
         it for it in namespace.copy().values() if issubclass(type(it), type) and module_of(it) == "__main__"
     )
@@ -157,9 +186,7 @@ def other_names(functions: list[FunctionType], pickled: Callable[[], Container[i
             new = cloudpickle._extract_code_globals(it.__code__).keys() - names
             names |= new
             members += map(namespace.get, new)
-    values = {it: namespace.get(it) for it in names - own}
-    present = pickled() if (mutable := reach.mutable_among({id(it): it for it in values.values()})) else ()
-    return {name for name, it in values.items() if id(it) in mutable and id(it) in present}
+    return names
 
 
 class _OfPuts:

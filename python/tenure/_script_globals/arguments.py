@@ -19,7 +19,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from tenure._inspection import reach
+from tenure._inspection import reach, refusal
 from tenure._interpreter.main_module import script_globals
 from tenure._script_globals import anchors, manifest, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
@@ -188,16 +188,14 @@ class Script:
         """How many functions mention each of those. Without any, it goes when no task is running."""
 
     @classmethod
-    def of(cls, functions: list[FunctionType]) -> "Script | None":
-        """`None` if they mention only code, so that there is nothing to share."""
-        namespace = functions[-1].__globals__ if functions else {}
+    def of(cls, functions: list[FunctionType]) -> "Script":
+        """Even a module's function has one, since its arguments and builders share their globals."""
+        namespace = functions[-1].__globals__ if functions else {"__name__": "__main__"}
         for function in functions:
             quoted.note(function)
         codes = (each.__code__ for each in functions if each.__globals__ is namespace)
         mentioned = set[str]().union(*map(cloudpickle._extract_code_globals, codes))
         names = {name for name in mentioned if name in namespace or name not in vars(builtins)}
-        if namespaces.GIVEN not in namespace and all(namespaces.is_code(namespace.get(it)) for it in names):
-            return None
         return cls(namespace, names, functions)
 
     def enter(self) -> None:
@@ -225,12 +223,25 @@ class Script:
         """The function's own globals stay, since the caller has checked those at the call."""
         self.for_results.note_argument(function.__code__)
         others = values.keys() - self.names
+        if not self.is_loading_arguments:
+            self._check_age(others, time)
         self._add_user(function, others)
         for name, value in values.items():
             if name in others:
                 self._add(name, value, math.inf if self.is_loading_arguments else time)
             elif name not in self.namespace:  # Only the function's code defines it.
                 self.namespace[name] = value
+
+    def _check_age(self, names: set[str], time: int) -> None:
+        for given in self.namespace.get(namespaces.GIVEN, ()):
+            name, _, since = given.partition(namespaces.OUTDATED) if type(given) is str else ("", "", "")
+            if since and name in names and max(time, self._times.get(name, 0)) < float(since):
+                refusal.refuse(
+                    f"This task has read a value from tenure.put, whose code mentions the script's {name}. "
+                    "That has changed since the put, and cannot be sent apart from the value. Put the value "
+                    f'after the last change. To use it as it was, add tenure.local("__main__.{name}").',
+                    [f"__main__.{name}"],
+                )
 
     def keep_for(self, user: object, names: set[str]) -> namespaces.Namespace:
         """Those that arguments have brought, for `put_back`. They stay for as long as the user does."""
@@ -287,6 +298,7 @@ def _make_function(is_checked: bool, code: Any, copy: namespaces.Namespace, *res
     is_serving = classes.running is not None and classes.running.is_serving
     if current is not None and not is_serving and (is_checked or current.is_loading_arguments):
         classes.note_loaded(cloudpickle._extract_code_globals(code))
+        current.namespace.update({name: it for name, it in copy.items() if name not in current.namespace})
         return cloudpickle._make_function(code, current.namespace, *rest)
     if current is None and is_checked and (own := namespaces.of_the_running_task).get(namespaces.GIVEN):
         copy = namespaces.Following.of(copy, own)  # It is a pool's call.

@@ -4,6 +4,7 @@ An object that equals only itself arrives as a copy, which the task would not fi
 """
 
 import contextlib
+import copy
 import io
 import itertools
 import sys
@@ -14,7 +15,7 @@ from typing import Any, NoReturn
 from tenure._inspection import declarations, reach
 from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in
 from tenure._native import ObjectRef
-from tenure._values import pickling
+from tenure._values import derived, pickling
 from tenure.exceptions import StateError
 
 _HOOKS = "__eq__", "__hash__", "__new__", "__reduce__", "__reduce_ex__"
@@ -74,8 +75,29 @@ def _keys_in(objects: Objects) -> set[int]:
     index = getattr(sys.modules.get("pandas"), "Index", ())
     indexes = (it for it in objects.values() if issubclass(type(it), index) and it.dtype == object)
     members = reach.with_parts_of_keys([*keys_of_tables_in(objects), *itertools.chain(*indexes)])
-    kinds = set(filter(is_found_only_by_identity, set(map(type, members))))
+    decisive, seen = dict[type, list[str]](), set[int]()
+    for key in members:
+        if (kind := type(key)) not in decisive:
+            decisive[kind] = (
+                _decisive_attributes(key) if is_jobs(kind) and reach.is_hashed_by_value(kind) else []
+            )
+        if decisive[kind] and id(key) not in seen:
+            seen.add(id(key))
+            members += reach.with_parts_of_keys([*map(derived.attributes_of(key).get, decisive[kind])])
+    kinds = set(filter(is_found_only_by_identity, decisive))
     return {id(it) for it in members if type(it) in kinds}
+
+
+def _decisive_attributes(key: object) -> list[str]:
+    """Those for which the key no longer equals itself once they are copies. One key stands for its class."""
+    found = []
+    for name, value in derived.attributes_of(key).items():
+        if any(map(is_found_only_by_identity, set(map(type, reach.objects_in([value]).values())))):
+            with contextlib.suppress(Exception):  # What cannot be copied is not sent either.
+                if (other := copy.copy(key)) is not key and other == key:
+                    object.__setattr__(other, name, copy.deepcopy(value))
+                    found += [name] if other != key else []
+    return found
 
 
 def check(

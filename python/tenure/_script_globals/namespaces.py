@@ -21,6 +21,9 @@ Namespace = dict[str, Any]
 GIVEN = "__tenure_given__"
 """In a task's copy, what has come with its function for the sake of `put` values."""
 
+OUTDATED = " was another before "
+"""Joins a global's name and a time. Among what is given, that stands for a change that could not be sent."""
+
 
 def is_of_the_script(function: FunctionType) -> bool:
     return function.__globals__.get("__name__") == "__main__"

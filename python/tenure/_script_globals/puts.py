@@ -227,12 +227,23 @@ class Call:
             # A function that has that name among its globals is sent with its classes' subclasses.
             bases = classes | classes_behind([*inputs, *carried])
             self._bases = Given({_SUBCLASSES, *(it for it in bases if it.__module__ == "__main__")})
-        self.key = self._certain.key, self._possible.key, self._bases
+        self._outdated = self._possible.outdated() if possible else _NOTHING
+        self._for_children = frozenset(globals_behind(carried) if inner else ())
+        code = (it.__code__ for it in definitions if self._for_children and type(it) is FunctionType)
+        self._of_arguments = self._for_children & set[str]().union(
+            *map(cloudpickle._extract_code_globals, code)
+        )
+        children = self._for_children, self._of_arguments
+        self.key = self._certain.key, self._possible.key, self._bases, self._outdated, children
         """Until the function changes, a call with the same key needs no other variables."""
 
     def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals) -> Given:
         """`own` is what the function brings by itself. `now` and `sent` are what it brings with `given`."""
-        return self._certain.to_give(given, own, now, sent, self._bases | self._possible.sendable())
+        given = Given(it for it in given if not (isinstance(it, str) and namespaces.OUTDATED in it))
+        # The task may change those that it has, and then pass a handle on to a child.
+        changeable = self._for_children & own.names | self._of_arguments
+        more = self._bases | self._possible.sendable(changeable)
+        return self._certain.to_give(given, own, now, sent, more) | self._outdated
 
 
 @functools.lru_cache(maxsize=4096)
@@ -254,12 +265,25 @@ class _Values:
         )
         self.key = records, self._changes
 
-    def sendable(self) -> Given:
+    def sendable(self, others: frozenset[str]) -> Given:
         """For values that a call may lead to, through a task's result. That is no reason to refuse it."""
         staying = {name for it in self._records for name in it.shared}
         staying |= {it.key for it in self._changes if declarations.is_local(it.name)}
         changed = {it.variable for it in self._changes if it.key not in staying}
+        sealed = {it.key for record in self._records for it in record.sealed}
+        changed |= {it for it in others - staying - sealed if not declarations.is_local(f"__main__.{it}")}
         return Given(it for it in changed if not staying or staying.isdisjoint(brought_by(Given([it])).names))
+
+    def outdated(self) -> Given:
+        """For the changes that `sendable` may leave out. A task raises if it does load such a value."""
+        if not any(it.shared for it in self._records):
+            return _NOTHING
+        changed = (it.version for it in self._changes if not declarations.is_local(it.name))
+        return Given(
+            f"{it.key}{namespaces.OUTDATED}{versions.unchanged_since(it.namespace, it.key)}"
+            for it in changed
+            if it.cls is None
+        )
 
     def to_give(self, given: Given, own: Brought, now: Brought, sent: anchors.Globals, more: Given) -> Given:
         local = {it for it in self._changes if declarations.is_local(it.name)}
@@ -412,8 +436,8 @@ def that_can_travel(given: Given) -> Given:
 
 
 def function_that_mentions(given: Given) -> Any:
-    names = sorted(it for it in given if isinstance(it, str) and it.isidentifier())
-    function = eval(f"lambda *_: [{', '.join(names)}]", namespaces.of_the_caller())
+    names = sorted(it for it in given if isinstance(it, str))
+    function = eval(f"lambda *_: [{', '.join(filter(str.isidentifier, names))}]", namespaces.of_the_caller())
     function.__defaults__ = *names, *sorted((it for it in given if isinstance(it, type)), key=repr)
     return function
 

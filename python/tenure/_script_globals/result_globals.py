@@ -7,6 +7,7 @@ Otherwise the result keeps its own, and **reading that after the task has change
 
 import builtins
 import functools
+import inspect
 from collections.abc import Callable, Iterable
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple, NoReturn
@@ -15,13 +16,21 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, reach, refusal
 from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
+from tenure._script_globals import namespaces
 from tenure._script_globals.namespaces import Namespace, fingerprint_of, is_code
 from tenure._values import classes
 from tenure._values.watch import Watch
 
 _OWN = "__tenure_globals__"
+_LINKS = "__tenure_links__"
 _ABSENT = object()
 _BUILTINS = vars(builtins)
+
+
+def receive_links(links: dict[str, list[str]]) -> None:
+    """A step in the pickle of a function. See `anchors.other_names`."""
+    for function in namespaces.loading or ():
+        function.__globals__[_LINKS] = links
 
 
 class _Baseline(NamedTuple):
@@ -42,6 +51,8 @@ class TasksGlobals:
         self._earliest: dict[str, object] = {}
         self._baselines: dict[str, _Baseline] = {}
         self._results: list[_Globals] = []
+        for name in set[str]().union(*namespace.get(_LINKS, {}).values()):
+            self.baseline_of(name)
 
     def enter(self) -> None:
         assert classes.running is not None
@@ -69,9 +80,26 @@ class TasksGlobals:
         own.code.add(code)
         for name in self.namespace.keys() & cloudpickle._extract_code_globals(code):
             value = self.namespace[name]
-            if not (reach.is_constant(type(value)) or is_code(value)) or self.assigns(name):
+            if type(value) is reach.Cached and not self.assigns(name):
+                own.checks[name], own.__class__ = functools.partial(own.share_cache, name, value), _Checked
+            elif not (reach.is_constant(type(value)) or is_code(value)) or self.assigns(name):
                 own.expect(name, self)
+        for name in (links := self.namespace.get(_LINKS, {})).keys() & cloudpickle._extract_code_globals(
+            code
+        ):
+            if name not in own.checks and not declarations.is_local(f"__main__.{name}"):
+                own.checks[name], own.__class__ = (
+                    functools.partial(self._check_parts, name, links[name]),
+                    _Checked,
+                )
         return own
+
+    def _check_parts(self, holder: str, names: list[str]) -> None:
+        for name in names:
+            if self.baseline_of(name).fingerprint != self._earliest[name] and not declarations.is_local(
+                f"__main__.{name}"
+            ):
+                _refuse(name, f"that task's {holder}, with another copy of it")
 
     def assigns(self, name: str) -> bool:
         return name in self._assigned or name in _union(globals_assigned_by, self.code - self._own_code)
@@ -115,6 +143,13 @@ class _Globals(dict[str, Any]):
     def expect(self, name: str, task: TasksGlobals) -> None:
         if name not in self.expected and name not in self.checks:
             self.expected[name], self.__class__ = _Variable(name, self, task), _Checked
+
+    def share_cache(self, name: str, tasks: Any) -> None:
+        """Otherwise the result would keep what the task has cleared from that function's cache."""
+        self.checks.pop(name, None)
+        code = [getattr(inspect.unwrap(it), "__code__", it) for it in (self.get(name, tasks), tasks)]
+        if code[0] == code[1]:
+            self[name] = tasks
 
     def release(self) -> None:
         self.expected, self.checks, self.__class__ = {}, {}, _Globals
@@ -188,12 +223,16 @@ class _Variable:
             self._baseline = now
 
     def _refuse(self) -> NoReturn:
-        refusal.refuse(
-            f"This task has changed __main__.{self.name}, and then run code that came with another task's "
-            "result, which has that task's value. Pass the value as an argument, or move that code to a "
-            f'module. If each may have its own, add tenure.local("__main__.{self.name}").',
-            [f"__main__.{self.name}"],
-        )
+        _refuse(self.name, "that task's value")
+
+
+def _refuse(name: str, what: str) -> NoReturn:
+    refusal.refuse(
+        f"This task has changed __main__.{name}, and then run code that came with another task's "
+        f"result, which has {what}. Pass the value as an argument, or move that code to a "
+        f'module. If each may have its own, add tenure.local("__main__.{name}").',
+        [f"__main__.{name}"],
+    )
 
 
 def _union(names_in: Callable[[CodeType], Iterable[str]], code: Iterable[CodeType]) -> set[str]:

@@ -5,6 +5,7 @@ import copyreg
 import enum
 import gc
 import itertools
+import math
 import weakref
 from types import FunctionType
 from typing import Any
@@ -12,6 +13,7 @@ from typing import Any
 from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef
+from tenure._values import classes
 from tenure._values.checksums import checksum_of
 from tenure._values.watch import Watch
 
@@ -31,6 +33,8 @@ class Version(Watch):
         value = namespace.get(key)
         self.is_for_handles = value is None or (type(value) is dict and not value) or has_handles(value)
         """Whether the code that reads it may expect handles in it."""
+        self.began = classes.now()
+        """A value that was pickled before this time has an earlier version."""
         self.is_rebound = False
         """Whether its first change was an assignment, which left the old object as it was."""
         self._id: int | None = id(value)
@@ -132,6 +136,12 @@ _unwatched = weakref.WeakKeyDictionary[type, _Unwatched]()
 
 def of_a_global(namespace: dict[str, Any], key: str) -> Version:
     return _current(namespace, key, None)
+
+
+def unchanged_since(namespace: dict[str, Any], key: str) -> float:
+    """The time of the first `put` that has the global as it is now."""
+    version = _latest[id(namespace), key]
+    return math.inf if version.is_past() else version.began
 
 
 def of_a_class(cls: type) -> list[Version]:

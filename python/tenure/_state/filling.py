@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from tenure._inspection import history, modules
 from tenure._inspection.digests.layouts import Layout, layout_of
-from tenure._inspection.digests.scope import Exemptions, namespace_of
+from tenure._inspection.digests.scope import Exemptions, Scope, namespace_of
 from tenure._inspection.modules import Place
 from tenure._values import references
 
@@ -43,7 +43,7 @@ def own_place(place: Place, value: object) -> dict[int, Place | None]:
 
 
 def _layout(kind: type) -> Layout:
-    return layout_of(kind, modules.is_job, Exemptions({}, frozenset()))
+    return layout_of(kind, Scope(modules.is_job), Exemptions({}, frozenset()))
 
 
 def _is_container(kind: type) -> bool:

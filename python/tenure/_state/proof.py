@@ -8,6 +8,7 @@ import contextlib
 import importlib
 import sys
 import threading
+from collections.abc import Callable
 from types import TracebackType
 
 from tenure._inspection import declarations, digests, history, modules, refusal
@@ -16,7 +17,7 @@ from tenure._script_globals import namespaces
 from tenure._state import received
 from tenure._state.set_ups import SetUp
 from tenure._state.snapshot import Snapshot
-from tenure._state.surroundings import file_guard, seeds
+from tenure._state.surroundings import file_guard, first_imports, seeds
 
 
 class Worker:
@@ -30,6 +31,8 @@ class Worker:
         self.is_loading = False
         """Whether a task is still being loaded. Its error then waits, so that it can name every variable."""
         self.has_started_a_task = False
+        self.after_import: Callable[[], None] | None = None
+        """What the running task needs done whenever it has imported more of the caller's modules."""
         self._proven: dict[str, digests.ModuleDigest] = {}
         self._reader = digests.Reader(watches=False)
         self._before: dict[str, digests.ModuleDigest] | None = None
@@ -48,7 +51,7 @@ class Worker:
         if snapshot is self.snapshot:
             return
         is_first, self.snapshot, self._is_compared = self.snapshot is None, snapshot, False
-        refusal.has_begun_a_task = True
+        refusal.has_begun_a_task, first_imports.state_of_modules = True, snapshot.group
         modules.check_modules(snapshot.facts.began)
         declarations.inherit(snapshot.facts.declared)
         history.time = max(history.time, *snapshot.facts.began.values(), 0)
@@ -147,6 +150,8 @@ class Worker:
         if not self.is_loading and not self._changers and self.snapshot is not None:
             self._compare(self.snapshot)
             refusal.raise_if_refused()
+            if self.after_import is not None:
+                self.after_import()
 
     def _complete(self) -> None:
         """Imports the plugins of what is loaded, and gives the variables that travel their values."""

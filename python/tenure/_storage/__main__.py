@@ -5,11 +5,13 @@ So is each answer: `{"Ok": VALUE}` or `{"Err": WHY}`.
 """
 
 import errno
+import functools
 import json
+import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from tenure._storage import Storage, open_address
+from tenure._storage import Storage, mounts, open_address
 
 _READS_AT_ONCE = 16
 
@@ -19,6 +21,8 @@ def _perform(storage: Storage, request: list[str]) -> object:
         case ["address"]:
             return storage.address
         case ["identity"]:
+            if why := mounts.why_absent(storage.address, is_done_with=os.path.exists):
+                raise OSError(why)
             return storage.identity()
         case ["names", folder]:
             return [name for name in storage.names(folder) if name.isascii()]
@@ -27,9 +31,16 @@ def _perform(storage: Storage, request: list[str]) -> object:
                 return list(readers.map(lambda path: _read_text(storage, path), paths))
         case ["write", path, text]:
             storage.write(path, text.encode())
+            _remember_mounts(storage.address, storage.identity())
         case ["remove", path]:
             storage.remove(path)
     return None
+
+
+@functools.lru_cache(maxsize=1)
+def _remember_mounts(address: str, identity: str | None) -> None:
+    """Once for each folder that the address leads to."""
+    mounts.remember(address, is_lasting=True)
 
 
 def _read_text(storage: Storage, path: str) -> str | None:

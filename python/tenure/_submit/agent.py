@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from tenure._native import checksum, make_private_folder
+from tenure._resume import mounts
 from tenure._submit.agents import Agents, Found
 from tenure._submit.submission import Job, Outcome, Position, Submission, killed_by
 from tenure._submit.supervisor import Supervisor
@@ -46,6 +47,7 @@ class Agent:
         if not address:
             os.close(make_private_folder(address := str(self._scratch)))
         submission = Submission(address, job.id)
+        mounts.check(submission.run.storage.address)
         submission.create(job, folder)
         return submission.run.storage.address
 
@@ -57,6 +59,7 @@ class Agent:
         submission, known = Submission(address, id), self._supervisors.get(key := _key(address, id))
         if known is None or (known.is_done and known.is_outdated_by(submission)):
             supervisor = Supervisor(self._cluster, self._node, submission, submission.job(), self._scratch)
+            mounts.remember(submission.run.storage.address)
             with self._lock:
                 if self._supervisors.get(key) is known:
                     self._supervisors[key] = supervisor

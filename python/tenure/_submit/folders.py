@@ -1,6 +1,5 @@
 """The script's folder. Each launch runs in a fresh copy of it."""
 
-import contextlib
 import gzip
 import io
 import json
@@ -10,16 +9,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tenure._code import cache, local, parcels
-from tenure._code.folders import identity, is_same
 from tenure._code.secret import Secrets
 from tenure._resume.contents import Contents, submissions_of
 from tenure._resume.run import CLAIM_NAME, SUBMISSION_NAME, Run, claim_path
 from tenure._storage import open_address
+from tenure._submit.outer_links import OuterLink
 
 _LIMIT_BYTES = 100 << 20
-_LINKS = "TENURE.links"
-"""A header of the archive. For each link to data outside the folder, it has the target, its inode, and
-the identity of its folder, which tells if the target is made or replaced later."""
+_LINKS = "TENURE.outer-links"
+"""A header of the archive. It has an `OuterLink` for each link that leads out of the folder."""
 
 
 def pack(script: str, run: str | None) -> bytes:
@@ -39,7 +37,7 @@ def pack(script: str, run: str | None) -> bytes:
             f"{folder} takes more than {_LIMIT_BYTES >> 20} MiB, and its largest file is "
             f"{max(files.values(), key=os.path.getsize)}; leave data out with .gitignore"
         )
-    data, headers = io.BytesIO(), {_LINKS: json.dumps(_links_to_data(folder, files, of_run))}
+    data, headers = io.BytesIO(), {_LINKS: json.dumps(_outer_links(folder, files, of_run))}
     with tarfile.open(
         fileobj=data, mode="w:gz", compresslevel=1, dereference=True, pax_headers=headers
     ) as archive:
@@ -56,12 +54,14 @@ def pack(script: str, run: str | None) -> bytes:
 
 def _links_within(folder: str, files: dict[str, str], of_run: set[str]) -> dict[str, str]:
     """The links that are second names for what is in the folder. What they bring is added under its first."""
-    inner = {}
+    inner, sent = {}, {it for name in files for it in parcels.with_folders(name)} | {"."}
     for name in _links(folder, of_run):
         if (target := Path(os.path.realpath(link := Path(folder, name)))).is_relative_to(folder):
-            inner[name] = os.path.relpath(target, link.parent)
             if (needed := target if target.is_dir() else target.parent).is_dir():
+                if sent.isdisjoint([name, os.path.relpath(needed, folder)]) and any(needed.iterdir()):
+                    continue  # A folder whose data is left out must not arrive as an empty one.
                 files[os.path.relpath(needed, folder)] = str(needed)
+            inner[name] = os.path.relpath(target, link.parent)
     for name, path in list(files.items()):
         for link_name in inner.keys() & parcels.with_folders(name):
             first = os.path.join(os.path.dirname(link_name), inner[link_name] + name.removeprefix(link_name))
@@ -95,52 +95,40 @@ def _names_of_runs(folder: str, files: dict[str, str]) -> set[str]:
     return names
 
 
-def _links_to_data(
-    folder: str, files: dict[str, str], of_run: set[str]
-) -> dict[str, tuple[str, int, str | None]]:
-    """A link that leads to code is always a copy, so that every launch runs what was submitted."""
+def _outer_links(folder: str, files: dict[str, str], of_run: set[str]) -> dict[str, OuterLink]:
     names = {it for name in files for it in parcels.with_folders(name)}
     # No file is sent for a link that leads nowhere, to an empty folder, or only to what is left out.
     names.update(_links(folder, of_run))
-    names -= {it for name in files if name.endswith(local.CODE_SUFFIXES) for it in parcels.with_folders(name)}
-    targets = {
-        it: Path(os.path.realpath(Path(folder, it))) for it in sorted(names) if Path(folder, it).is_symlink()
+    to_code = {
+        it for name in files if name.endswith(local.CODE_SUFFIXES) for it in parcels.with_folders(name)
     }
     return {
-        name: (str(it), _inode_of(str(it)), identity(str(it.parent)))
-        for name, it in targets.items()
-        if not it.is_relative_to(folder)
+        name: OuterLink.of(link, Path(folder), name in to_code)
+        for name in sorted(names)
+        if (link := Path(folder, name)).is_symlink()
+        and not Path(os.path.realpath(link)).is_relative_to(folder)
     }
 
 
 def unpack(packed: bytes, path: Path) -> dict[str, str]:
-    """Returns the links that have become copies, with their targets, since this machine lacks those."""
+    """Returns the links that have become copies, each with the reason and the remedy."""
     # tarfile alone stops before the checksum at the end, so it would unpack a damaged script.
     with tarfile.open(fileobj=io.BytesIO(gzip.decompress(packed))) as archive:
         archive.extraction_filter = _as_this_user
         archive.extractall(path)
         links = json.loads(archive.pax_headers.get(_LINKS, "{}"))
     restored, copied = set[str](), {}
-    for name, (target, inode, *of_folder) in links.items():
+    for name, fields in links.items():
         if not restored.isdisjoint(parcels.with_folders(name)):
             continue  # This path now leads out of the copy.
-        shares_folder = any(is_same(os.path.dirname(target), it) for it in of_folder)
-        if 0 != inode == _inode_of(target) or (
-            shares_folder and (_inode_of(target) or not os.path.exists(target))
-        ):
+        if target := (link := OuterLink(*fields)).target_here():
             cache.remove(str(path / name))
             (path / name).parent.mkdir(parents=True, exist_ok=True)
             (path / name).symlink_to(target)
             restored.add(name)
         else:
-            copied[name] = target
+            copied[name] = link.why_copied()
     return copied
-
-
-def _inode_of(path: str) -> int:
-    with contextlib.suppress(OSError):
-        return os.stat(path).st_ino if os.access(path, os.R_OK) else 0
-    return 0
 
 
 def _as_this_user(member: tarfile.TarInfo, folder: str) -> tarfile.TarInfo:

@@ -18,6 +18,7 @@ from pathlib import Path
 from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
+from tenure._resume import mounts
 from tenure._resume.run import LEASE_S, Claim
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
@@ -30,6 +31,7 @@ _KILL_GRACE_S = 5.0
 _LONGEST_PAUSE_S = LEASE_S - TICK_S - 1.25
 """A lease may be a tick old as a pause begins, and the kernel's kill comes up to 1.1 s late."""
 _POLL_S = 0.25
+_REQUESTS_POLL_S = 0.02
 _EARLY_FILES_BYTES = 100 << 20
 """While the script runs only this much is saved, so that scratch files leave room for its checkpoints."""
 _FILE_PATIENCE_S = 10.0
@@ -48,7 +50,7 @@ class Launch:
         self._stop_at = math.inf
         self._killed: Outcome | None = None
         self._driver: Driver | None = None
-        self._saved_notes = b""
+        self._saved_notes, self._requests = b"", job_notes.SaveRequests(scratch)
         self._keeps_folder = self._is_abandoned = False
 
     def run(self) -> None:
@@ -120,6 +122,7 @@ class Launch:
             folder = top / "parent" / "folder"
             copied_links = folders.unpack(self._submission.folder(), folder)
             files = WrittenFiles(top, folder, self._place_of_files())
+            self._requests.open()
             despite_outages(self._job.id, self._heed_later_claim)
             if self._stop_at < math.inf:
                 return Outcome(1, "was stopped before its script had started"), True
@@ -130,21 +133,22 @@ class Launch:
             )
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
-        saver = _repeat(lambda: self._save(files, _EARLY_FILES_BYTES), self._has_script_ended, rest_factor=10)
+        (saver := threading.Thread(target=self._keep_files, args=[files], daemon=True)).start()
         while (status := driver.status(within_s=_POLL_S)) is None:
             if time.monotonic() >= self._stop_at:
                 driver.kill()
         self._has_script_ended.set()
+        self._requests.close()
         saver.join()
         files.settle()
         note, notes_of_runs = driver.note(status), driver.notes_of_runs()
-        is_whole = scratch.exists()  # A node that stops moves this away before it removes any file.
+        is_whole = files.is_in_place()  # A node that stops moves it away before it removes any file.
         failures = self._save_for_good(files)
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
             return Outcome(1, "was stopped with its node"), True
-        if status == 0 and not (is_whole and (not failures or scratch.exists())):
+        if status >= 0 and not (is_whole and (not failures or files.is_in_place())):
             return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
@@ -159,11 +163,31 @@ class Launch:
             return self._submission.storage.under(f"files/{self.claim.number}")
         return open_address(f"{tempfile.gettempdir()}/tenure-files-{os.urandom(8).hex()}")
 
+    def _keep_files(self, files: WrittenFiles) -> None:
+        """Unless it is asked, it rests for a tick, or for ten times as long as a save took."""
+        due_at, gives_up_at = 0.0, math.inf
+        while not self._has_script_ended.wait(_REQUESTS_POLL_S):
+            try:
+                request, began = self._requests.latest_unanswered(), time.monotonic()
+                if not request and began < due_at:
+                    continue
+                failures = self._save(files, _EARLY_FILES_BYTES)
+                due_at = (now := time.monotonic()) + max(TICK_S, 10 * (now - began))
+                has_failed = any(os.path.lexists(files.folder / it) for it in failures)
+                gives_up_at = min(gives_up_at, now + _FILE_PATIENCE_S) if has_failed else math.inf
+                if request and (not has_failed or now > gives_up_at):
+                    with self._writing:
+                        self._save_notes()
+                    self._requests.answer(request)
+            except Exception:  # The script goes on while the storage fails.
+                has_failed = True
+            self._has_script_ended.wait(TICK_S * has_failed)
+
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
         if files.names() == files.saved:
             return {}
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
-        return files.save(limit_bytes)
+        return files.save(limit_bytes, self._requests.note_progress)
 
     def _save_for_good(self, files: WrittenFiles) -> int:
         """Returns how many could not be saved."""
@@ -171,7 +195,7 @@ class Launch:
         def save() -> dict[str, Exception]:
             deadline = None
             while (failures := self._save(files, math.inf)) and time.monotonic() < (deadline or math.inf):
-                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S * self._scratch.exists()
+                deadline = deadline or time.monotonic() + _FILE_PATIENCE_S * files.is_in_place()
                 self._keep_lease()  # It raises during an outage, and then the time starts again.
                 time.sleep(TICK_S)
             if failures:
@@ -179,7 +203,7 @@ class Launch:
             return failures
 
         failures = despite_outages(self._job.id, save)
-        for name in failures if self._scratch.exists() else ():
+        for name in failures if files.is_in_place() else ():
             files.drop(name)
         for name, error in failures.items():
             self._output.say(f"The file {name!r} could not be saved: {error}")
@@ -196,6 +220,7 @@ class Launch:
         while True:
             try:
                 for address in runs:
+                    mounts.check(address)
                     open_address(address).names()
                 return Outcome(0, "succeeded", runs)
             except Exception as error:
@@ -238,18 +263,14 @@ class Launch:
         return self._job.environment | own | {"PYTHONHASHSEED": "0"}
 
 
-def _repeat(step: Callable[[], object], until: threading.Event, rest_factor: float = 0) -> threading.Thread:
-    """After each step it rests for a tick, or for a multiple of the time that the step took."""
-
+def _repeat(step: Callable[[], object], until: threading.Event) -> None:
     def repeat() -> None:
         while not until.is_set():
-            began = time.monotonic()
             with contextlib.suppress(Exception):  # The script goes on while the storage fails.
                 step()
-            until.wait(max(TICK_S, rest_factor * (time.monotonic() - began)))
+            until.wait(TICK_S)
 
-    (thread := threading.Thread(target=repeat, daemon=True)).start()
-    return thread
+    threading.Thread(target=repeat, daemon=True).start()
 
 
 def _failure(status: int) -> Outcome | None:
@@ -269,7 +290,7 @@ def _misplaced(files: WrittenFiles, copied_links: dict[str, str]) -> Outcome | N
     for link in (it for name in files.names() for it in parcels.with_folders(name) if it in copied_links):
         return Outcome(
             1,
-            f"wrote through the link {link!r}, but {os.uname().nodename} does not share "
-            f"{copied_links[link]}; mount that there, and take these files from {files.storage.address}",
+            f"wrote through the link {link!r}, but {copied_links[link]}, "
+            f"and take these files from {files.storage.address}",
         )
     return None

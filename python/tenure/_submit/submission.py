@@ -9,7 +9,7 @@ import signal
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from tenure._resume import documents
+from tenure._resume import documents, mounts
 from tenure._resume.documents import DamagedError
 from tenure._resume.run import SUBMISSION_PREFIX, Claim, Run
 from tenure._storage import open_address
@@ -49,6 +49,7 @@ class Outcome(NamedTuple):
     def close_runs(self) -> None:
         """It is safe to repeat. A run that another launch has claimed since is left as it is."""
         for address, folder in self.runs.items():
+            mounts.check(address)
             with contextlib.suppress(DamagedError):
                 last = (run := Run(open_address(address))).last_claim()
                 if last is None or last.folder != folder:

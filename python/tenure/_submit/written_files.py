@@ -7,6 +7,8 @@ since a write through a mapping may change neither.
 import contextlib
 import os
 import stat
+import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,12 +26,20 @@ class _Stamp(NamedTuple):
 
 class WrittenFiles:
     def __init__(self, top: Path, folder: Path, storage: Storage) -> None:
+        self._held = os.open(top.parent, os.O_PATH)  # So no later folder can have its inode.
+        weakref.finalize(self, os.close, self._held)
         self._top, self.folder, self.storage = top, folder, storage
         self._as_sent = self._stamps()
         self.saved: dict[str, _Stamp | None] = {}
         """`None` stands for contents that are outdated, though the stamp is not."""
         self._checksums = {it: file_checksum(str(folder / it)) for it in self._as_sent}
         self._final: dict[str, _Stamp] | None = None
+
+    def is_in_place(self) -> bool:
+        """False once the node or a cleaner has removed the folder, even if the script has made it again."""
+        with contextlib.suppress(OSError):
+            return os.path.samestat(os.fstat(self._held), self._top.parent.stat())
+        return False
 
     def settle(self) -> None:
         """The script has ended. What it has left is listed once, so a file that goes later is a failure."""
@@ -46,7 +56,7 @@ class WrittenFiles:
             return self._final
         return {name: stamp for name, stamp in self._stamps().items() if stamp != self._as_sent.get(name)}
 
-    def save(self, limit_bytes: float) -> dict[str, Exception]:
+    def save(self, limit_bytes: float, on_saved: Callable[[], None]) -> dict[str, Exception]:
         """Saves as many as fit the limit, smallest first, and drops the deleted. Returns the failures."""
         written, failures = self.names(), {}
         gone = {it: set(with_folders(it)) for it in self.saved.keys() - written.keys()}
@@ -60,9 +70,10 @@ class WrittenFiles:
                         else:
                             self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
+                    on_saved()
                 except Exception as error:
                     failures[name] = error
-        for name in gone if self._top.parent.exists() else ():  # Otherwise the node has removed them.
+        for name in gone if self.is_in_place() else ():
             self.drop(name)
         return failures
 

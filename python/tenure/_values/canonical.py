@@ -183,6 +183,11 @@ def _arrow_column(kind: Any, chunks: list[Any]) -> object:
         return [(chunk.dictionary, chunk.indices) for chunk in chunks]
     if types.is_run_end_encoded(kind):
         return _arrow_column(kind.value_type, [pc.run_end_decode(chunk) for chunk in chunks])
+    if types.is_union(kind) and "[ns" in str(kind):  # Python's times have only microseconds.
+        values = ((element.type_code, element.value) for chunk in chunks for element in chunk)
+        return [
+            (code, None if it is None else _arrow_column(it.type, [pa.repeat(it, 1)])) for code, it in values
+        ]
     if types.is_union(kind):
         return [(element.type_code, element.as_py()) for chunk in chunks for element in chunk]
     nulls = None

@@ -5,6 +5,7 @@ only draws from it, and gets another with a new seed. The driver lets one copy o
 """
 
 import collections
+import functools
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator
 from typing import Any, NamedTuple
@@ -28,6 +29,13 @@ known: dict[int, Copy] = {}
 undrawn: set[int] = set()
 """The received ones that no task has yet drawn from."""
 
+
+@functools.cache
+def _screen() -> streams.Screen[int]:
+    """It is cleared whenever `undrawn` changes."""
+    return streams.Screen({it: known[it].stream for it in undrawn})
+
+
 _arriving: list[tuple[object, str]] = []
 _counts = collections.Counter[str]()
 _sweep_at = _FEWEST_TO_SWEEP
@@ -35,12 +43,10 @@ _sweep_at = _FEWEST_TO_SWEEP
 
 def among(objects: Iterable[object]) -> list[Any]:
     own = set(map(id, streams.global_generators().values()))
-    kinds = streams.kinds()
-    return [
-        it
-        for it in list(objects)
-        if issubclass(type(it), kinds) and streams.is_generator(type(it)) and id(it) not in own
-    ]
+    objects = list(objects)
+    kinds = {id(type(it)): type(it) for it in objects}
+    wanted = {key for key, it in kinds.items() if streams.is_generator(it)}
+    return [it for it in objects if id(type(it)) in wanted and id(it) not in own] if wanted else []
 
 
 def with_origins_of_globals(slots: Any, make: Any, arguments: Any, state: Any, set_state: Any) -> Any:
@@ -103,6 +109,7 @@ def receive(copies: Iterable[tuple[object, str]]) -> None:
         if id(generator) not in known:
             known[id(generator)] = Copy(origin, Stream(generator))
             undrawn.add(id(generator))
+            _screen.cache_clear()
 
 
 def watch_again(keys: set[int]) -> None:
@@ -118,9 +125,10 @@ def finish_loading() -> None:
 
 def newly_drawn() -> Iterator[Copy]:
     """A worker's later tasks go on from there, as they do from a seed that a task has set."""
-    for key in list(undrawn):
+    for key in _screen().candidates():
         if (stream := (copy := known[key]).stream).has_moved() or stream.is_seeded_again():
             undrawn.discard(key)
+            _screen.cache_clear()
             is_inner = any(
                 getattr(it.stream.generator, "_bit_generator", None) is stream.generator
                 for it in known.copy().values()
@@ -132,12 +140,14 @@ def newly_drawn() -> Iterator[Copy]:
 def end_task() -> None:
     _arriving.clear()
     _counts.clear()
-    sweep()
+    if len(known) < _FEWEST_TO_SWEEP or len(known) >= _sweep_at:
+        sweep()
 
 
 def sweep() -> None:
     """NumPy's generators can have no weak references."""
     global _sweep_at
+    _screen.cache_clear()  # It holds references of its own.
     for key, copy in list(known.items()):
         is_unused = sys.getrefcount(copy.stream.generator) <= 2  # The attribute, and the argument.
         if is_unused and (classes.running is None or key not in undrawn):

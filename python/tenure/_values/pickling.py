@@ -215,14 +215,16 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reduce_array(self, array: Any) -> Any:
         if id(array) in self.slices:
             return self.slices[id(array)]
-        if self.arrays is not None and type(array).__name__ == "ndarray":
+        if self.arrays is not None and type(array).__name__ != "memmap":
             self.arrays.append(array)
         if self.wants_private_memory and private_memory.is_view_of_the_store(array):
             return array.copy(order="A").__reduce_ex__(5)  # Its own pickle would say that it is read-only.
         name = type(array).__name__
         if name in self.guarded_arrays and shared_memory.needs_guard(array):
             return *array.__reduce__(), None, None, shared_memory.set_state
-        return REDUCERS["numpy", name](array) if name == "ndarray" else None
+        return (
+            REDUCERS["numpy" if name == "ndarray" else "numpy.ma", name](array) if name != "memmap" else None
+        )
 
 
 def _reduce_handle(pickler: ValuePickler, handle: ObjectRef[Any]) -> Any:
@@ -318,7 +320,10 @@ _BY_CLASS: dict[type, Reducer] = {
     object: lambda pickler, marker: pickler.reduce_marker(marker),
 }
 _BY_NAME: dict[str, Reducer] = {
-    **dict.fromkeys(("numpy.memmap", "numpy.ndarray"), lambda pickler, array: pickler.reduce_array(array)),
+    **dict.fromkeys(
+        ("numpy.MaskedArray", "numpy.memmap", "numpy.ndarray"),
+        lambda pickler, array: pickler.reduce_array(array),
+    ),
     **dict.fromkeys(("numpy.MT19937", "numpy.RandomState", "random.Random"), _reduce_global_generator),
     **{f"pandas.{it}": _reduce_manager for it in MANAGERS},
     "annotationlib.ForwardRef": lambda _, reference: lazy_annotations.reduce_forward_reference(reference),

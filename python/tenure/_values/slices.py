@@ -95,28 +95,64 @@ def in_a_sent_value(value: object, arrays: list[Any]) -> Slices:
 
 
 def _have_one_owner(arrays: list[Any]) -> bool:
+    arrays = [part for it in arrays for part in _parts_of(it)]
     owners = Counter(id(_owner_of(it)) for it in arrays)
     return any(it.base is not None and owners[id(_owner_of(it))] > 1 for it in arrays)
 
 
+def _is_masked(array: object) -> bool:
+    return type(array) is getattr(sys.modules.get("numpy.ma"), "MaskedArray", None)
+
+
+def _parts_of(array: Any) -> list[Any]:
+    """A masked array gives new views of its cells and of its mask, if it has one."""
+    if not _is_masked(array):
+        return [array]
+    return [it.view() for it in (array.data, array._mask) if type(it) is sys.modules["numpy"].ndarray]
+
+
+def _masked(fill_value: object, is_hard: bool, *parts: Any) -> Any:
+    return sys.modules["numpy"].ma.MaskedArray(*parts, fill_value=fill_value, hard_mask=is_hard, shrink=False)
+
+
 def _of(objects: Iterable[Any], arrays: list[Any], must_share: Callable[[list[Any]], bool]) -> Slices:
-    array, pickled = type(arrays[0]), set(map(id, arrays))
+    parts = {id(it): _parts_of(it) for it in arrays}
+    plain = {id(it) for it in arrays if not _is_masked(it)}
+    found = [it for it in objects if id(it) in parts]
     groups = defaultdict[int, list[Any]](list)
-    for it in objects:
-        if type(it) is array and id(it) in pickled and _is_plain(it):
-            groups[id(_owner_of(it))].append(it)
+    for view in filter(_is_plain, (part for it in found for part in parts[id(it)])):
+        groups[id(_owner_of(view))].append(view)
     slices: Slices = {}
     for key, views in groups.items():
-        if key in pickled:
+        if (key not in plain and not must_share(views)) or _are_in_own_cells(views):
+            continue
+        if key in plain:
             slices |= _over(_owner_of(views[0]), views)
-        elif must_share(views):
+        else:
             span = _span_of(views)
             slices |= _over_a_block(views, span.nbytes // 2) or _over(span, views)
+    for it in filter(_is_masked, found):
+        if type(it.data) is sys.modules["numpy"].ndarray and any(
+            id(part) in slices for part in parts[id(it)]
+        ):
+            slices[id(it)] = _masked, (it._fill_value, it.hardmask, *parts[id(it)])
     return slices
+
+
+def _are_in_own_cells(views: list[Any]) -> bool:
+    """Such a view could be loaded before its array has any memory."""
+    if not views[0].dtype.hasobject:
+        return False
+    cells = _cells_under(views[0]).ravel("K").tolist()
+    return not reach.mentioned_by(*cells, *set(map(type, cells))).keys().isdisjoint(map(id, views))
 
 
 def _owner_of(array: Any) -> Any:
     return array if array.base is None else Memory(array).owner
+
+
+def _cells_under(view: Any) -> Any:
+    return sys.modules["numpy"].asarray(_owner_of(view))
 
 
 def _over(memory: Any, views: list[Any]) -> Slices:
@@ -130,7 +166,7 @@ def _reduce(view: Any, memory: Any, offset: int, strides: Iterable[int]) -> tupl
 
 def _over_a_block(views: list[Any], most_bytes: int) -> Slices | None:
     """Over a copy of the rows and columns that they have. The span of a column is its whole matrix."""
-    numpy, base = sys.modules["numpy"], _owner_of(views[0])
+    numpy, base = sys.modules["numpy"], _cells_under(views[0])
     if len(places := [it for view in views if (it := _place_of(view)) is not None]) < len(views):
         return None
     low, high = numpy.min([it.low for it in places], axis=0), numpy.max([it.high for it in places], axis=0)
@@ -177,7 +213,8 @@ def _place_of(view: Any) -> _Place | None:
 def _is_plain(view: Any) -> bool:
     owner = _owner_of(view)
     are_cells = all(it.dtype.kind in "biufcmMSUV" and not it.dtype.hasobject for it in (view, owner))
-    is_view = owner is not view and type(owner) is type(view)
+    are_cells = are_cells or view.dtype.kind == owner.dtype.kind == "O"
+    is_view = owner is not view and (type(owner) is type(view) or _is_masked(owner))
     return bool(is_view and are_cells and view.nbytes and owner.flags.forc and owner.flags.writeable)
 
 
@@ -190,5 +227,7 @@ def _overlap(views: list[Any]) -> bool:
 def _span_of(views: list[Any]) -> Any:
     """The bytes of their array from the first that one of them has to the last."""
     starts, ends = zip(*map(bounds_of, views), strict=True)
-    whole = _owner_of(views[0]).ravel("K").view("u1")
-    return whole[min(starts) - whole.ctypes.data : max(ends) - whole.ctypes.data]
+    whole = _cells_under(views[0]).ravel("K")
+    whole = whole if whole.dtype.hasobject else whole.view("u1")
+    start, end = ((it - whole.ctypes.data) // whole.itemsize for it in (min(starts), max(ends)))
+    return whole[start:end]

@@ -5,20 +5,31 @@ worker marks them in places that no draw reads, and that a new state replaces.
 """
 
 import functools
+import operator
 import pickle
 import random
 import sys
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from types import FunctionType
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 from tenure._inspection import refusal
 from tenure._native import checksum
 
+Key = TypeVar("Key")
+
 MARK = 0x7E_4E_2E
 """The entropy of a seed sequence that stands in the place of a discarded one, and a spare number."""
+
+CLASS_NAMES = frozenset(
+    [
+        "random.Random",
+        *(f"numpy.random.{it}" for it in ("BitGenerator", "Generator", "RandomState", "SeedSequence")),
+    ]
+)
+"""A draw from one of these is no change that a later task must be spared."""
 
 _SEEDING_METHODS = random.Random.seed, random.Random.setstate
 _QUICKEST_DRAW_NS = 2
@@ -31,8 +42,14 @@ def kinds() -> tuple[Any, ...]:
     return random.Random, *(getattr(numpy_random(), it, ()) for it in names)
 
 
+def _is_engine(kind: type) -> bool:
+    """SciPy's quasi-random sequences count their points, and may never draw from their generators."""
+    engine = getattr(sys.modules.get("scipy.stats._qmc"), "QMCEngine", None)
+    return engine is not None and type.__subclasscheck__(engine, kind)  # `issubclass` would hash the class.
+
+
 def is_generator(kind: type) -> bool:
-    return issubclass(kind, kinds()) and not issubclass(kind, random.SystemRandom)
+    return _is_engine(kind) or (issubclass(kind, kinds()) and not issubclass(kind, random.SystemRandom))
 
 
 def numpy_random() -> Any:
@@ -71,6 +88,8 @@ class Stream:
         self._may_return = False
         if isinstance(generator, random.Random):
             watch_seeds()
+        elif _is_engine(type(generator)):
+            _watch_positions(type(generator))
         _followers[id(self._bits or generator)] = self
 
     def _read(self) -> Any:
@@ -134,6 +153,21 @@ class Stream:
         return False
 
 
+class Screen(Generic[Key]):
+    """Finds the streams that may have moved, with no step in Python for each of a table of seed sequences."""
+
+    def __init__(self, streams: Mapping[Key, Stream]) -> None:
+        kind = getattr(numpy_random(), "SeedSequence", None)
+        sequences = {key: it for key, it in streams.items() if type(it.generator) is kind}
+        self._all, self._others = list(streams), [it for it in streams if it not in sequences]
+        self._sequences = [it.generator for it in sequences.values()]
+        self._counts = [it._start["n_children_spawned"] for it in sequences.values()]
+
+    def candidates(self) -> list[Key]:
+        counts = list(map(operator.attrgetter("n_children_spawned"), self._sequences))
+        return self._others if counts == self._counts else self._all
+
+
 _followers = weakref.WeakValueDictionary[int, Stream]()
 """The latest for each generator that reports its seeds, by that one's `id`."""
 
@@ -144,6 +178,9 @@ is_global_seeded = False
 def _read(generator: Any) -> Any:
     if isinstance(generator, random.Random):
         return random.Random.getstate(generator)[1]
+    if _is_engine(type(generator)):
+        inner = getattr(generator, "rng", None) if getattr(generator, "scramble", True) else None
+        return {"points": int(generator.num_generated), "inner": inner and state_of(inner)}
     if (bits := bits_of(generator)) is None:
         return generator.state
     return bits.state | {"spawned": getattr(bits.seed_seq, "n_children_spawned", 0)}
@@ -151,6 +188,12 @@ def _read(generator: Any) -> Any:
 
 def state_of(generator: object) -> str:
     return _checksum_of(_read(generator))
+
+
+def trace_of_seed(generator: object) -> str:
+    """Equal for two that had one seed. All but a PCG must also have been drawn from equally often."""
+    bits = bits_of(generator)
+    return str((bits and bits.state["state"].get("inc")) or state_of(generator))
 
 
 def _checksum_of(state: Any) -> str:
@@ -204,6 +247,13 @@ def watch_seeds() -> None:
         _report_calls_of(method)
 
 
+def _watch_positions(engine: Any) -> None:
+    """A task that resets the sequence has as good as seeded it."""
+    if type(method := engine.reset) is FunctionType and method.__module__.startswith("scipy."):
+        _report_calls_of(method)
+
+
+@functools.cache
 def _report_calls_of(method: Any) -> None:
     """It replaces the method's code, so that `from random import seed` is covered, and keeps its digest."""
     code = method.__code__

@@ -4,28 +4,35 @@ Such a removal is skipped with a warning, and the handler goes on, since it may 
 """
 
 import contextlib
+import functools
 import os
+import posix
 import sys
 import threading
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Iterator
 
 from tenure._code import writes
+from tenure._native import Worker
 from tenure._worker import threads
 
+_MOST_REMOVALS = 100
+"""A handler that removes one path more often than this is in a loop that lasts until it has gone."""
 
-class _TooEarly(BaseException):
-    """Prevents a removal. It ends the handler unless `_skipping` catches it."""
+
+class _Skip(BaseException):
+    """The call does nothing, and seems to have succeeded."""
 
 
-class _Repeated(_TooEarly):
-    """The handler may be in a loop that lasts until the file has gone."""
+class _Stop(BaseException):
+    """Ends the handler."""
 
 
 class _Guard:
     def __init__(self) -> None:
         self.thread: int | None = threading.get_ident()
         self.made: set[str] = set()
-        self.kept: set[str] = set()
+        self.kept: Counter[str] = Counter()
 
     def before_change(self, path: str, event: str) -> None:
         if threading.get_ident() != self.thread or threads.is_importing(sys._getframe()):
@@ -33,42 +40,36 @@ class _Guard:
         if not os.path.lexists(path):
             self.made.add(path)
         elif event in ("os.remove", "os.rmdir") and not self._has_made(path):
-            refusal = _Repeated if path in self.kept else _TooEarly
-            self.kept.add(path)
-            raise refusal
+            self.kept[path] += 1
+            raise _Stop if self.kept[path] > _MOST_REMOVALS else _Skip
         elif path in self.kept and not os.path.isdir(path):  # It was removed to make room for a new file.
-            self.kept.remove(path)
+            del self.kept[path]
             self.made.add(path)
             os.remove(path)
+        elif path in self.kept and event == "os.mkdir":
+            raise _Skip
 
     def _has_made(self, path: str) -> bool:
         return path in self.made or (path != (folder := os.path.dirname(path)) and self._has_made(folder))
 
 
-def _skipping(remove: Callable[..., None]) -> Callable[..., None]:
-    def remove_or_skip(path: object, *, dir_fd: int | None = None) -> None:
-        try:
-            remove(path, dir_fd=dir_fd)
-        except _TooEarly as refusal:
-            if isinstance(refusal, _Repeated) and dir_fd is None:  # `rmtree` passes one, and tries only once.
-                raise
-
-    return remove_or_skip
+@functools.cache
+def _allow_skips() -> None:
+    for name in ("remove", "unlink", "rmdir", "mkdir"):
+        Worker.make_skippable(posix, name, _Skip)
 
 
 @contextlib.contextmanager
 def preventing(handler: str) -> Iterator[None]:
     writes.watch_all((guard := _Guard()).before_change)
-    originals = {it: getattr(os, it) for it in ("remove", "unlink", "rmdir")}
-    vars(os).update({name: _skipping(it) for name, it in originals.items()})
+    _allow_skips()
     outcome = "It went on without that."
     try:
         yield
-    except _TooEarly:
+    except (_Skip, _Stop):
         outcome = "It was stopped there, and anything that it had still to save is lost."
     finally:
         guard.thread = None
-        vars(os).update(originals)
         if guard.kept:
             others = f" and {len(guard.kept) - 1} more" if len(guard.kept) > 1 else ""
             print(

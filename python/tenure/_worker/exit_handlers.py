@@ -12,8 +12,12 @@ import functools
 import sys
 import threading
 import traceback
+import weakref
 from collections.abc import Callable, Iterator
+from types import FunctionType
+from typing import Any
 
+from tenure._inspection.digests.scope import peek
 from tenure._native import Exiting, Worker
 from tenure._state.surroundings import file_guard
 from tenure._worker import early_removals, threads
@@ -37,6 +41,7 @@ class _Repeat(threading.local):
 
 
 _repeat = _Repeat()
+_finalizable: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
 handlers: list[_Handler] = []
 unused: list[_Handler] = []
 """Those of imports and set-ups after which no task has run yet."""
@@ -63,6 +68,15 @@ def watch() -> None:
         unregister(function)
         handlers[:] = [it for it in handlers if it.call.func != functools.partial(function).func]
 
+    make: Callable[..., None] = weakref.finalize.__init__
+
+    def make_and_note(self: Any, target: object, function: Any, /, *args: Any, **kwargs: Any) -> None:
+        make(self, target, function, *args, **kwargs)
+        if _is_of_job(getattr(function, "__func__", function)):
+            call: Any = functools.partial(_run_finalizer, self)
+            handlers.append(_Handler(call, False, _repeat.module))
+
+    weakref.finalize.__init__ = make_and_note  # type: ignore[method-assign]
     Worker.replace_built_in(atexit, "register", register_and_note)
     Worker.replace_built_in(atexit, "unregister", unregister_and_forget)
 
@@ -74,9 +88,42 @@ def repeating(module: str | None) -> Iterator[None]:
         yield
     finally:
         _repeat.module = outer
+        if module:
+            _note_finalizers(module)
         for handler in [it for it in handlers if it.module and it not in earlier]:
             handler.first_state = state_of(handler.call)
             unused.append(handler)
+
+
+def _is_of_job(function: object) -> bool:
+    return isinstance(function, FunctionType) and not is_installed(function.__code__.co_filename)
+
+
+def _run_finalizer(finalizer: Any) -> None:
+    if finalizer.atexit:
+        finalizer()
+
+
+def note_end_of_task() -> None:
+    unused.clear()
+    if spent := {it for it in handlers if it.call.func is _run_finalizer and not it.call.args[0].alive}:
+        handlers[:] = [it for it in handlers if it not in spent]
+
+
+def _note_finalizers(module: str) -> None:
+    """A script's exit calls the `__del__` of its modules' objects, after its handlers."""
+    for value in [*getattr(sys.modules.get(module), "__dict__", {}).values()]:
+        bodies = (peek(it, "__dict__") for it in peek(type(value), "__mro__"))
+        function = next((it["__del__"] for it in bodies if "__del__" in it), None)
+        if _is_of_job(function) and id(value) not in _finalizable and type(value).__weakrefoffset__:
+            _finalizable[id(value)] = value
+            call: Any = functools.partial(_finalize, function, weakref.ref(value))
+            handlers.insert(0, _Handler(call, False, module))
+
+
+def _finalize(function: Any, reference: weakref.ref[object]) -> None:
+    if (value := reference()) is not None:
+        function(value)
 
 
 def note_start_of_task() -> None:

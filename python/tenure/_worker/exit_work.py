@@ -58,7 +58,7 @@ def before_task() -> None:
 def after_task(lowest_free_descriptor: int | None, is_actor: bool) -> None:
     global _is_actor
     _is_actor = is_actor
-    exit_handlers.unused.clear()
+    exit_handlers.note_end_of_task()
     if not is_actor:  # An actor's threads are its own, and end with it.
         threads.note_end_of_task()
     try:

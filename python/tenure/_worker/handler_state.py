@@ -1,8 +1,10 @@
 """A digest of the data that an exit handler refers to, which shows whether tasks have given it work."""
 
+import collections
 import contextlib
 import contextvars
 import copyreg
+import csv
 import datetime
 import functools
 import gc
@@ -16,6 +18,7 @@ import pickle
 import queue
 import sys
 import threading
+import weakref
 from collections.abc import Iterator
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -25,11 +28,21 @@ from tenure._worker.unclosed import is_appending
 _WITHOUT_DATA = ("_thread", "_abc", "_struct", "socket", "ssl", "select", "weakref")
 """The modules whose objects hold no rows though they cannot be pickled, such as locks."""
 
+_READ_IN_LIBRARIES = (FunctionType, list, collections.deque, queue.Queue, queue.SimpleQueue)
+"""Of the globals that a library's function names. The rest are mostly caches, which any task changes."""
+
+_OWN_FOLDER = os.path.dirname(os.path.dirname(__file__)) + "/"
+_CSV_WRITER = type(csv.writer(io.StringIO()))
+
 _CONSTANTS = (str, bytes, numbers.Number, pathlib.PurePath, datetime.date, type, logging.Logger, type(None))
 
 
 def is_installed(file: str) -> bool:
-    return "-packages/" in file or file.startswith((os.path.dirname(os.__file__), "<frozen"))
+    return "-packages/" in file or _is_standard(file)
+
+
+def _is_standard(file: str) -> bool:
+    return "-packages/" not in file and file.startswith((os.path.dirname(os.__file__), "<frozen"))
 
 
 def state_of(call: functools.partial[object]) -> bytes | None:
@@ -66,7 +79,7 @@ class _StatePickler(pickle.Pickler):
             return 0
         # To pickle a handle would give it a name.
         is_own = str(type(value).__module__).partition(".")[0] == "tenure"
-        return 0 if is_own or isinstance(value, type | ModuleType | logging.Logger) else None
+        return 0 if is_own or isinstance(value, type | ModuleType) else None
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, MethodType | classmethod | staticmethod):
@@ -75,6 +88,10 @@ class _StatePickler(pickle.Pickler):
             cells = [it.cell_contents for it in value.__closure__ or ()]
             own = None if is_installed(value.__code__.co_filename) else [vars(value), value.__kwdefaults__]
             return list, (), [cells, _named_by(value), value.__defaults__, own]
+        if isinstance(value, weakref.finalize):
+            return list, (), [(value.peek() or ())[1:]]
+        if isinstance(value, logging.Logger):
+            return list, (), [[it for it in value.handlers if _is_of_job(type(it))]]
         if isinstance(value, functools._lru_cache_wrapper) and _is_of_job(value):
             return list, (), [vars(value), _mutable_entries(value)]
         try:
@@ -86,7 +103,7 @@ class _StatePickler(pickle.Pickler):
             return list, (), [_contents_of(value)]
 
 
-def _contents_of(value: object) -> object:
+def _contents_of(value: Any) -> object:
     """For what cannot be pickled. It raises if there is no other way to read it."""
     if isinstance(value, queue.SimpleQueue):
         return value.qsize()
@@ -97,9 +114,14 @@ def _contents_of(value: object) -> object:
         return list(value.values())
     if isinstance(value, property):
         return value.fget
+    if isinstance(value, weakref.ref):
+        return value()
+    if isinstance(value, _CSV_WRITER):
+        return [it.__self__ for it in gc.get_referents(value) if hasattr(it, "__self__")]
     if type(value).__module__ in _WITHOUT_DATA:
         return None
-    raise pickle.PicklingError(type(value))
+    with memoryview(value) as view:
+        return None if view.readonly else hashlib.sha256(view).digest()
 
 
 def _mutable_entries(cached: object) -> list[object]:
@@ -127,16 +149,23 @@ def _changes_in_memory(connection: Any) -> int:
 
 
 def _named_by(function: FunctionType) -> list[object]:
-    """Its globals, and the attributes that it may take from the job's modules and classes among them."""
-    names = [] if is_installed(function.__code__.co_filename) else list(_names_in(function.__code__))
+    """Its globals, and the attributes that it may take from the modules and the job's classes among them."""
+    if _is_standard(file := function.__code__.co_filename) or file.startswith(_OWN_FOLDER):
+        return []
+    names = list(_names_in(function.__code__))
     found: list[object] = [function.__globals__.get(it) for it in names]
     searched: set[int] = set()
     for value in found:
         holder = value if isinstance(value, type | ModuleType) else type(value)
-        if id(holder) not in searched and _is_of_job(holder):
-            found.extend(vars(holder).get(it) for it in names)
-        searched.add(id(holder))
-    return found
+        for place in holder.__mro__ if isinstance(holder, type) else [holder]:
+            if id(place) not in searched and (_is_of_job(place) or _is_a_librarys_module(place)):
+                found.extend(vars(place).get(it) for it in names)
+            searched.add(id(place))
+    return [it for it in found if not is_installed(file) or isinstance(it, _READ_IN_LIBRARIES)]
+
+
+def _is_a_librarys_module(holder: object) -> bool:
+    return isinstance(holder, ModuleType) and "-packages/" in str(vars(holder).get("__file__"))
 
 
 def _names_in(code: CodeType) -> Iterator[str]:

@@ -4,6 +4,7 @@ import functools
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from concurrent.futures.thread import _WorkItem
@@ -13,6 +14,7 @@ from typing import Any
 from tenure._connectors import worker_exit
 from tenure._native import Worker
 from tenure._state import turns
+from tenure._worker.handler_state import is_installed
 
 _POLL_S = 0.02
 _IDLE_PATIENCE_S = 10
@@ -72,6 +74,8 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
         try:
             if not thread.daemon:
                 _note(thread)
+            if type(thread).__module__ == "multiprocessing.dummy":
+                _trace_descent_in_thread_pools()
             turns.note_new_thread(thread)
             start(thread)
         finally:
@@ -106,7 +110,24 @@ def trace_descent(on_none_left: Callable[[], None]) -> None:
     ThreadPoolExecutor.submit = submit_for_this_task  # type: ignore[method-assign,assignment]
 
 
-def _call_for(call: _Call, turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
+@functools.cache
+def _trace_descent_in_thread_pools() -> None:
+    """For those of `multiprocessing`, which a worker does not import unless its tasks do."""
+    from multiprocessing.pool import ThreadPool
+
+    def for_this_task(submit: Callable[..., object]) -> Callable[..., object]:
+        @functools.wraps(submit)
+        def submit_for_this_task(pool: ThreadPool, /, func: Any, *args: Any, **kwargs: Any) -> object:
+            turn = Worker.turn_of_thread()
+            return submit(pool, lambda *it, **named: _call_for(None, turn, func, it, named), *args, **kwargs)
+
+        return submit_for_this_task
+
+    for name in ("apply_async", "_map_async", "imap", "imap_unordered"):
+        setattr(ThreadPool, name, for_this_task(getattr(ThreadPool, name)))
+
+
+def _call_for(call: _Call | None, turn: int | None, function: Any, args: Any, kwargs: Any) -> Any:
     _in_pool.call = call
     Worker.set_turn_of_thread(turn)
     return function(*args, **kwargs)
@@ -130,6 +151,22 @@ def note_end_of_task() -> None:
         _forget_finished()
 
 
+def note_daemons() -> None:
+    """The worker is ending before its job, and in one process these would have until the job's end."""
+    left.update(it for it in threading.enumerate() if it.daemon and _is_at_work(it))
+
+
+def _is_at_work(daemon: threading.Thread) -> bool:
+    """Whether it is in the job's code, and not waiting for more work. A library's may poll for ever."""
+    if (top := sys._current_frames().get(daemon.ident or 0)) is None:
+        return False
+    if top.f_code is threading.Condition.wait.__code__:
+        names = top.f_locals
+        if names["timeout"] is None and names.get("waiter") in names["self"]._waiters:
+            return False
+    return not all(is_installed(it.f_code.co_filename) for it, _ in traceback.walk_stack(top))
+
+
 def _forget_finished() -> None:
     left.difference_update([it for it in left.copy() if not _is_unfinished(it)])
 
@@ -137,6 +174,8 @@ def _forget_finished() -> None:
 def _is_unfinished(work: _Work) -> bool:
     if isinstance(work, _Call):
         return not work.is_finished
+    if work.daemon:
+        return _is_at_work(work)
     return (work in _starting or work.is_alive()) and not worker_exit._is_an_executors(work)
 
 
@@ -152,7 +191,8 @@ def await_left() -> None:
             message = (
                 f"tenure: warning: a worker is ending while threads of finished tasks still run ({names}). "
             )
-            print(message + "Join them in their tasks, or make them daemons.", file=sys.stderr)
+            if not all(getattr(it, "daemon", False) for it in left.copy()):
+                print(message + "Join them in their tasks, or make them daemons.", file=sys.stderr)
             return
         time.sleep(_POLL_S)
         _forget_finished()

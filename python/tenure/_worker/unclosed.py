@@ -8,9 +8,15 @@ import contextlib
 import fcntl
 import io
 import os
+import sys
+import time
 import weakref
 from collections.abc import Iterator
 from typing import Any, Self
+
+_STREAM_FORMATS = ("gzip", "bz2", "lzma")
+_LONGEST_CHECK_S = 2
+_CHECKS, _BETWEEN_CHECKS_S = 3, 0.1
 
 
 def is_appending(descriptor: int) -> bool:
@@ -18,6 +24,45 @@ def is_appending(descriptor: int) -> bool:
         return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
     except OSError:
         return False
+
+
+def _is_whole(reader: Any, source: str | io.BytesIO) -> bool | None:
+    """Whether it ends where a stream does. `None` if it cannot be read, or not in time."""
+    deadline = time.monotonic() + _LONGEST_CHECK_S
+    try:
+        with reader(source) as it:
+            while it.read(1 << 20):
+                if time.monotonic() > deadline:
+                    return None
+    except EOFError:
+        return False
+    except Exception:
+        return None
+    return True
+
+
+def _is_half_written(reader: Any, path: str) -> bool:
+    """Another worker's single write may be under way, so the file is read more than once."""
+    with contextlib.suppress(OSError):
+        for _ in range(_CHECKS):
+            if not os.path.getsize(path) or _is_whole(reader, path) is not False:
+                break
+            time.sleep(_BETWEEN_CHECKS_S)
+        else:
+            return True
+    return False
+
+
+def _save_beside(path: str, stream: bytes) -> None:
+    mode = os.stat(path).st_mode & 0o666
+    other = f"{path}.{os.urandom(4).hex()}{os.path.splitext(path)[1]}"
+    with open(os.open(other, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        file.write(stream)
+    print(
+        f"tenure: warning: another process is half-way through a stream in {path}, so what this worker's "
+        f"tasks have appended to it is in {other}. Give each process its own file.",
+        file=sys.stderr,
+    )
 
 
 class Unclosed:
@@ -95,13 +140,20 @@ class Archive(Unclosed):
         if raw is None or raw.closed or not is_appending(self.descriptor):
             yield
             return
+        modules = (type(it()).__module__ for it in self.layers)
+        reader = next((sys.modules[it].open for it in modules if it in _STREAM_FORMATS), None)
         with open(os.dup(self.descriptor), "ab") as file:
             raw.write = parts.write
             try:
                 yield
             finally:
                 del raw.write
-                file.write(parts.getvalue())
+                path, stream = os.path.realpath(f"/proc/self/fd/{file.fileno()}"), parts.getvalue()
+                stands_alone = reader and stream and _is_whole(reader, io.BytesIO(stream))
+                if stands_alone and _is_half_written(reader, path):
+                    _save_beside(path, stream)
+                else:
+                    file.write(stream)
 
     def _amount(self) -> int | None:
         """A number that grows as the program adds to it."""

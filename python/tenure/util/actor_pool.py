@@ -27,9 +27,14 @@ class _Batch:
     """The handle or handles of each call, by the first of them, in the order of submission."""
     errors: deque[Exception] = field(default_factory=deque)
     """Of the calls that could not be made. Another batch's thread may have tried to make them."""
+    is_dropped: bool = False
 
     def __len__(self) -> int:
         return self.unstarted + len(self.started) + len(self.errors)
+
+    def drop(self, dropped: "deque[_Batch]") -> None:
+        self.is_dropped = True
+        dropped.append(self)
 
     def raise_if_failed(self) -> None:
         if self.errors:
@@ -72,7 +77,9 @@ class ActorPool:
 
     def submit(self, fn: Submit[V], value: V) -> None:
         with self._lock:
-            if (batch := self._current()) is self._submitted:
+            batch = self._maps.get(threading.get_native_id())
+            if batch is None or (batch.is_dropped and not batch):
+                batch = self._submitted
                 self._submitters = {threading.get_native_id(), *(self._submitters if batch else ())}
             self._add(batch, fn, value)
 
@@ -109,7 +116,7 @@ class ActorPool:
             self._dispatch()
 
     def _current(self) -> _Batch:
-        return self._maps.get(threading.get_native_id(), self._submitted)
+        return self._maps.get(threading.get_native_id()) or self._submitted
 
     def _map(self, fn: Submit[V], values: Iterable[V], is_ordered: bool) -> Iterator[Any]:
         thread = threading.get_native_id()
@@ -132,7 +139,7 @@ class ActorPool:
                 return bool(batch)
 
         results = (self._take(batch, is_ordered, None, False) for _ in iter(has_next, False))
-        weakref.finalize(results, self._dropped.append, batch)
+        weakref.finalize(results, batch.drop, self._dropped)
         return results
 
     def _add(self, batch: _Batch, fn: Submit[V], value: V) -> None:

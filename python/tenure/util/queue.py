@@ -140,6 +140,9 @@ def _check_added(was_added: bool) -> None:
 class _Items:
     """The actor. Items travel in lists, so one that is a handle stays a handle."""
 
+    __tenure_only_carries__ = True
+    """It runs no code of its items, so a `put` that waits does not keep their classes from changing."""
+
     def __init__(self, maxsize: int) -> None:
         self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()
         self._wanted: set[bytes] = set()

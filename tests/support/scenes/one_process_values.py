@@ -10,7 +10,7 @@ import json
 
 import tenure
 
-tenure.init(num_cpus=2)
+tenure.init({})
 
 
 def outcome(read):
@@ -27,13 +27,17 @@ def report(expected, read):
 
 
 @pytest.fixture
-def check(script, tmp_path):
-    """Runs a driver, each of whose reports must show what one process gives, or a `StateError`."""
+def check(script, tmp_path, request):
+    """Runs a driver, each of whose reports must show what one process gives, or a `StateError`.
+
+    A file's `INIT` replaces the arguments of `tenure.init`.
+    """
+    prelude = PRELUDE.format(getattr(request.module, "INIT", "num_cpus=2"))
 
     def run(*parts: str, may_refuse: bool = True, **modules: str) -> None:
         for name, text in modules.items():
             (tmp_path / f"{name}.py").write_text(textwrap.dedent(text))
-        output = script("\n".join(map(textwrap.dedent, (PRELUDE, *parts)))).succeed(120)
+        output = script("\n".join(map(textwrap.dedent, (prelude, *parts)))).succeed(120)
         reports = [json.loads(it[7:]) for it in output.splitlines() if it.startswith("REPORT ")]
         assert reports, output
         for expected, actual in reports:

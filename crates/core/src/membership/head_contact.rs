@@ -1,5 +1,7 @@
 //! Whether this node may have missed a verdict for as long as a lease, after which others act as if it had heard.
 
+use std::time::Duration;
+
 use crate::Time;
 use crate::timing::{HEARTBEAT, LEASE};
 
@@ -10,11 +12,18 @@ pub(crate) struct HeadContact {
     /// When a head first answered after contact was lost.
     regained: Option<Time>,
     pub is_head_down: bool,
+    /// One of the heads may be leading beyond a cut.
+    pub is_any_head_out_of_reach: bool,
 }
 
 impl HeadContact {
     pub fn is_lost(&self, now: Time) -> bool {
         self.last.is_some_and(|last| now - last >= LEASE)
+    }
+
+    /// How long it would take to be lost.
+    pub fn time_left(&self, now: Time) -> Duration {
+        self.last.map_or(Duration::ZERO, |last| LEASE.saturating_sub(now - last))
     }
 
     /// After a pause, the first answers may have been waiting to be read since before it.
@@ -25,7 +34,8 @@ impl HeadContact {
     }
 
     pub fn tick(&mut self, now: Time) {
-        if self.last.is_none() || (self.is_head_down && !self.is_lost(now)) {
+        if self.last.is_none() || (self.is_head_down && !self.is_any_head_out_of_reach && !self.is_lost(now))
+        {
             self.last = Some(now);
         }
     }

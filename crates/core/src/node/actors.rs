@@ -5,7 +5,7 @@ use crate::owner::may_return;
 use crate::signal::SlotId;
 use crate::{
     ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, TaskId, Violation, Wanter, require,
+    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -39,6 +39,7 @@ impl Node {
                 services.cx.reply(process, Reply::whether(request, may_return(owner, &services.cx)))
             }
             ActorRequest::Serve { concurrency, shared_name } => {
+                self.reads.on_serving(process);
                 self.runner.on_serving(process, concurrency, shared_name.map(|it| *it), &mut services.cx)
             }
             ActorRequest::Retry(request, turn) => {
@@ -84,6 +85,11 @@ impl Node {
                     services.leases.remove_child(actor);
                 }
             }
+            ActorMessage::HurryStart(actor, rank) => {
+                if let Some(owner) = self.owners.get(actor.owner) {
+                    owner.hurry_start(actor, rank, &mut services.cx);
+                }
+            }
             ActorMessage::Find { actor, caller, ended } => {
                 self.owners.find_actor(actor, sender(caller), ended, services)
             }
@@ -96,9 +102,7 @@ impl Node {
             ActorMessage::Cancel { life, caller, attempt } => {
                 self.runner.cancel_call(life, sender(caller), attempt, services)
             }
-            ActorMessage::Inherit { life, inherits_custom } => {
-                self.runner.let_actor_inherit(life, inherits_custom, &services.cx)
-            }
+            ActorMessage::Inherit { life, rank } => self.runner.let_actor_inherit(life, rank, &services.cx),
             ActorMessage::Lend { life, input } => self.runner.lend_for_input(life, input, &mut services.cx),
             ActorMessage::AskToRetry(attempt) => {
                 let may = services.placement.calls.task_of(from, attempt).is_some_and(|call| {
@@ -115,6 +119,42 @@ impl Node {
                 let call = services.placement.calls.remove(from, attempt).expect("a call ends once");
                 self.owners.on_call_ended(from, (attempt, call), Some(end), services);
             }
+            ActorMessage::Left(task, calls) => {
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_calls_left(task.seq, calls);
+                }
+            }
+            ActorMessage::LeftByChild(child, calls) => {
+                if let Some((parent, _)) = services.leases.parent_of(child)
+                    && let Some(all) = self.runner.descendants_calls(parent)
+                {
+                    all.extend(calls);
+                }
+            }
+            ActorMessage::Withdraw(calls) => {
+                if let Some(owner) = self.owners.get_mut(calls.caller) {
+                    owner.withdraw_left_calls(calls, services);
+                }
+            }
+            ActorMessage::AskIfSent { calls, asker, address: ActorAddress { host, epoch, .. } } => {
+                if let Some(may_resend) =
+                    self.owners.get(calls.caller).map_or(Some(false), |it| it.has_sent(calls))
+                {
+                    let question = ActorMessage::AskIfStarted { calls, asker, epoch, may_resend };
+                    services.cx.send(host, Message::Actor(question));
+                }
+            }
+            ActorMessage::AskIfStarted { calls, asker, epoch, may_resend } => {
+                if self.runner.has_started(calls, epoch, may_resend) {
+                    let answer = ActorMessage::HaveStarted { calls, asker: asker.process };
+                    services.cx.send(asker.node, Message::Actor(answer));
+                }
+            }
+            ActorMessage::HaveStarted { calls, asker } => {
+                if let Some(owner) = self.owners.of(asker) {
+                    owner.on_earlier_calls_started(calls);
+                }
+            }
             ActorMessage::Name(message) => self.on_name_message(from, *message),
         }
     }
@@ -123,33 +163,56 @@ impl Node {
     pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId, caller: Caller) {
         let (attempt, task) = self.runner.running_attempt(process).unzip();
         let task = task.filter(|_| caller == Caller::Task);
-        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task) {
+        let left_calls = attempt.map_or(&[][..], |it| self.runner.calls_before(it));
+        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task, left_calls) {
             self.report_use_of_actor(process, actor);
         }
     }
 
     /// The calls that a lost attempt has left waiting must not run among the next attempt's.
     /// One that has raised by itself keeps them: no try may follow, and they may be its clean-up.
-    pub(super) fn leave_calls(
-        &mut self,
-        process: ProcessId,
-        attempt: SlotId,
-        task: TaskId,
-        ending: Option<&Ending>,
-    ) {
+    /// Either way, the next attempt's calls follow those that remain.
+    pub(super) fn leave_calls(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
+        if self.will_be_repeated(attempt, ending)
+            && !self.runner.is_actor(process)
+            && let Some(owner) = self.owners.of(process)
+        {
+            owner.withdraw_calls_of(attempt, &mut self.services);
+        }
+        self.report_left_calls(process, ending);
+    }
+
+    fn will_be_repeated(&self, attempt: SlotId, ending: Option<&Ending>) -> bool {
         let is_lost = self.runner.is_given_up(attempt)
             || self.runner.has_met_passing_failure(attempt)
             || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
-        if (is_lost || matches!(ending, Some(Ending::Raised { retry: true, .. })))
-            && !self.runner.is_actor(process)
-            && self.runner.cancellation_of(attempt).is_none()
-            && let Some(owner) = self.owners.of(process)
-        {
-            if is_lost {
-                owner.withdraw_calls_of(attempt, &mut self.services);
-            } else {
-                owner.keep_calls_before_retry(attempt, task);
-            }
+        is_lost && self.runner.cancellation_of(attempt).is_none()
+    }
+
+    /// Call it as the worker's attempt ends, while the worker still has its table.
+    pub(super) fn report_left_calls(&mut self, process: ProcessId, ending: Option<&Ending>) {
+        let running = self.runner.running_attempt(process).filter(|_| !self.runner.is_actor(process));
+        let Some((attempt, task)) = running else { return };
+        let is_lost = self.will_be_repeated(attempt, ending);
+        let mut left = self.runner.descendants_calls(attempt).map(std::mem::take).unwrap_or_default();
+        let cx = &mut self.services.cx;
+        for &calls in left.iter().filter(|_| is_lost) {
+            cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));
+        }
+        let mut held_up = left.clone();
+        if let Some(owner) = self.owners.of(process) {
+            let own = owner.calls_left_by(attempt);
+            held_up.extend(own.iter().filter(|&&calls| owner.is_any_held_up(calls)));
+            left.extend(own);
+        }
+        if left.is_empty() || !self.runner.has_submitter(attempt) {
+            return;
+        }
+        if is_lost || matches!(ending, Some(Ending::Raised { .. })) {
+            cx.send(attempt.submitter, Message::Actor(ActorMessage::Left(task, left)));
+        }
+        if !is_lost && !held_up.is_empty() && task.owner.process != ProcessId::DRIVER {
+            cx.send(attempt.submitter, Message::Actor(ActorMessage::LeftByChild(task, held_up)));
         }
     }
 

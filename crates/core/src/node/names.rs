@@ -275,6 +275,11 @@ impl Names {
 }
 
 impl Node {
+    /// Whether one of the heads may be leading beyond a cut, and so passing this side's names on.
+    pub fn note_head_out_of_reach(&mut self, is_any: bool) {
+        self.services.cx.suspicion.head_contact.is_any_head_out_of_reach = is_any;
+    }
+
     pub(super) fn on_name_message(&mut self, from: NodeId, message: NameMessage) {
         let cx = &mut self.services.cx;
         match message {
@@ -302,12 +307,15 @@ impl Node {
                 let holder = if has_had_it { NameHolder::Unknown } else { NameHolder::Nobody };
                 send(from, NameMessage::Polled { round, holder }, cx)
             }
-            NameMessage::Confirm { name, actor, life } => {
+            NameMessage::Confirm { name, actor, life, asked } => {
                 if self.names.register.get(&name).is_some_and(|it| it.holder.actor == actor) {
-                    send(from, NameMessage::Confirmed(life), cx);
+                    let sure_until = asked + cx.suspicion.head_contact.time_left(cx.now);
+                    send(from, NameMessage::Confirmed(life, sure_until), cx);
                 }
             }
-            NameMessage::Confirmed(life) => self.runner.on_name_confirmed(life, &mut self.services),
+            NameMessage::Confirmed(life, until) => {
+                self.runner.on_name_confirmed(life, until, &mut self.services)
+            }
             NameMessage::Check { name, actor, poll } => {
                 let owner = self.owners.get(actor.owner);
                 let vitality = if owner.is_some_and(|it| it.is_actor_alive(actor.seq)) {

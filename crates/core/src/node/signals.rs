@@ -39,6 +39,9 @@ impl Node {
                     self.runner.on_told(read, &loss, has_waited, &services.cx)
                 }
                 Signal::PassingFailure(read, lender) => self.runner.on_passing_failure(read, lender),
+                Signal::FaultedCall { read, is_unsettled } => {
+                    self.runner.on_faulted_call(read.process, is_unsettled)
+                }
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),
                 Signal::CancelChildren(slot, how) => self.order_children(slot, ChildOrder::Cancel(how)),

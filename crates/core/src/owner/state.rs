@@ -16,6 +16,7 @@ use super::lineage::input_snapshots::InputSnapshots;
 use super::lineage::pacing::Pacing;
 use super::lineage::spilled_lineage::SpilledLineage;
 use super::results::Results;
+use super::results::inherited::InheritedExceptions;
 use super::results::unread::Unread;
 use super::results::waiters::Waiters;
 use super::seq_map::SeqQueue;
@@ -43,6 +44,7 @@ pub(super) struct OwnerState {
     pub churn: Churn,
     pub restart_points: RestartPoints,
     pub input_snapshots: InputSnapshots,
+    pub inherited_exceptions: InheritedExceptions,
     pub repeats: Repeats,
     pub followers: Followers,
     pub copy_requests: Requests,
@@ -116,6 +118,7 @@ impl OwnerState {
             churn: Churn::default(),
             restart_points: RestartPoints::default(),
             input_snapshots: InputSnapshots::default(),
+            inherited_exceptions: InheritedExceptions::default(),
             repeats: Repeats::default(),
             followers: Followers::default(),
             copy_requests: Requests::default(),

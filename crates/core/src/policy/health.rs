@@ -329,6 +329,23 @@ mod tests {
         assert_eq!([health.trial(&raised), health.trial(&other)], [Some(Trial::Due), None]);
     }
 
+    /// Open: known-82.
+    #[test]
+    #[should_panic(expected = "it is excluded again")]
+    fn a_node_that_has_passed_its_trial_stays_lent_while_nothing_fails() {
+        let template = template(1, 1, Resources::cpus(1));
+        let (job, task, passed) = (template.job.id, template.name.clone(), at_ms(0) + TRIAL_EVERY);
+        let mut health = Health::default();
+        let exclusion = Exclusion { job, node: NodeId(2), task, symptom: Symptom::Raised };
+        health.exclude(exclusion, template.code.clone(), at_ms(0));
+        health.expire(passed);
+        health.on_success(job, passed);
+        let is_lent = |health: &Health, now| health.exclusions(now).all(|(_, left)| left.is_zero());
+        assert!(is_lent(&health, passed));
+        health.expire(passed + TRIAL_EVERY);
+        assert!(is_lent(&health, passed + TRIAL_EVERY), "it is excluded again");
+    }
+
     #[test]
     fn one_jobs_failed_starts_exclude_a_node_for_no_other() {
         let [mine, other] = [1, 2].map(|node| JobId::of_driver(NodeId(node)));

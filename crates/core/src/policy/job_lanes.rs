@@ -66,7 +66,8 @@ impl JobLanes {
 
     pub fn turn_of(&self, job: &Job, inherited: Precedence) -> JobTurn {
         let own = self.jobs.get(&job.id).map_or(0, |it| it.cpu);
-        let of_account = self.jobs.values().filter(|it| it.job.id == job.id || it.job.account == job.account);
+        let account = self.accounts.resolve(&job.account);
+        let of_account = self.jobs.values().filter(|it| it.job.id == job.id || it.terms.account == *account);
         let by_account =
             of_account.map(|it| it.cpu.saturating_mul(UNIT) / it.terms.share).fold(0, u64::saturating_add);
         (
@@ -87,7 +88,7 @@ impl JobLanes {
         let is_ignored = |it: &Outstanding| {
             it.job.id != job.id
                 && (Precedence::of(it.terms.priority) < own.max(inherited)
-                    || (it.terms.cap.is_some() && it.job.account != job.account))
+                    || (it.terms.cap.is_some() && it.terms.account != *self.accounts.resolve(&job.account)))
         };
         if inherited <= own && !self.jobs.values().any(is_ignored) {
             return None;

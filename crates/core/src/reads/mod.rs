@@ -7,7 +7,9 @@
 //! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
 //! and asks again when it has had time to catch up.
 //!
-//! A worker's `wait` goes on through the failure that a stalled task shows, or its own task would take that one for finished.
+//! A `wait` goes on through the failure that a stalled task shows, or its program would take that task for finished.
+//! A driver's does so only for a silent driver's grace period, since nothing else would tell it of a death.
+//! An actor's `get` goes on through a driver's grace period, since an actor cannot be run again as a task can.
 //!
 //! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
@@ -20,11 +22,11 @@ use std::time::Duration;
 
 use self::closing::Closing;
 use crate::context::Context;
-use crate::owner::may_return;
+use crate::owner::{is_of_silent_driver, may_pass, may_return};
 use crate::services::Services;
 use crate::signal::{Asker, Item, ReadEnd, ReadId, Signal, Taker, Unavailable};
 use crate::store::Store;
-use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
+use crate::timing::{CONFIRM_OWNERS_EVERY, DRIVER_GRACE_PERIOD, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
     Refusal, Reply, ResultId, Set, Sizes, Time, View,
@@ -63,6 +65,8 @@ pub(crate) struct Reads {
     confirming: VecDeque<(Time, ReadId)>,
     /// Those that have put off a loss.
     postponing: BTreeSet<ReadId>,
+    /// The processes that are actors, and have finished their constructors.
+    actors: BTreeSet<ProcessId>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +85,10 @@ struct Read {
     /// The items whose tasks show a failure and have not ended, and when to ask for them again.
     stalled: Vec<u32>,
     ask_for_stalled_at: Time,
+    is_actors: bool,
+    /// The loss that an actor is waiting out, and its item. A timeout shows it, so that a fallback for it is seen to be one.
+    withheld: Option<(u32, Arc<Failure>)>,
+    withheld_since: Option<Time>,
     /// The items that wait for their turn to be fetched.
     unfetched: VecDeque<(u32, Location)>,
     /// How many the store has been asked for, and has not answered.
@@ -137,7 +145,21 @@ impl Reads {
     pub fn new(steps_per_poll: usize) -> Self {
         let (open, closing, last_serial, busy, expiring, confirming, postponing) = Default::default();
         let bite = steps_per_poll * BITE_FACTOR;
-        Self { bite, open, closing, last_serial, busy, expiring, confirming, postponing }
+        Self {
+            bite,
+            open,
+            closing,
+            last_serial,
+            busy,
+            expiring,
+            confirming,
+            postponing,
+            actors: BTreeSet::new(),
+        }
+    }
+
+    pub fn on_serving(&mut self, actor: ProcessId) {
+        self.actors.insert(actor);
     }
 
     /// Returns how it has ended, if it has ended at once.
@@ -165,6 +187,9 @@ impl Reads {
             postponed_borrowed: Vec::new(),
             stalled: Vec::new(),
             ask_for_stalled_at: now,
+            is_actors: self.actors.contains(&id.process),
+            withheld: None,
+            withheld_since: None,
             unfetched: VecDeque::new(),
             fetching: 0,
             fetch_limit: self.bite * BITES_FETCHED_AT_ONCE,
@@ -305,7 +330,8 @@ impl Reads {
     /// Answers a read that has ended, unless that has been done.
     pub fn answer(&mut self, id: ReadId, services: &mut Services) {
         if let Some(mut read) = self.open.remove(&id) {
-            let failure = read.failure.take();
+            let failure =
+                read.failure.take().or(read.withheld.take().filter(|_| read.short > 0).map(|(_, it)| it));
             self.close(read.answer(id, failure, &mut services.cx), services);
         }
     }
@@ -393,6 +419,7 @@ impl Reads {
 
     /// The process is dead or being killed, and gets no answers.
     pub fn forget(&mut self, process: ProcessId, services: &mut Services) {
+        self.actors.remove(&process);
         self.closing.iter_mut().filter(|it| it.id.process == process).for_each(|it| it.reply = None);
         for (id, read) in self.open.extract_if(|id, _| id.process == process).collect::<Vec<_>>() {
             self.close(Closing::new(id, read, None), services);
@@ -441,12 +468,33 @@ impl Read {
         !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty() || !self.stalled.is_empty()
     }
 
+    fn waits_out(&mut self, loss: &Failure, cx: &Context) -> bool {
+        self.is_actors && self.mode == ReadMode::Get && self.is_in_grace(loss, cx)
+    }
+
+    /// With no head there is no verdict. The limit on the silence then spares each of many reads a grace period of its own.
+    fn is_in_grace(&mut self, loss: &Failure, cx: &Context) -> bool {
+        is_of_silent_driver(loss, cx)
+            && cx.suspicion.unproven(loss.node, cx.now) < PRESUME_LOST_AFTER + DRIVER_GRACE_PERIOD
+            && cx.now - *self.withheld_since.get_or_insert(cx.now) < DRIVER_GRACE_PERIOD
+    }
+
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
     fn postpone(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
         let owner = self.items[item.index as usize].0.owner;
-        let is_workers_wait = self.mode != ReadMode::Get && item.read.process != ProcessId::DRIVER;
-        if is_workers_wait
-            && matches!(answer, Answer::Failed(it) if it.is_provisional && (it.is_stalled || it.is_shelved))
+        self.withheld.take_if(|(index, _)| *index == item.index);
+        if let Answer::Failed(loss) = answer
+            && self.waits_out(loss, cx)
+        {
+            self.withheld = Some((item.index, loss.clone()));
+            self.stalled.push(item.index);
+            return true;
+        }
+        if self.mode != ReadMode::Get
+            && let Answer::Failed(it) = answer
+            && it.is_provisional
+            && (it.is_stalled || it.is_shelved)
+            && (item.read.process != ProcessId::DRIVER || self.is_in_grace(it, cx))
         {
             self.stalled.push(item.index);
             return true;
@@ -567,13 +615,14 @@ impl Read {
 
     /// An error ends the whole read.
     fn on_answer(&mut self, item: Item, answer: Answer, services: &mut Services) -> Result<(), Arc<Failure>> {
-        let (result, progress) = &mut self.items[item.index as usize];
+        let (result, ref progress) = self.items[item.index as usize];
         let is_confirmation = !matches!(progress, Progress::Locating { .. })
             || self.mode == ReadMode::Get && answer == Answer::Finished;
         if is_confirmation {
             match answer {
-                Answer::Refused(Refusal::OwnerLost) => return Err(Refusal::OwnerLost.into_failure(*result)),
-                Answer::Failed(loss) if loss.cause == Cause::OwnerLost && loss.result == *result => {
+                Answer::Failed(loss) if self.waits_out(&loss, &services.cx) => self.note_witness(item),
+                Answer::Refused(Refusal::OwnerLost) => return Err(Refusal::OwnerLost.into_failure(result)),
+                Answer::Failed(loss) if loss.cause == Cause::OwnerLost && loss.result == result => {
                     return Err(loss);
                 }
                 _ => self.note_witness(item),
@@ -667,9 +716,9 @@ impl Read {
                 Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
             (ReadMode::Get, failure) => {
-                if let Some(failure) =
-                    failure.as_ref().filter(|it| may_pass(it, cx) || it.is_of_faulted_call())
-                {
+                if let Some(failure) = failure.as_ref().filter(|it| it.is_of_faulted_call()) {
+                    cx.signal(Signal::FaultedCall { read: id, is_unsettled: failure.is_of_unsettled_call() });
+                } else if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
                     cx.signal(Signal::PassingFailure(
                         id,
                         failure.awaited().filter(|&it| cx.roster.is_dead(it)),
@@ -687,10 +736,6 @@ fn note_if_provisional(read: ReadId, failure: Option<&Arc<Failure>>, has_waited:
     if let Some(loss) = failure.filter(|it| it.is_provisional && it.cause == Cause::OwnerLost) {
         cx.signal(Signal::ShownProvisionalLoss { read, loss: loss.clone(), has_waited });
     }
-}
-
-fn may_pass(failure: &Failure, cx: &Context) -> bool {
-    failure.is_provisional || (failure.cause == Cause::OwnerLost && may_return(failure.result.owner, cx))
 }
 
 impl Refusal {

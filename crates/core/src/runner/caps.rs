@@ -132,12 +132,12 @@ impl Caps {
 pub(super) fn quota_and_use(slot: &Slot, slots: &Slots, pool: &Pool) -> Option<(u64, u64)> {
     let account = slot.class.capped.as_ref().filter(|_| slot.template.needs.cpu > 0)?;
     let quota = slots.demand.classes.caps.accounts.get(account).map_or(0, |it| it.cpu);
-    Some((quota, cpu_in_use(account, pool)))
+    Some((quota, cpu_in_use(account, slots.queue.accounts(), pool)))
 }
 
-pub(super) fn cpu_in_use(account: &str, pool: &Pool) -> u64 {
+pub(super) fn cpu_in_use(account: &str, accounts: &Accounts, pool: &Pool) -> u64 {
     let grants = pool.running.iter().filter_map(|&process| pool.get(process)?.grant.as_ref());
-    grants.filter(|it| *it.job.account == *account).map(|it| it.needs.cpu).sum()
+    grants.filter(|it| **accounts.resolve(&it.job.account) == *account).map(|it| it.needs.cpu).sum()
 }
 
 /// The CPU that the account could soon have here, if its quota allowed.
@@ -145,7 +145,9 @@ fn cpu_within_reach(account: &Arc<str>, pool: &Pool, cx: &Context) -> u64 {
     let priority = cx.accounts.terms(account, None).priority;
     let stays = |worker: &Worker| match cx.accounts.priority_of(&worker.job).cmp(&priority) {
         Ordering::Greater => true,
-        Ordering::Equal => worker.job.account != *account && worker.own_time(cx.now) >= LONG_TASK,
+        Ordering::Equal => {
+            cx.accounts.resolve(&worker.job.account) != account && worker.own_time(cx.now) >= LONG_TASK
+        }
         Ordering::Less => false,
     };
     pool.offer.cpu.saturating_sub(pool.held_by(stays).cpu)
@@ -181,10 +183,17 @@ impl Runner {
     }
 
     /// Whether a blocked task may have its CPU back. With no head its node cannot get more quota, and it cannot move.
-    /// So it may then go on beyond the quota, if none of its account's other tasks is running here.
+    /// So it may then go on beyond the quota, if none of its account's other tasks is running here. The same goes if actors
+    /// have the quota, since it may be what ends them. A quota of all that the account could have here limits nothing.
     pub(super) fn may_resume_within_cap(&self, slot: &Slot, cx: &Context) -> bool {
         quota_and_use(slot, &self.slots, &self.pool).is_none_or(|(quota, used)| {
-            used + slot.template.needs.cpu <= quota || (used == 0 && !cx.is_roster_current)
+            let (cpu, account) = (slot.template.needs.cpu, cx.accounts.resolve(&slot.template.job.account));
+            let is_own_actor = |it: &Worker| it.is_actor && cx.accounts.resolve(&it.job.account) == account;
+            let could_hang = || {
+                used == self.pool.held_by(is_own_actor).cpu
+                    || quota >= cpu_within_reach(account, &self.pool, cx)
+            };
+            used + cpu <= quota || (used == 0 && !cx.is_roster_current) || (cpu <= quota && could_hang())
         })
     }
 
@@ -197,7 +206,7 @@ impl Runner {
         let now = cx.now;
         uses.clear();
         accounts.retain(|account, it| {
-            let used = cpu_in_use(account, &self.pool);
+            let used = cpu_in_use(account, &cx.accounts, &self.pool);
             it.cap = cx.accounts.cap_of(account);
             it.review(used, self.pool.offer.cpu, now);
             let ((wanted, widest, _), held) = (it.peak, it.cpu.max(used));

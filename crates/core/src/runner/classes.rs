@@ -34,7 +34,7 @@ impl Class {
     pub fn of(job: &Job, inherited: Precedence, accounts: &Accounts) -> Self {
         Self {
             precedence: Precedence::of(accounts.priority_of(job)).max(inherited),
-            capped: accounts.cap_of(&job.account).map(|_| job.account.clone()),
+            capped: accounts.cap_of(&job.account).map(|_| accounts.resolve(&job.account).clone()),
         }
     }
 }

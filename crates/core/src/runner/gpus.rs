@@ -59,7 +59,11 @@ impl Pool {
     /// The loads that count for a task that fits. It borrows from blocked tasks only if it must.
     pub fn gpu_loads_for(&self, needs: &Resources) -> GpuLoads {
         let is_free = self.has_gpus(needs, |_| true);
-        self.gpu_loads(needs, |worker| is_free || worker.keeps_named())
+        let keeps_from_most = |worker: &Worker| worker.keeps_named_from(crate::Rank::default());
+        let spares_actors = self.has_gpus(needs, keeps_from_most);
+        self.gpu_loads(needs, |worker| {
+            is_free || worker.keeps_named() || (spares_actors && keeps_from_most(worker))
+        })
     }
 
     fn gpu_loads(&self, needs: &Resources, is_counted: impl Fn(&Worker) -> bool) -> GpuLoads {

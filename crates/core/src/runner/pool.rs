@@ -113,7 +113,8 @@ impl Pool {
         self.is_free(needs)
             || (self.may_borrow(needs, rank)
                 && self.is_lent(needs, &[])
-                && self.has_gpus(needs, |it| it.keeps_named()))
+                && self.offer.has_named(needs, &self.held_by(|it| it.keeps_named_from(rank)))
+                && self.has_gpus(needs, |it| it.keeps_named_from(rank)))
     }
 
     /// Whether the named resources can be had without borrowing.
@@ -136,10 +137,11 @@ impl Pool {
 
     /// Whether an attempt is an heir that lacks only what tasks that poll hold. Their answers wait while it is queued.
     pub fn awaits_polls(&self, needs: &Resources, rank: Rank) -> bool {
+        let stays = |it: &Worker| it.is_computing() || it.refuses(rank);
         self.may_borrow(needs, rank)
             && !self.has_named(needs, rank)
-            && self.will_be_lent(needs, &[])
-            && self.has_gpus(needs, Worker::is_computing)
+            && self.offer.has_named(needs, &self.held_by(stays))
+            && self.has_gpus(needs, stays)
     }
 
     /// Whether an attempt could start if only these workers kept what they have.

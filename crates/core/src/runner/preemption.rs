@@ -82,9 +82,10 @@ impl Gate {
     pub fn admits(&mut self, slot: &Slot, slots: &Slots, pool: &mut Pool) -> bool {
         let (template, precedence) = (&slot.template, slot.class.precedence);
         if let Some((quota, used)) = caps::quota_and_use(slot, slots, pool)
-            && (used + template.needs.cpu > quota || self.saving.contains(&template.job.account))
+            && let Some(account) = &slot.class.capped
+            && (used + template.needs.cpu > quota || self.saving.contains(account))
         {
-            self.saving.extend((template.needs.cpu <= quota).then(|| template.job.account.clone()));
+            self.saving.extend((template.needs.cpu <= quota).then(|| account.clone()));
             return false;
         }
         self.highest = self.highest.max(precedence);

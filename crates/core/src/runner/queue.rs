@@ -257,6 +257,10 @@ impl Queue {
         *floor = level.max(*floor);
     }
 
+    pub fn accounts(&self) -> &Accounts {
+        &self.accounts
+    }
+
     /// A job whose priority changes starts level with its new peers.
     pub fn set_accounts(&mut self, accounts: &Arc<Accounts>, now: Time) {
         self.accounts = accounts.clone();
@@ -281,12 +285,12 @@ impl Queue {
     /// more there for having more jobs.
     fn divide_accounts_shares(&mut self, now: Time) {
         let mut totals = BTreeMap::<Arc<str>, u128>::new();
-        for Share { claimant, .. } in self.jobs.values() {
-            *totals.entry(claimant.account.clone()).or_default() += u128::from(claimant.weight.max(1));
+        for Share { claimant, terms, .. } in self.jobs.values() {
+            *totals.entry(terms.account.clone()).or_default() += u128::from(claimant.weight.max(1));
         }
         let mut has_changed = false;
         for Share { claimant, terms, own_weight, .. } in self.jobs.values_mut() {
-            let part = u128::from(terms.share) * u128::from(claimant.weight) / totals[&claimant.account];
+            let part = u128::from(terms.share) * u128::from(claimant.weight) / totals[&terms.account];
             let weight = if totals.len() > 1 { part as u64 } else { claimant.weight }.max(1);
             has_changed |= std::mem::replace(own_weight, weight) != weight;
         }

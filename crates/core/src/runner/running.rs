@@ -160,6 +160,9 @@ impl Runner {
             inherits_custom: calls.inherits_custom
                 || slot.attempt.rank.inherits_custom
                 || slot.template.needs.custom().next().is_some(),
+            inherits_from_actor: calls.inherits_from_actor
+                || slot.attempt.rank.inherits_from_actor
+                || (worker.is_actor && !slot.template.needs.named.is_empty()),
             depth: slot.attempt.rank.depth.max(calls.depth).saturating_add(1),
             rebuild: false,
             has_reader: false,

@@ -5,6 +5,7 @@
 //! The same goes for each driver that has been sent what a task has printed.
 
 use crate::context::Context;
+use crate::timing::DRIVER_GRACE_PERIOD;
 use crate::{Message, NodeId, Set};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,13 +18,21 @@ pub(super) enum Service {
 }
 
 impl Service {
-    /// Call it once every attempt has ended.
+    /// Call it at each poll, once every attempt has ended.
     pub fn part(&mut self, submitters: impl Iterator<Item = NodeId>, cx: &mut Context) {
         if *self == Self::Finishing {
             let awaited: Set<_> = submitters.collect();
             awaited.iter().for_each(|&node| cx.send(node, Message::Parting));
             *self = Self::Parting(awaited);
         }
+        self.dismiss_silent(cx);
+    }
+
+    /// With no head, a silent submitter is waited for only as long as its verdict would have taken.
+    fn dismiss_silent(&mut self, cx: &mut Context) {
+        let Self::Parting(awaited) = self else { return };
+        awaited.iter().for_each(|&node| cx.expect(node));
+        cx.suspicion.missing_for(DRIVER_GRACE_PERIOD, cx.now).for_each(|node| _ = awaited.remove(&node));
     }
 
     /// Returns whether it was awaited.

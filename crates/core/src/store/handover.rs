@@ -85,10 +85,16 @@ impl Handover {
             .for_each(|copy| *on_offer.entry(copy.result.owner).or_default() += 1);
         let half_share = (WINDOW / 2).div_ceil(on_offer.len().max(1));
         for (owner, _) in on_offer.into_iter().filter(|&(_, count)| count <= half_share) {
-            let unoffered = copies
-                .of_owner(owner)
-                .filter(|copy| !self.offered.contains_key(copy) && !withheld.contains(copy));
-            for copy in unoffered.take(half_share).collect::<Vec<_>>() {
+            let offered = &self.offered;
+            let unoffered = |is_stuck| {
+                copies.of_owner(owner).filter(move |copy| {
+                    !offered.contains_key(copy)
+                        && !withheld.contains(copy)
+                        && objects.is_stuck(*copy) == is_stuck
+                })
+            };
+            // Those go last, or their repeated offers could take every turn.
+            for copy in unoffered(false).chain(unoffered(true)).take(half_share).collect::<Vec<_>>() {
                 let size = copies.get(copy).expect("it was just found").extent.len;
                 self.offered.insert(copy, Offer { since: cx.now, size, was_sent: false });
                 self.pace.get_or_insert(Pace { since: cx.now, bytes: 0, best: None });

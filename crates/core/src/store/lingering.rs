@@ -1,7 +1,8 @@
 //! Spilled values that stay in shared memory a little longer, until another node has fetched their mirrors (`owner/copies/mirrors.rs`).
 //!
 //! Otherwise a value would be only on the disk for a while, and its mirror would be read from there. While they take a small part of
-//! the store, others are spilled in their place. **A driver that fills its store faster than its link carries the mirrors waits for them.**
+//! the store, others are spilled in their place. **A process that fills its store faster than its link carries the mirrors waits for them.**
+//! Downloads go to the disk meanwhile.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ const MEMORY_PARTS: u64 = 4;
 /// A download that has begun by then has a pin of its own.
 const LINGERS_FOR: Duration = Duration::from_secs(3);
 
-/// A value that was spilled to make room for its driver's next ones may have to wait its turn on the link.
+/// A value that was spilled to make room for an applicant may have to wait its turn on the link.
 const AWAITED_FOR: Duration = Duration::from_secs(15);
 
 /// Removing one takes a pass over them all.
@@ -28,8 +29,8 @@ pub(super) struct Lingering {
 }
 
 impl Lingering {
-    pub fn bytes(&self) -> u64 {
-        self.bytes
+    pub fn has_value_of(&self, process: ProcessId) -> bool {
+        self.values.keys().any(|id| id.result.owner.process == process)
     }
 
     /// The part in whose place nothing is spilled.
@@ -37,12 +38,12 @@ impl Lingering {
         self.bytes.saturating_sub(budget / MEMORY_PARTS)
     }
 
-    /// `is_driver_waiting` says that the driver waits for room. Small values do not wait, so they could linger without bound.
+    /// `is_room_awaited` says that an applicant is in line. Small values do not wait, so they could linger without bound.
     pub fn add(
         &mut self,
         id: CopyId,
         budget: u64,
-        is_driver_waiting: bool,
+        is_room_awaited: bool,
         objects: &mut ObjectTable,
         now: Time,
     ) {
@@ -50,9 +51,7 @@ impl Lingering {
         else {
             return;
         };
-        let is_awaited = is_driver_waiting
-            && id.result.owner.process == ProcessId::DRIVER
-            && self.values.len() < MOST_AWAITED;
+        let is_awaited = is_room_awaited && self.values.len() < MOST_AWAITED;
         let is_new = !self.values.contains_key(&id) && objects.restored.get(id).is_none();
         if is_new && (is_awaited || self.bytes + extent.len <= budget / MEMORY_PARTS) {
             objects.extents.pin(extent);

@@ -135,7 +135,9 @@ impl Room {
             } else if can_fit && self.evict_for(size, objects, cx) {
                 Ok(objects.extents.allocate_memory(size))
             } else if let Purpose::Restore(_) = purpose {
-                if can_fit && self.spill_for(size, objects, cx) {
+                if can_fit
+                    && (self.spill_for(size, objects, cx) || self.lingering.awaited_bytes(self.budget) > 0)
+                {
                     return None;
                 }
                 Err(StoreFull {
@@ -145,12 +147,13 @@ impl Room {
                     is_disk_at_fault: false,
                     awaits_owners: false,
                 })
-            } else if can_fit
-                && (self.holds_back(since, cx.now)
-                    || self.spill_for(size, objects, cx)
-                    || self.awaits_mirrors())
-            {
+            } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
                 return None;
+            } else if can_fit && !objects.is_disk_full(cx.now) && self.awaits_mirrors(&self.line[0]) {
+                // Otherwise two nodes that wait so would not take each other's mirrors.
+                let later = self.line.iter().position(|it| !self.awaits_mirrors(it))?;
+                self.move_to_front(later);
+                continue;
             } else if !objects.is_disk_full(cx.now) {
                 if !objects.can_queue_reservation() {
                     return None;
@@ -183,8 +186,7 @@ impl Room {
                 && let Some(later) = self.line.iter().position(|it| !it.has_been_sent_back())
             {
                 // It may fit, and would otherwise wait for `PATIENCE` too, as would every other while the fault lasts.
-                let later = self.line.remove(later)?;
-                self.line.push_front(later);
+                self.move_to_front(later);
                 continue;
             } else {
                 return None;
@@ -230,13 +232,15 @@ impl Room {
         objects.extents.memory_bytes() > self.budget
     }
 
-    pub fn is_driver_waiting(&self) -> bool {
-        self.line.front().is_some_and(|it| matches!(it.purpose, Purpose::Create(ProcessId::DRIVER, _)))
+    fn move_to_front(&mut self, place: usize) {
+        let applicant = self.line.remove(place).expect("it is in line");
+        self.line.push_front(applicant);
     }
 
-    /// The driver's value would otherwise go straight to the disk, where it would have no mirror for a while.
-    fn awaits_mirrors(&self) -> bool {
-        self.is_driver_waiting() && self.lingering.bytes() > 0
+    /// The process's next value would otherwise go straight to the disk, where it would have no mirror for a while.
+    fn awaits_mirrors(&self, applicant: &Applicant) -> bool {
+        !applicant.is_timed
+            && matches!(applicant.purpose, Purpose::Create(process, _) if self.lingering.has_value_of(process))
     }
 
     pub fn waiting(&self) -> usize {

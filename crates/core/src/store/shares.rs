@@ -67,6 +67,10 @@ impl Shares {
         self.disk_bytes.is_some()
     }
 
+    pub fn is_mirror(&self, copy: CopyId) -> bool {
+        self.sizes.contains_key(&copy)
+    }
+
     /// Counts the copy as a mirror if there is room for it, and returns whether there is.
     pub fn admit_mirror(&mut self, copy: CopyId, size: u64) -> bool {
         if self.sizes.contains_key(&copy) {

@@ -73,6 +73,9 @@ impl Accounts {
     /// If the policy has an account of this name, it takes the jobs that name none.
     const CATCH_ALL: &str = "default";
 
+    /// A job that names no account has this and its user's name. No name in a policy has a control character.
+    const OF_USER: char = '\0';
+
     /// Returns the account of a new job. A job that is running is never refused, however the policy changes.
     pub fn admit(
         &self,
@@ -80,25 +83,39 @@ impl Accounts {
         named: Option<&str>,
         priority: Option<Priority>,
     ) -> Result<Arc<str>, AccountError> {
-        let catch_all = self.0.contains_key(Self::CATCH_ALL).then_some(Self::CATCH_ALL);
-        let account = named.or(catch_all).map_or_else(|| user.clone(), Arc::from);
-        let rules = self.rules(&account);
+        let claimed: Arc<str> = named.map_or_else(|| format!("{}{user}", Self::OF_USER).into(), Arc::from);
+        let (rules, account) = (self.rules(&claimed), self.name_of(&claimed).into());
         if self.0.is_empty() {
-            Ok(account)
-        } else if named.is_some() && !self.0.contains_key(&account) {
+            Ok(claimed)
+        } else if named.is_some() && !self.0.contains_key(&claimed) {
             Err(AccountError::Unknown { account, known: self.0.keys().cloned().collect() })
         } else if rules.users.as_ref().is_some_and(|users| !users.iter().any(|it| **it == **user)) {
             Err(AccountError::NotListed { account, user: user.clone() })
         } else if let Some(asked) = priority.filter(|&asked| asked > rules.priority) {
             Err(AccountError::PriorityTooHigh { most: rules.priority, account, asked })
         } else {
-            Ok(account)
+            Ok(claimed)
         }
+    }
+
+    /// The account that a job uses under this policy, given what [`Self::admit`] returned for it.
+    pub(crate) fn resolve<'a>(&'a self, account: &'a Arc<str>) -> &'a Arc<str> {
+        self.entry(account).map_or(account, |(name, _)| name)
+    }
+
+    /// The same, for people.
+    pub fn name_of<'a>(&'a self, account: &'a Arc<str>) -> &'a str {
+        self.resolve(account).trim_start_matches(Self::OF_USER)
     }
 
     pub(crate) fn terms(&self, account: &Arc<str>, asked: Option<Priority>) -> JobTerms {
         let &AccountRules { share, cap, .. } = self.rules(account);
-        JobTerms { account: account.clone(), priority: self.priority(account, asked), share, cap }
+        JobTerms {
+            account: self.resolve(account).clone(),
+            priority: self.priority(account, asked),
+            share,
+            cap,
+        }
     }
 
     pub(crate) fn priority_of(&self, job: &Job) -> Priority {
@@ -122,7 +139,11 @@ impl Accounts {
     }
 
     fn rules(&self, account: &str) -> &AccountRules {
-        self.0.get(account).unwrap_or(&AccountRules::DEFAULT)
+        self.entry(account).map_or(&AccountRules::DEFAULT, |(_, rules)| rules)
+    }
+
+    fn entry(&self, account: &str) -> Option<(&Arc<str>, &AccountRules)> {
+        self.0.get_key_value(if account.starts_with(Self::OF_USER) { Self::CATCH_ALL } else { account })
     }
 }
 
@@ -163,15 +184,18 @@ mod tests {
     #[test]
     fn with_no_policy_a_user_is_an_account_and_may_ask_for_any_priority() {
         let (none, ann) = (Accounts::default(), "ann".into());
-        assert_eq!(none.admit(&ann, None, Some(Priority::MAX)), Ok("ann".into()));
+        assert_eq!(none.name_of(&none.admit(&ann, None, Some(Priority::MAX)).unwrap()), "ann");
         assert_eq!(none.terms(&ann, Some(1_000)).priority, 1_000);
     }
 
     #[test]
     fn a_job_that_names_no_account_gets_the_default_one_or_else_its_users_own() {
         let ann = "ann".into();
-        assert_eq!(policy(&["default", "risk"]).admit(&ann, None, None), Ok("default".into()));
-        assert_eq!(policy(&["risk"]).admit(&ann, None, None), Ok("ann".into()));
+        let (with, without) = (policy(&["default", "risk"]), policy(&["ann", "risk"]));
+        for account in [&with, &without].map(|it| it.admit(&ann, None, None).unwrap()) {
+            assert_eq!((with.name_of(&account), with.terms(&account, None).priority), ("default", 10));
+            assert_eq!((without.name_of(&account), without.terms(&account, None).priority), ("ann", 0));
+        }
         let refusal = policy(&["risk"]).admit(&ann, None, Some(1));
         assert!(matches!(refusal, Err(AccountError::PriorityTooHigh { most: 0, .. })));
     }

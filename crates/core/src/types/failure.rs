@@ -23,12 +23,19 @@ pub struct Failure {
     pub is_shelved: bool,
     /// If it is provisional, the task that shows it has not ended, and is to be tried again.
     pub is_stalled: bool,
-    /// An actor's method has raised after a fault failed one of its reads, or kept it from its retry.
-    pub is_disturbed: bool,
+    /// Set once a fault has ended an actor's call with it, or a task that read such a call. That never runs again, though the cause may pass.
+    pub ended_call: Option<EndedCall>,
     /// The task has raised for want of a value of this driver's, which has had its verdict and may return.
     pub absent_lender: Option<NodeId>,
     /// For the error's message. The task's owner adds it as the task fails for good.
     pub call: Option<Box<FailedCall>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EndedCall {
+    /// A fault has failed a call of a task's or a method's, which could make that call again.
+    Faulted,
+    Final,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,7 +90,7 @@ pub enum Cause {
     /// The actor was silent or restarting for too long, or its process ended under the call. It may answer later calls.
     ActorUnavailable {
         may_have_run: bool,
-        /// The caller gave up on a silent node or a restart, so the actor may be well later.
+        /// The caller gave up on a silent node, with no word that the actor's process has ended.
         is_guess: bool,
     },
 }
@@ -285,9 +292,19 @@ impl Warning {
 }
 
 impl Failure {
-    /// Whether a call has failed for good for a fault that may pass. Whoever reads it might succeed if it ran again.
+    /// Whether a call has failed for good for a fault, though its caller might succeed with another.
     pub fn is_of_faulted_call(&self) -> bool {
-        self.is_disturbed || matches!(self.cause, Cause::ActorUnavailable { is_guess: true, .. })
+        self.ended_call == Some(EndedCall::Faulted)
+    }
+
+    /// The same, unless all that happened is that the actor's process is known to have ended.
+    pub fn is_of_unsettled_call(&self) -> bool {
+        self.is_of_faulted_call() && !matches!(self.cause, Cause::ActorUnavailable { is_guess: false, .. })
+    }
+
+    /// The owner whose return would give its result a value after all.
+    pub fn lost_owner(&self) -> Option<OwnerId> {
+        (self.cause == Cause::OwnerLost && self.ended_call.is_none()).then_some(self.result.owner)
     }
 
     /// A failure that the result's own node is the place of, and no task the cause.
@@ -300,7 +317,7 @@ impl Failure {
             is_provisional: false,
             is_shelved: false,
             is_stalled: false,
-            is_disturbed: false,
+            ended_call: None,
             absent_lender: None,
             call: None,
         }

@@ -23,7 +23,7 @@ pub struct Job {
     pub name: Arc<str>,
     /// The login name that the driver reports. Nobody verifies it.
     pub user: Arc<str>,
-    /// Whose share of the cluster it uses. With no policy, the default is the user.
+    /// Whose share of the cluster it uses. For a job that has named none, [`crate::Accounts::name_of`] gives the name.
     pub account: Arc<str>,
     /// What `init` asked for. `None` is the account's, which changes with the policy.
     pub priority: Option<Priority>,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId, Rank, ResultId, TaskId,
-    Wanter,
+    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, OwnerId, ProcessId, Rank, ResultId,
+    TaskId, TaskSeq, Time, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub enum ActorMessage {
     Kill(ActorId, Killing),
     /// A process has found or called the actor. It has the driver's task from which that process's own descends, if any.
     UsedBy(ActorId, Option<TaskId>),
+    /// A blocked holder of named resources waits for a call, and the actor is not up.
+    HurryStart(ActorId, Rank),
     /// Answered at once by `Found`. Unless that names a later epoch than `ended`, another follows when the status changes.
     Find {
         actor: ActorId,
@@ -52,9 +54,9 @@ pub enum ActorMessage {
     /// A blocked holder of named resources waits for a call, so the tasks that the actor waits for may borrow too.
     Inherit {
         life: Life,
-        inherits_custom: bool,
+        rank: Rank,
     },
-    /// A call waits for this input to be rebuilt, which may take what the actor holds.
+    /// A call waits for this input to be made, which may take what the actor holds.
     Lend {
         life: Life,
         input: ResultId,
@@ -64,7 +66,48 @@ pub enum ActorMessage {
     MayRetry(AttemptId, bool),
     Ended(AttemptId, CallEnd),
 
+    // The attempts of one task (`owner/actors/earlier_tries.rs`)
+    /// To the task's owner, before the outcome of an attempt that another may follow.
+    Left(TaskId, Vec<LeftCalls>),
+    /// To the task's owner, if that is a worker: an attempt has returned with these calls held up. Its parent answers for them.
+    LeftByChild(TaskId, Vec<LeftCalls>),
+    /// To their caller: an ancestor of the attempt that made them is lost.
+    Withdraw(LeftCalls),
+    /// From a later attempt to their caller, which passes it on if it has sent them all.
+    AskIfSent {
+        calls: LeftCalls,
+        asker: OwnerId,
+        address: ActorAddress,
+    },
+    /// From that caller to the host. Answered by `HaveStarted`, but only if so.
+    AskIfStarted {
+        calls: LeftCalls,
+        asker: OwnerId,
+        epoch: AttemptId,
+        /// The caller would send again any that have been handed back.
+        may_resend: bool,
+    },
+    HaveStarted {
+        calls: LeftCalls,
+        asker: ProcessId,
+    },
+
     Name(Box<NameMessage>),
+}
+
+/// The calls to one actor that were unfinished when the attempt which had made them ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeftCalls {
+    pub actor: ActorId,
+    pub caller: OwnerId,
+    pub first: TaskSeq,
+    pub last: TaskSeq,
+}
+
+impl LeftCalls {
+    pub(crate) fn contains(&self, call: TaskSeq) -> bool {
+        (self.first..=self.last).contains(&call)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -142,6 +185,8 @@ pub enum CallEnd {
     HandedBack,
     /// It has not run again, since this process has had a later call of its caller's, which a second run might undo.
     Overtaken,
+    /// It is a generator, and was closed because other calls were waiting behind it while its caller was silent.
+    Unread,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -205,8 +250,10 @@ pub enum NameMessage {
         name: ActorName,
         actor: ActorId,
         life: Life,
+        asked: Time,
     },
-    Confirmed(Life),
+    /// By the host's clock, until when the driver cannot have lost its names.
+    Confirmed(Life, Time),
     /// From a register to an actor's owner, perhaps for the sake of this driver's poll. Answered by `Checked`.
     Check {
         name: ActorName,

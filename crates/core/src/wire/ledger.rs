@@ -36,7 +36,7 @@ pub enum FromLedger {
     SavesLogs(bool),
     /// The history has all that the job had printed on this node by that date.
     LogSaved { job: JobId, until: Moment },
-    /// The head has the last report of this job, which the node had passed on.
+    /// The head has saved the last report of this job, which the node had passed on.
     Noted(JobId),
 }
 

@@ -61,9 +61,10 @@ impl Message {
                 exception.check_limits()
             }
             Self::Located { answer: Answer::Failed(failure), .. } => require(
-                failure
-                    .exception()
-                    .is_none_or(|exception| exception == TaskId::of_first_output(failure.result).exception()),
+                failure.exception().is_none_or(|exception| {
+                    exception.seq.kind() == ResultKind::InputSnapshot
+                        || exception == TaskId::of_first_output(failure.result).exception()
+                }),
                 "the exception of another task",
             ),
             Self::Located { result, answer: Answer::Stored(location), .. } => {

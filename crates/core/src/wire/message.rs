@@ -438,10 +438,12 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
+    /// The calls that its earlier attempts have left, or an ancestor's. Its own calls follow those.
+    pub left_calls: Vec<crate::LeftCalls>,
 }
 
 impl Ancestry {
-    /// Neither list is longer.
+    /// Neither list of nodes is longer.
     pub(crate) const MOST_NODES: usize = 8;
 }
 
@@ -488,6 +490,8 @@ pub struct Rank {
     pub inherits_resources: bool,
     /// That task holds more than memory. If not, this one may borrow only memory.
     pub inherits_custom: bool,
+    /// That holder is an actor. If not, this one may not borrow from an actor that runs several calls at once.
+    pub inherits_from_actor: bool,
     /// How many tasks, one upon another, are taken to wait for this one: its ancestors, or more if others
     /// have been blocked on it.
     pub depth: u32,
@@ -504,6 +508,7 @@ impl Rank {
             priority: self.priority.max(other.priority),
             inherits_resources: self.inherits_resources || other.inherits_resources,
             inherits_custom: self.inherits_custom || other.inherits_custom,
+            inherits_from_actor: self.inherits_from_actor || other.inherits_from_actor,
             depth: self.depth.max(other.depth),
             rebuild: self.rebuild || other.rebuild,
             has_reader: self.has_reader || other.has_reader,
@@ -543,6 +548,8 @@ pub enum Outcome {
         is_provisional: bool,
         /// The silent driver whose value it could not read, if that is why.
         absent_lender: Option<NodeId>,
+        /// It has read a call that failed for good, for a fault that may pass.
+        met_unsettled_call: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

@@ -71,8 +71,12 @@ impl Archive {
 
     pub fn save(&mut self, job: JobId, record: &Record) -> io::Result<()> {
         let key = Key::of(job, record);
-        self.storage.write(&key.path(), &(serde_json::to_string_pretty(record)? + "\n"))?;
+        let text = serde_json::to_string_pretty(record)? + "\n";
+        self.storage.write(&key.path(), &text)?;
         self.index()?.insert(key);
+        if record.state.is_final() {
+            self.storage.write(&key.path_of_end(), &text)?;
+        }
         Ok(())
     }
 
@@ -167,6 +171,7 @@ impl Archive {
             if self.read(&[key])?.records.pop().is_some_and(|record| record.until < cutoff) {
                 // The record goes last, since nothing else leads to the log.
                 self.storage.remove(&format!("logs/{}", key.job))?;
+                self.storage.remove(&key.path_of_end())?;
                 self.storage.remove(&key.path())?;
                 self.index()?.remove(&key);
             }
@@ -187,14 +192,19 @@ impl Archive {
 
     fn read(&mut self, keys: &[Key]) -> io::Result<Found> {
         let (paths, mut found) = (Vec::from_iter(keys.iter().map(Key::path)), Found::default());
-        for (text, path) in self.storage.read(&paths)?.into_iter().zip(paths) {
+        for ((text, path), key) in self.storage.read(&paths)?.into_iter().zip(paths).zip(keys) {
             match text.as_deref().map(parse) {
-                Some(Ok(record)) => found.records.push(record),
+                Some(Ok(record)) if record.state.is_final() => found.records.push(record),
+                Some(Ok(record)) => found.records.push(self.read_end(key)?.unwrap_or(record)),
                 Some(Err(why)) => found.troubles.push(format!("{path} is left out: {why}.")),
                 None => {}
             }
         }
         Ok(found)
+    }
+
+    fn read_end(&mut self, key: &Key) -> io::Result<Option<Record>> {
+        Ok(self.storage.read(&[key.path_of_end()])?.pop().flatten().and_then(|text| parse(&text).ok()))
     }
 }
 
@@ -223,6 +233,11 @@ impl Key {
             job: JobId::of_driver(NodeId(hex(job)?)),
             name_hash: hex(name_hash)?,
         })
+    }
+
+    /// A copy of the job's final record. A late write of a deposed head can replace the record, but never this.
+    fn path_of_end(&self) -> String {
+        format!("ended/{}.json", self.job)
     }
 
     fn path(&self) -> String {

@@ -97,6 +97,14 @@ impl Archivist {
         .await
     }
 
+    pub async fn save(&self, job: JobId) -> bool {
+        let saving = self.ask(move |keeper| {
+            keeper.follow_changes()?;
+            keeper.save_record(job)
+        });
+        saving.await.is_ok()
+    }
+
     pub fn flush(&self) {
         let (done, is_done) = mpsc::channel();
         if self.requests.try_send(Box::new(move |keeper| drop(done.send(keeper.save_due_jobs())))).is_err()

@@ -111,8 +111,9 @@ impl Ledger {
         match message {
             ToLedger::Reports(node, reports) => self.on_reports(node, reports, caller),
             ToLedger::Ended(report) => {
-                self.entries.update(report.job, |entry| entry.on_report(report.job.driver(), *report));
-                answer(caller, &());
+                let job = report.job;
+                self.entries.update(job, |entry| entry.on_report(job.driver(), *report));
+                tokio::spawn(async move { answer(&later, &ledger.save(job).await) });
             }
             ToLedger::Kill { driver, by } => answer(caller, &self.kill(JobId::of_driver(driver.node), by)),
             ToLedger::Recent => {
@@ -150,8 +151,7 @@ impl Ledger {
         }
         for report in reports {
             if report.description.is_some() && report.job.driver() != node {
-                send(caller, FromLedger::Noted(report.job));
-                self.entries.update(report.job, |entry| entry.on_report(report.job.driver(), report));
+                self.on_passed_on(report, caller);
                 continue;
             }
             let (job, knows_of_kill) = (report.job, matches!(report.outcome, Some(JobOutcome::Killed(_))));
@@ -173,6 +173,26 @@ impl Ledger {
         if tidied.is_none_or(|at| at.elapsed() >= TIDY_EVERY) {
             *tidied = Some(Instant::now());
             self.tidy();
+        }
+    }
+
+    /// The node repeats a driver's last report until the history has it, so that it outlives this head.
+    fn on_passed_on(&self, report: JobReport, caller: &Connection) {
+        let job = report.job;
+        let is_saved = self.entries.update(job, |entry| {
+            entry.on_report(job.driver(), report);
+            entry.saved.is_some_and(|(_, state)| state == entry.state())
+        });
+        if is_saved || self.archivist.is_none() {
+            send(caller, FromLedger::Noted(job));
+        }
+    }
+
+    /// False if there is a history, and it does not have the job as it is now.
+    async fn save(&self, job: JobId) -> bool {
+        match &self.archivist {
+            Some(archivist) => archivist.save(job).await,
+            None => true,
         }
     }
 

@@ -9,7 +9,7 @@ use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
 
 use crate::words;
 
-pub(super) const FORMAT: u32 = 1;
+pub(super) const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {

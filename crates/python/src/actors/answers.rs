@@ -47,9 +47,14 @@ pub fn confirm(py: Python<'_>, turn: u64) -> PyResult<()> {
 /// Raises if nothing that the actor makes may count.
 pub fn confirm_actor(py: Python<'_>, session: &Session) -> PyResult<()> {
     let Some(failure) = disturbances::stored_failure(py, session)? else { return Ok(()) };
+    let remedy = if failure.is_of_faulted_call() {
+        "has made that call again, and read it"
+    } else {
+        "has read that result"
+    };
     Err(StateError::new_err(format!(
-        "An earlier call could not read result {} during a fault, caught the error and changed this actor. The actor may \
-         hold a fallback, so its answers do not count until one of its methods has read that result. Read it again, or \
+        "This actor could not read result {} during a fault, caught the error and has changed since. The actor may \
+         hold a fallback, so its answers do not count until one of its methods {remedy}. Do that, or \
          replace the actor. To avoid this, let such an error leave the method, and give the call max_task_retries.",
         failure.result
     )))
@@ -58,9 +63,13 @@ pub fn confirm_actor(py: Python<'_>, session: &Session) -> PyResult<()> {
 pub fn caught(py: Python<'_>, failure: &Failure) -> PyErr {
     const NOTE: &str = "The actor caught this error and went on. What it made does not count, because a fault would then \
                         have decided it. Give the call max_task_retries, or make a fallback in the driver instead.";
+    with_note(py, failure, NOTE)
+}
+
+pub fn with_note(py: Python<'_>, failure: &Failure, note: &str) -> PyErr {
     let error = errors::failed(py, failure);
     // The error is what matters, and its class may refuse a note.
-    _ = error.value(py).call_method1("add_note", (NOTE,));
+    _ = error.value(py).call_method1("add_note", (note,));
     error
 }
 

@@ -84,12 +84,16 @@ impl MethodTemplate {
         carried.insert(0, actor);
         let site = session.sites.current(py, Some(&template.name), &session.channel)?;
         let seq = TaskSeq::of_first_output(session.number(template.numbers()));
-        super::disturbances::on_call_made(
-            seq.first_output()..=seq.output(template.returns as usize - 1),
-            actor,
-        );
+        let caller = activity.caller();
+        if caller == tenure_core::Caller::Task || super::disturbances::is_serving() {
+            let last = seq.output(template.returns as usize - 1);
+            super::own_calls::add(
+                session.owner.result(seq.first_output())..=session.owner.result(last),
+                actor,
+            );
+        }
         let call = Call { seq, template: template.id, site, args, inputs, carried };
-        session.channel.post_paced(py, Request::Submit(call, activity.caller()));
+        session.channel.post_paced(py, Request::Submit(call, caller));
         drop(handles);
         let output = |index| session.first_handle(seq.output(index)).of_call();
         if let Some(options) = template.stream {

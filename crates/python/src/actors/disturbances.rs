@@ -1,11 +1,11 @@
 //! The reads that a fault has failed in an actor, and the calls that those have disturbed.
 //!
 //! A method can catch such an error and return a fallback, so its answer counts only if it has since read all that it missed.
-//! A read belongs to the call in whose context it began. One from any other thread or background task disturbs every running call.
-//! A call that wakes another passes on what it has missed. One that catches the error and changes the actor may have stored a
-//! fallback, so no later answer counts either until the handles have been read. `tenure._actors.fallbacks` sees to both.
+//! In an async actor a read belongs to the call in whose context it began, and to each call that this wakes. Any other read disturbs
+//! every running call. If the actor changes while its code may still have the error, it may have stored a fallback, so no answer
+//! counts until the handles have been read. `tenure._actors.fallbacks` follows wakings, and tells of changes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,21 +16,20 @@ use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use tenure_core::{ActorRequest, Cause, Failure, Got, Reply, Request, RequestId, ResultId, Seq};
+use tenure_core::{ActorRequest, Cause, Failure, Got, Reply, Request, RequestId, ResultId};
 
+use super::own_calls;
+use crate::errors;
 use crate::handle::ObjectRef;
 use crate::session::Session;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-/// How many of the actor's own calls are remembered. An older one that goes unanswered cannot be made up for.
-const CALLS_REMEMBERED: usize = 1 << 16;
-
 static CALLS: Mutex<Calls> = Mutex::new(Calls {
     running: BTreeMap::new(),
     watches: BTreeMap::new(),
-    made: VecDeque::new(),
     stored: Vec::new(),
+    in_hand: Vec::new(),
 });
 
 /// Spares the reads of every other process the lock.
@@ -41,10 +40,10 @@ struct Calls {
     running: BTreeMap<u64, Vec<Miss>>,
     /// The turn of the call that began each read which another thread will finish.
     watches: BTreeMap<RequestId, u64>,
-    /// The outputs of the calls that this actor has made, in order, each with the life of the actor that it called.
-    made: VecDeque<(RangeInclusive<Seq>, ResultId)>,
     /// Those after which a method has changed the actor and gone on to its answer.
     stored: Vec<Miss>,
+    /// Those whose errors the actor's code may still have, each with the call that made the read, if one that is running did.
+    in_hand: Vec<(Option<u64>, Miss)>,
 }
 
 #[derive(Clone)]
@@ -52,8 +51,10 @@ pub struct Miss {
     pub failure: Arc<Failure>,
     /// What the read asked for, less what has been read since.
     unread: BTreeMap<ResultId, Arc<Py<ObjectRef>>>,
-    /// Tells whether the actor has changed since. There is none for an unanswered call, which an actor may well record.
+    /// Tells whether the actor has changed since. There is none for a call whose actor's process has ended, which is a fact to record.
     has_actor_changed: Option<Arc<Py<PyAny>>>,
+    /// The call has come to an answer or an item in spite of it.
+    was_caught: bool,
 }
 
 /// Whether this process is an actor that has begun a call.
@@ -89,22 +90,25 @@ pub fn is_any_running() -> bool {
 }
 
 pub fn end(turn: u64) -> Vec<Miss> {
+    // This outlasts the lock, so that no handle is released under it.
+    let _let_go: Vec<_> = CALLS.lock().in_hand.extract_if(.., |(reader, _)| *reader == Some(turn)).collect();
     CALLS.lock().running.remove(&turn).unwrap_or_default()
 }
 
-pub fn on_call_made(outputs: RangeInclusive<Seq>, life: ResultId) {
-    if is_serving() {
-        let made = &mut CALLS.lock().made;
-        if made.len() == CALLS_REMEMBERED {
-            made.pop_front();
+/// This error has left the turn's method. If a helper thread's read raised it, then no code has kept it.
+pub fn on_raised(turn: u64, error: &Bound<'_, PyAny>) -> PyResult<()> {
+    let misses = CALLS.lock().running.get(&turn).cloned().unwrap_or_default();
+    for miss in misses.iter().filter(|it| !it.was_caught) {
+        if error.is_instance(&errors::failed(error.py(), &miss.failure).get_type(error.py()))?
+            && !miss.has_actor_changed(error.py())?
+        {
+            CALLS
+                .lock()
+                .in_hand
+                .retain(|(reader, it)| reader.is_some() || !Arc::ptr_eq(&it.failure, &miss.failure));
         }
-        made.push_back((outputs, life));
     }
-}
-
-fn callee(made: &VecDeque<(RangeInclusive<Seq>, ResultId)>, output: Seq) -> Option<ResultId> {
-    let (outputs, life) = made.get(made.partition_point(|(it, _)| *it.end() < output))?;
-    outputs.contains(&output).then_some(*life)
+    Ok(())
 }
 
 /// The current context's call is waking that of another context.
@@ -123,7 +127,7 @@ pub fn share_with(context: &Bound<'_, PyAny>) -> PyResult<()> {
 
 fn add_new(misses: &mut Vec<Miss>, more: impl IntoIterator<Item = Miss>) {
     for miss in more {
-        if !misses.iter().any(|it| it.unread.keys().eq(miss.unread.keys())) {
+        if !misses.iter().any(|it| it.is_like(&miss)) {
             misses.push(miss);
         }
     }
@@ -132,10 +136,9 @@ fn add_new(misses: &mut Vec<Miss>, more: impl IntoIterator<Item = Miss>) {
 /// This turn's method has caught the errors of its reads, and has come to an answer or an item.
 pub fn on_caught(py: Python<'_>, turn: u64) -> PyResult<()> {
     let misses = CALLS.lock().running.get(&turn).cloned().unwrap_or_default();
+    CALLS.lock().running.get_mut(&turn).into_iter().flatten().for_each(|it| it.was_caught = true);
     for miss in misses {
-        if let Some(has_changed) = &miss.has_actor_changed
-            && has_changed.call0(py)?.is_truthy(py)?
-        {
+        if miss.has_actor_changed(py)? {
             add_new(&mut CALLS.lock().stored, [miss]);
         }
     }
@@ -144,16 +147,25 @@ pub fn on_caught(py: Python<'_>, turn: u64) -> PyResult<()> {
 
 /// The failure for which the actor may hold a fallback. One that has proved to be final is forgotten.
 pub fn stored_failure(py: Python<'_>, session: &Session) -> PyResult<Option<Arc<Failure>>> {
-    let stored = CALLS.lock().stored.clone();
+    let mut stored = CALLS.lock().stored.clone();
+    let in_hand = CALLS.lock().in_hand.clone();
     // A call's own failure comes first, since it may be retried for that.
-    if stored.is_empty() || current_turn(py)?.and_then(failure_of).is_some() {
+    if (stored.is_empty() && in_hand.is_empty()) || current_turn(py)?.and_then(failure_of).is_some() {
         return Ok(None);
     }
+    for (_, miss) in &in_hand {
+        if miss.has_actor_changed(py)? {
+            stored.push(miss.clone());
+        }
+    }
     for miss in &stored {
-        if miss.read_again(py, session, ASK_AGAIN_AFTER)? != Some(false) {
+        if miss.failure.is_of_faulted_call() || miss.read_again(py, session, ASK_AGAIN_AFTER)? != Some(false)
+        {
             return Ok(Some(miss.failure.clone()));
         }
-        CALLS.lock().stored.retain(|it| !Arc::ptr_eq(&it.failure, &miss.failure));
+        let calls = &mut CALLS.lock();
+        calls.stored.retain(|it| !Arc::ptr_eq(&it.failure, &miss.failure));
+        calls.in_hand.retain(|(_, it)| !Arc::ptr_eq(&it.failure, &miss.failure));
     }
     Ok(None)
 }
@@ -188,47 +200,69 @@ pub fn on_got(
         failure: failure.clone(),
         unread: handles.iter().map(|it| (it.get().id(), Arc::new(it.clone().unbind()))).collect(),
         has_actor_changed,
+        was_caught: false,
     };
     let watch_actor = || py.import("tenure._actors.fallbacks")?.call_method0("watch_actor");
     let miss = match got {
         Got::Expired => return Ok(()),
-        Got::Failed(it) if it.is_of_faulted_call() => Some(miss(it, None)),
+        Got::Failed(it) if own_calls::must_be_made_up_for(it) && !it.is_of_unsettled_call() => {
+            Some(miss(it, None))
+        }
         // A handle is found freed only if a death has uncovered it, for which a task's worker is killed.
-        Got::Failed(it) if is_gap(it, handles) || may_pass(py, session, it)? => {
+        Got::Failed(it) if it.is_of_unsettled_call() || is_gap(it, handles) || may_pass(py, session, it)? => {
             Some(miss(it, Some(Arc::new(watch_actor()?.unbind()))))
         }
         Got::Failed(_) | Got::Values(_) => None,
     };
-    if miss.is_some() {
-        py.import("tenure._actors.fallbacks")?.call_method0("follow_wakings")?;
-    }
+    // Nothing shows what threads pass to each other.
+    let is_followed = miss.is_none()
+        || py.import("tenure._actors.fallbacks")?.call_method0("follow_wakings")?.is_truthy()?;
     let has_outcomes = miss.is_none() && (handles.len() == 1 || matches!(got, Got::Values(_)));
     let reader = watcher.or(current_turn(py)?);
     // This outlasts the lock, so that no handle is released under it.
     let mut passed = Vec::new();
-    let Calls { running, made, stored, .. } = &mut *CALLS.lock();
-    let mut settle = |misses: &mut Vec<Miss>| {
-        passed.extend(misses.extract_if(.., |miss| {
-            // The reader has each of these handles too.
-            handles.iter().for_each(|handle| _ = miss.unread.remove(&handle.get().id()));
-            miss.unread.is_empty()
-                || (has_outcomes && handles.iter().any(|it| miss.is_made_up_for_by(it.get().id(), made)))
-        }));
+    let Calls { running, stored, in_hand, .. } = &mut *CALLS.lock();
+    let is_settled = |miss: &mut Miss| {
+        // The reader has each of these handles too.
+        handles.iter().for_each(|handle| _ = miss.unread.remove(&handle.get().id()));
+        miss.unread.is_empty()
+            || (has_outcomes
+                && handles.iter().any(|it| own_calls::makes_up_for(it.get().id(), &miss.failure)))
     };
-    if miss.is_none() {
-        settle(stored);
+    let call = reader.filter(|turn| running.contains_key(turn));
+    let Some(miss) = miss else {
+        passed.extend(stored.extract_if(.., is_settled));
+        passed.extend(in_hand.extract_if(.., |(_, it)| is_settled(it)).map(|(_, it)| it));
+        for (_, misses) in running.range_mut(turns(call)) {
+            passed.extend(misses.extract_if(.., is_settled));
+        }
+        return Ok(());
+    };
+    let is_watched = miss.has_actor_changed.is_some();
+    // A background task that checks the health of other actors would fail every call.
+    if !is_watched && call != reader {
+        passed.push(miss);
+        return Ok(());
     }
-    let turns = match reader {
-        Some(turn) if running.contains_key(&turn) => turn..=turn,
-        // A background task that checks the health of other actors would fail every call.
-        Some(_) if miss.as_ref().is_some_and(|it| it.has_actor_changed.is_none()) => return Ok(()),
-        _ => 0..=u64::MAX,
-    };
-    for (_, misses) in running.range_mut(turns) {
-        settle(misses);
-        misses.extend(miss.clone());
+    for (_, misses) in running.range_mut(turns(call.filter(|_| is_followed || !is_watched))) {
+        passed.extend(misses.extract_if(.., is_settled));
+        misses.push(miss.clone());
+    }
+    // The other calls of an async actor go on beside a reader that has not woken them.
+    if is_watched
+        && !(is_followed && call.is_some())
+        && !in_hand.iter().any(|(reader, it)| *reader == call && it.is_like(&miss))
+    {
+        in_hand.push((call, miss));
+    } else {
+        passed.push(miss);
     }
     Ok(())
+}
+
+/// This one, or else all.
+fn turns(call: Option<u64>) -> RangeInclusive<u64> {
+    call.map_or(0..=u64::MAX, |turn| turn..=turn)
 }
 
 fn is_gap(failure: &Failure, handles: &[Bound<'_, ObjectRef>]) -> bool {
@@ -237,10 +271,18 @@ fn is_gap(failure: &Failure, handles: &[Bound<'_, ObjectRef>]) -> bool {
 
 pub fn may_pass(py: Python<'_>, session: &Session, failure: &Failure) -> PyResult<bool> {
     let may_return = |request| ActorRequest::MayReturn(request, failure.result.owner);
-    Ok(failure.is_provisional || (failure.cause == Cause::OwnerLost && super::ask(py, session, may_return)?))
+    Ok(failure.is_provisional || (failure.lost_owner().is_some() && super::ask(py, session, may_return)?))
 }
 
 impl Miss {
+    fn is_like(&self, other: &Self) -> bool {
+        self.unread.keys().eq(other.unread.keys())
+    }
+
+    fn has_actor_changed(&self, py: Python<'_>) -> PyResult<bool> {
+        self.has_actor_changed.as_ref().map_or(Ok(false), |it| it.call0(py)?.is_truthy(py))
+    }
+
     /// Waits until the read would have another outcome. Returns false if the deadline comes first, or it never will.
     pub fn await_end(&self, py: Python<'_>, session: &Session, deadline: Instant) -> PyResult<bool> {
         while self.failure.cause != Cause::Freed && Instant::now() < deadline {
@@ -260,14 +302,5 @@ impl Miss {
             Reply::Got { got: Got::Failed(it), .. } if !may_pass(py, session, &it)? => Ok(Some(false)),
             _ => Ok(None),
         }
-    }
-
-    /// Whether this is an unanswered call, and that is the output of a later one to the same actor.
-    fn is_made_up_for_by(&self, output: ResultId, made: &VecDeque<(RangeInclusive<Seq>, ResultId)>) -> bool {
-        let failed = self.failure.result.seq;
-        self.failure.is_of_faulted_call()
-            && self.failure.result.owner == output.owner
-            && failed < output.seq
-            && callee(made, failed).is_some_and(|it| callee(made, output.seq) == Some(it))
     }
 }

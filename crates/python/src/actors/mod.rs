@@ -3,6 +3,7 @@
 pub mod answers;
 mod calling;
 pub mod disturbances;
+pub mod own_calls;
 mod serving;
 
 use pyo3::prelude::*;

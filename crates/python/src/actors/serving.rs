@@ -55,8 +55,9 @@ impl ActorServer {
         shared_name: Option<(String, String)>,
     ) -> PyResult<Self> {
         let session = &client.get().session;
+        session.misses.confirm_calls(py)?;
         if let Missed::ToTheEnd(failure) = session.misses.end_task()
-            && (failure.is_of_faulted_call() || disturbances::may_pass(py, session, &failure)?)
+            && disturbances::may_pass(py, session, &failure)?
         {
             return Err(errors::failed(py, &failure));
         }
@@ -250,9 +251,10 @@ impl IncomingCall {
         disturbances::failure_of(self.turn).is_some()
     }
 
-    /// Whether a try that has ended with this error is one to repeat.
+    /// Call it when a try has ended with this error. Returns whether that try is one to repeat.
     fn wants_retry(&self, error: &Bound<'_, PyAny>) -> bool {
         let report = |it: &PyErr| it.clone_ref(error.py()).write_unraisable(error.py(), None);
+        _ = disturbances::on_raised(self.turn, error).inspect_err(report);
         self.retries > 0
             && (disturbances::failure_of(self.turn).is_some()
                 || self.is_retried(error).inspect_err(report).unwrap_or(false))

@@ -131,6 +131,20 @@ impl Graph {
         Ok(())
     }
 
+    /// As `read`, for nodes that have been read before. Returns whether any has another label or other children.
+    fn read_again<'py>(
+        this: &Bound<'py, Self>,
+        owner: Object<'py>,
+        nodes: Vec<NodeId>,
+        parts: Option<Bound<'py, Parts>>,
+    ) -> PyResult<bool> {
+        let contents =
+            |graph: PyRef<'_, Self>| nodes.iter().map(|&it| graph.shape.content_of(it)).collect::<Vec<_>>();
+        let before = contents(this.try_borrow()?);
+        Self::read(this, owner, nodes.clone(), parts)?;
+        Ok(contents(this.try_borrow()?) != before)
+    }
+
     /// Lets go of what the roots no longer lead to, and returns those nodes with their objects. It also returns `parts`
     /// without them, and without what only a constant leads to.
     fn keep<'py>(

@@ -51,6 +51,11 @@ impl Shape {
         self.upward_edges.take();
     }
 
+    pub fn content_of(&self, node: NodeId) -> (u64, Vec<(Position, NodeId)>) {
+        let Node { label, children } = self.nodes[node].clone();
+        (label, children)
+    }
+
     fn parents_of(&self, child: NodeId) -> impl Iterator<Item = NodeId> {
         let edges = self.upward_edges.get_or_init(|| {
             let mut edges = Vec::with_capacity(self.nodes.iter().map(|it| it.children.len()).sum());

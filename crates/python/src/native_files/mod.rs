@@ -23,6 +23,7 @@ struct Watch {
     made: BTreeSet<PathBuf>,
     saved: BTreeSet<PathBuf>,
     read: Option<BTreeSet<PathBuf>>,
+    written: Option<BTreeSet<PathBuf>>,
     /// What the links point to whose status is not that of the file for which they stand.
     placeholder: Option<PathBuf>,
     measured: BTreeSet<PathBuf>,
@@ -33,6 +34,7 @@ static WATCH: Mutex<Watch> = Mutex::new(Watch {
     made: BTreeSet::new(),
     saved: BTreeSet::new(),
     read: None,
+    written: None,
     placeholder: None,
     measured: BTreeSet::new(),
 });
@@ -72,6 +74,12 @@ impl NativeFiles {
         texts(mem::replace(&mut begin().read, is_wanted.then(BTreeSet::new)).unwrap_or_default())
     }
 
+    /// Starts or stops noting the files that are opened for writing. Returns those noted so far.
+    #[staticmethod]
+    fn note_writes(is_wanted: bool) -> Vec<OsString> {
+        texts(mem::replace(&mut begin().written, is_wanted.then(BTreeSet::new)).unwrap_or_default())
+    }
+
     /// Returns the links to `target` whose status has been asked for since the last call.
     #[staticmethod]
     fn measured_links_to(target: PathBuf) -> Vec<OsString> {
@@ -96,6 +104,7 @@ fn texts(paths: BTreeSet<PathBuf>) -> Vec<OsString> {
 enum Use {
     Destroy,
     Add,
+    Update,
     Read,
     Measure,
 }
@@ -105,6 +114,7 @@ impl Use {
         match flags as c_int {
             it if it & libc::O_TRUNC != 0 => Self::Destroy,
             it if it & libc::O_ACCMODE == libc::O_WRONLY => Self::Add,
+            it if it & libc::O_ACCMODE == libc::O_RDWR => Self::Update,
             _ => Self::Read,
         }
     }
@@ -123,8 +133,11 @@ impl Use {
 
 impl Watch {
     fn allows(&mut self, path: &Path, purpose: Use) -> bool {
-        if let (Use::Read | Use::Measure, Some(read)) = (purpose, &mut self.read) {
+        if let (Use::Update | Use::Read | Use::Measure, Some(read)) = (purpose, &mut self.read) {
             read.extend(if path.starts_with(DESCRIPTORS) { located(path) } else { Some(path.into()) });
+        }
+        if let (Use::Destroy | Use::Add | Use::Update, Some(written)) = (purpose, &mut self.written) {
+            written.extend(located(path));
         }
         if let Use::Measure = purpose {
             if self.placeholder.is_some() && fs::read_link(path).ok() == self.placeholder {
@@ -137,7 +150,12 @@ impl Watch {
             self.made.extend(located(path));
             return true;
         };
+        if !matches!(purpose, Use::Read) && fs::metadata(&real).is_ok_and(|it| it.len() == 0) {
+            self.made.insert(real);
+            return true;
+        }
         let is_harm = matches!(purpose, Use::Destroy)
+            && !is_of_a_database(&real)
             && !may_destroy.contains(&real)
             && !self.made.contains(&real)
             && fs::metadata(&real).is_ok_and(|it| it.is_file() && it.len() > 0);
@@ -153,6 +171,14 @@ fn located(path: &Path) -> Option<PathBuf> {
     Some(fs::canonicalize(Path::new(".").join(path).parent()?).ok()?.join(path.file_name()?))
 }
 
+fn is_of_a_database(path: &Path) -> bool {
+    let mut databases =
+        OF_DATABASES.iter().filter_map(|it| path.as_os_str().as_bytes().strip_suffix(it.as_bytes()));
+    databases.any(|it| Path::new(OsStr::from_bytes(it)).is_file())
+}
+
+/// Whichever process closes a database last removes these, once their data is in the database itself.
+const OF_DATABASES: [&str; 4] = ["-journal", "-shm", "-wal", ".wal"];
 const DESCRIPTORS: &str = "/proc/self/fd";
 const HERE: usize = libc::AT_FDCWD as usize;
 

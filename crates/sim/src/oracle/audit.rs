@@ -101,7 +101,8 @@ impl Oracle {
 
     /// Whether somebody has a hold that the protocol must honour.
     pub(super) fn is_owed(&self, result: ResultId, env: &Env) -> bool {
-        self.results[&result].announced.is_some()
+        // A stream's reader also waits for the item after the last, which is never made.
+        self.results.get(&result).is_some_and(|entry| entry.announced.is_some())
             && self.holds.on(result).iter().any(|&hold| !self.excuse_hold(result, hold, env))
     }
 

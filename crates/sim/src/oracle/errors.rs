@@ -159,7 +159,8 @@ impl Oracle {
                 such_deaths > 0 && call.is_some_and(|call| self.is_spent(call))
             }
             Cause::NodesCrashed(_) => is_poison(fate),
-            Cause::StreamDiffers | Cause::Unschedulable => false,
+            Cause::Unschedulable => false,
+            Cause::StreamDiffers => call.is_some_and(|call| call.task.verify && self.has_item_differed(call)),
             Cause::NoWorker(_) => {
                 grant(Exemption::NoWorkerStarts, call.is_some_and(|call| self.may_have_had_no_worker(call)))
             }
@@ -393,7 +394,7 @@ impl Oracle {
 
     pub(super) fn has_differed(&self, call: &Call) -> bool {
         let values = &self.results[&call.id.first_output()].values;
-        values.iter().any(|value| value.digest != values[0].digest)
+        values.iter().any(|value| value.digest != values[0].digest) || self.has_item_differed(call)
     }
 
     fn may_be_cancelled(&self, call: &Call) -> bool {

@@ -1,7 +1,7 @@
 //! Exceptions that are values. One must be readable, and may be kept, while a result that failed with it is held.
 
 use tenure_core::timing::DISK_OUTAGE_LIMIT;
-use tenure_core::{Cause, Got, OwnerId, ResultId, Time};
+use tenure_core::{Cause, Failure, Got, OwnerId, ResultId, TaskId, Time};
 
 use super::Oracle;
 use crate::env::Env;
@@ -17,11 +17,25 @@ impl Oracle {
         calls.map(|call| call.id.exception()).filter(|exception| self.results.contains_key(exception))
     }
 
+    /// A failure that has passed to another owner may name that owner's copy of the exception.
+    pub fn shown_exception(&mut self, exception: ResultId, failure: &Failure) {
+        let original = TaskId::of_first_output(failure.result).exception();
+        if exception != original {
+            self.results.entry(exception).or_default().stands_for = Some(original);
+        }
+    }
+
+    pub fn original_of(&self, result: ResultId) -> ResultId {
+        self.results.get(&result).and_then(|it| it.stands_for).unwrap_or(result)
+    }
+
     /// The reader of a failed result could not get its exception, and has only the summary.
     pub fn missed_exception(&self, reader: OwnerId, exception: ResultId, got: &Got, env: &Env) -> Checked {
         let Got::Failed(failure) = got else { return Ok(()) };
         let is_allowed = match failure.cause {
-            Cause::Corrupt => self.results[&exception].rotten_on.contains(&exception.owner.node),
+            Cause::Corrupt => {
+                self.results[&self.original_of(exception)].rotten_on.contains(&exception.owner.node)
+            }
             Cause::StoreFull(ref full) => {
                 return self.no_room(
                     Some(exception),
@@ -40,7 +54,7 @@ impl Oracle {
             _ => {
                 self.results.keys().any(|&result| {
                     self.history.has_looked_dead(result.owner)
-                        && self.exceptions_behind(result).any(|it| it == exception)
+                        && self.exceptions_behind(result).any(|it| it == self.original_of(exception))
                 }) || self.history.has_looked_dead(reader)
             }
         };

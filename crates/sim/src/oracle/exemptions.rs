@@ -82,6 +82,7 @@ exemptions! {
     OrphanedTask,
     LeaseEnded,
     AttemptGivenUp,
+    GeneratorStopped,
     DriverGone,
     NodeDeclaredDead,
 

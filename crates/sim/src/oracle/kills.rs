@@ -110,6 +110,10 @@ impl Oracle {
                 machines.get(worker.node).is_some_and(|it| it.all_killed_at >= Some(life.born))
                     || tasks.clone().any(|call| self.may_have_lost_lease(call, worker.node, env)),
             ),
+            (
+                Exemption::GeneratorStopped,
+                tasks.clone().any(|call| self.may_stop_generator(call, worker, env)),
+            ),
             (Exemption::AttemptGivenUp, tasks.any(|call| self.may_be_given_up(call, worker, env))),
         ])
         .or_else(|| self.why_refused(worker, machines, env))

@@ -22,6 +22,7 @@ mod reclaim;
 mod repeats;
 mod seconds;
 mod starvation;
+mod streams;
 mod value;
 
 use std::cell::{Cell, RefCell};
@@ -42,6 +43,7 @@ use self::packs::Packs;
 use self::reclaim::Garbage;
 use self::seconds::Keepers;
 use self::starvation::Waits;
+use self::streams::Stream;
 pub use self::value::Value;
 use crate::env::Env;
 use crate::plan::Task;
@@ -91,6 +93,15 @@ impl Call {
 
     fn outputs(&self) -> impl Iterator<Item = ResultId> {
         (0..self.task.outputs.len()).map(|index| self.id.output(index))
+    }
+
+    fn has_item(&self, output: ResultId) -> bool {
+        self.task.stream.is_some() && output != self.id.first_output()
+    }
+
+    /// The first result that any run computes, by which runs can be compared.
+    fn first_value(&self) -> ResultId {
+        self.id.output(usize::from(self.task.outputs.len() > self.task.returns()))
     }
 }
 
@@ -167,6 +178,7 @@ pub struct Oracle {
     /// The task of each attempt that a node has sent to another.
     attempts: FxHashMap<(NodeId, AttemptId), TaskId>,
     calls: Vec<Rc<Call>>,
+    streams: FxHashMap<TaskId, Stream>,
     /// The task that each busy worker is running.
     running: FxHashMap<OwnerId, TaskId>,
     /// The holds that each node has been refused by another.
@@ -244,6 +256,7 @@ impl Oracle {
         for output in call.outputs() {
             self.results.entry(output).or_default().call = Some(call.clone());
         }
+        self.streams.extend(call.task.stream.map(|_| (id, Stream::default())));
         self.calls.push(call);
         self.packs.submitted(id);
         self.active_at = env.now();
@@ -501,7 +514,8 @@ impl Oracle {
             let is_verified = entry.call.as_ref().is_none_or(|call| call.task.verify);
             match entry.handed_out.replace(value.digest) {
                 None => {
-                    if let Some(call) = entry.call.as_ref().filter(|it| it.runs_when_read.get().is_none()) {
+                    let ended = entry.call.as_ref().filter(|call| !call.has_item(value.result));
+                    if let Some(call) = ended.filter(|it| it.runs_when_read.get().is_none()) {
                         call.runs_when_read.set(Some(call.runs.get()));
                         call.first_read.set(Some(env.now()));
                     }
@@ -565,6 +579,7 @@ impl Oracle {
             Got::Values(_) => {
                 env.coverage.count("get: values");
                 for &result in &read.results {
+                    self.check_completion(result, got)?;
                     // An answer that the owner sent before it died may have been on its way.
                     let had_word =
                         self.located.get(&(reader.node, result)).is_some_and(|&at| at >= read.asked);

@@ -137,9 +137,13 @@ impl Oracle {
             let (run, owner) = (run_of((ancestor, number)), ancestor.id.owner);
             let is_stopped =
                 !run.has_finished && (run.ended.is_some() || self.history.life(run.worker).is_inherited);
-            // Its outputs or its exception may have been lost before its owner had them.
-            let may_be_discarded =
-                run.has_finished && self.history.has_had_mishap && !self.has_counted(ancestor, number);
+            // Its outputs or its exception may have been lost before its owner had them. Only its node sees a small one find no room.
+            let may_be_lost = self.history.has_had_mishap
+                || self.history.disk_was_full(
+                    run.worker.node,
+                    env.ago(env.now() - run.began + tenure_core::timing::DISK_REST),
+                );
+            let may_be_discarded = run.has_finished && may_be_lost && !self.has_counted(ancestor, number);
             is_stopped
                 || run.is_confined
                     && (!self.has_counted(ancestor, number) || may_have_lost((ancestor, number)))

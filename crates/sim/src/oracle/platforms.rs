@@ -23,7 +23,7 @@ impl Oracle {
 
     /// The pairs of nodes, in both orders, on which the task has given different values.
     fn disagreements(&self, call: &Call) -> impl Iterator<Item = (NodeId, NodeId)> {
-        let makers = &self.results[&call.id.first_output()].makers;
+        let makers = &self.results[&call.first_value()].makers;
         makers.iter().flat_map(move |&(one, digest)| {
             makers.iter().filter(move |other| other.1 != digest).map(move |&(other, _)| (one, other))
         })
@@ -75,14 +75,14 @@ impl Oracle {
                 .plans
                 .values()
                 .any(|it| it.platform == wanted && it.resources.can_run(&call.task.needs))
-            && self.ancestors(call).any(|it| !self.results[&it.id.first_output()].makers.is_empty())
+            && self.ancestors(call).any(|it| !self.results[&it.first_value()].makers.is_empty())
     }
 
     /// Whether the task has made its value on another kind of platform than this node's, and a better node is left:
     /// one of that kind, or any of a third kind if this node's has given a different value.
     pub(super) fn prefers_another_platform(&self, call: &Call, idle: NodeId, since: Time) -> bool {
         let kind = |node| self.history.plan_of(node).platform;
-        let entry = &self.results[&call.id.first_output()];
+        let entry = &self.results[&call.first_value()];
         let wanted = entry.handed_out.filter(|_| call.task.verify);
         let is_own_kind = |node| {
             let mut makers = entry.makers.iter().filter(|it| wanted.is_none_or(|digest| digest == it.1));

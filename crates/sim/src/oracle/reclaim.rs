@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{Extent, NodeId, OwnerId, ResultId, Time};
+use tenure_core::{Extent, NodeId, OwnerId, ResultId, ResultKind, Time};
 
 use super::{Call, Exemption, Oracle};
 use crate::env::Env;
@@ -65,10 +65,12 @@ impl Oracle {
         let tasks = pending.iter().chain(ran.chain(&ended).filter_map(|&task| self.call_of(task)));
         let of_tasks: Vec<_> = tasks.flat_map(|call| call.handles().chain(call.outputs())).collect();
         let roots = self.holds.held_since(self.audited_at).chain(of_tasks.iter().copied());
+        let roots = roots.chain(self.items_open_since(self.audited_at));
         let mut referenced = self.with_all_inside(roots, |result| self.was_owned_at(result, self.audited_at));
         // A task's owner may have its own copy of an input whose owner has died.
         referenced.extend(of_tasks);
         referenced.extend(self.input_snapshots_of(pending));
+        self.add_copies_of_exceptions(&mut referenced);
         referenced
     }
 
@@ -83,7 +85,24 @@ impl Oracle {
         })
     }
 
+    fn add_copies_of_exceptions(&self, results: &mut FxHashSet<ResultId>) {
+        for (&copy, entry) in &self.results {
+            if entry
+                .stands_for
+                .is_some_and(|it| it.seq.kind() == ResultKind::Exception && results.contains(&it))
+            {
+                results.insert(copy);
+            }
+        }
+    }
+
     fn was_owned_at(&self, result: ResultId, time: Time) -> bool {
+        // Each owner whose task has inherited an exception may have its own copy.
+        if result.seq.kind() == ResultKind::Exception
+            && self.results[&result].values.iter().any(|it| it.inner.is_empty())
+        {
+            return true;
+        }
         let life = self.history.life(result.owner);
         // A node also inherits the table of a worker that had crashed just before it was killed.
         let ended = if life.is_inherited { life.table_closed } else { life.died };
@@ -240,7 +259,8 @@ impl Oracle {
     /// What handles lead to, also through the stalled tasks whose results they hold.
     fn live_at_rest(&self, pending: &[Rc<Call>], since: Time) -> FxHashSet<ResultId> {
         let with_inside = |roots: Vec<_>| self.with_all_inside(roots, |it| self.was_owned_at(it, since));
-        let mut live = with_inside(self.holds.held_since(since).collect());
+        let mut live =
+            with_inside(self.holds.held_since(since).chain(self.items_open_since(since)).collect());
         // A task is submitted after those that make its inputs.
         for call in pending.iter().rev() {
             if call.outputs().any(|output| live.contains(&output)) {
@@ -248,6 +268,7 @@ impl Oracle {
                 live.extend(self.input_snapshots_of(std::slice::from_ref(call)));
             }
         }
+        self.add_copies_of_exceptions(&mut live);
         live
     }
 

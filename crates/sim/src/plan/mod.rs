@@ -2,6 +2,7 @@
 //!
 //! A plan is plain data, drawn from a seed or written by hand.
 
+mod generators;
 mod nesting;
 mod program;
 mod random;
@@ -149,6 +150,8 @@ pub enum Fault {
     /// Every connection of the node is reset, and is made again.
     Reconnect(Slot),
     FillDisk(Slot, Duration),
+    /// The disk says that it has so many bytes free. Otherwise it never says.
+    MeasureDisk(Slot, u64),
     /// The disk damages about half of the values that are on it now, in use or not.
     DamageDisk(Slot),
     /// Every read and write of the disk fails for this long.
@@ -232,6 +235,7 @@ impl Fault {
             Self::CrashWorker(_)
             | Self::DamageDisk(_)
             | Self::Misread(_)
+            | Self::MeasureDisk(..)
             | Self::Reconnect(_)
             | Self::MemoryLow(_)
             | Self::Leak { .. } => Duration::ZERO,

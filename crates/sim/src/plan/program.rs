@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_core::{BackupRule, Resources};
+use tenure_core::{BackupRule, Resources, StreamOptions};
 
 use super::Manner;
 
@@ -30,6 +30,13 @@ pub enum Step {
         inputs: Vec<Pick>,
         carried: Vec<Pick>,
     },
+    /// The generator makes its next item.
+    Yield,
+    /// Takes the next item of the thread's stream, or reads its completion if it has ended. That is the stream of the last
+    /// generator that the thread has submitted.
+    Next,
+    /// Drops the thread's stream, as the thread's end or its next generator would.
+    Close,
     Put(Contents),
     /// Asks for room for a value, and gives it back.
     Discard(u64),
@@ -102,7 +109,9 @@ pub struct Contents {
 #[derive(Clone, Debug)]
 pub struct Task {
     pub steps: Program,
+    /// A generator's first output is its completion, and the others are its items, one for each [`Step::Yield`].
     pub outputs: Vec<Contents>,
+    pub stream: Option<StreamOptions>,
     pub nature: Nature,
     pub needs: Resources,
     pub max_retries: Option<u32>,
@@ -132,6 +141,7 @@ impl Task {
         Self {
             steps: steps.into(),
             outputs,
+            stream: None,
             nature: Nature::Deterministic,
             needs: Resources::cpus(1),
             max_retries: Some(3),
@@ -141,5 +151,10 @@ impl Task {
             backup: BackupRule::IfStuck,
             timeout: None,
         }
+    }
+
+    /// How many handles a call gives.
+    pub(crate) fn returns(&self) -> usize {
+        if self.stream.is_some() { 1 } else { self.outputs.len() }
     }
 }

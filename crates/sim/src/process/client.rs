@@ -105,8 +105,9 @@ impl Client {
     }
 
     pub fn submit(&mut self, submission: Submission, scene: &mut Scene) -> Vec<Handle> {
-        let returns = submission.task.outputs.len();
-        let task = TaskId::of_first_output(self.name(returns));
+        let returns = submission.task.returns();
+        let numbers = if submission.task.stream.is_some() { u32::MAX as usize } else { returns };
+        let task = TaskId::of_first_output(self.name(numbers));
         let template = self.define(&submission, scene.env);
         let (inputs, carried) = (submission.inputs.clone(), submission.carried.clone());
         let caller = match submission.parent {
@@ -139,7 +140,7 @@ impl Client {
     fn define(&mut self, submission: &Submission, env: &mut Env) -> TemplateId {
         let task = &submission.task;
         let options = (
-            task.outputs.len(),
+            task.returns(),
             &task.needs,
             task.max_retries,
             task.spread,
@@ -147,10 +148,12 @@ impl Client {
             task.backup,
             task.timeout,
         );
-        let id = TemplateId(FxBuildHasher.hash_one((options, self.job.id)).into());
+        let hash = FxBuildHasher.hash_one((options, self.job.id));
+        let id = TemplateId(task.stream.map_or(hash, |stream| FxBuildHasher.hash_one((hash, stream))).into());
         if self.defined.insert(id) {
             let template = Template {
-                returns: task.outputs.len() as u32,
+                returns: task.returns() as u32,
+                stream: task.stream,
                 needs: task.needs.clone(),
                 max_retries: task.max_retries,
                 spread: task.spread,

@@ -199,7 +199,6 @@ impl Process {
     /// Takes the next reply from the channel.
     pub fn receive(&mut self, scene: &mut Scene) -> Checked {
         match self.client.replies.pop_front().expect("each reply has one action") {
-            Reply::Stream(..) => unreachable!("generators are simulated in `tests/streams`"),
             Reply::Welcome { owner, job, .. } => {
                 let is_right = owner == self.client.id && job == self.client.job;
                 ensure!(is_right, ShellContract, None, "{:?} is welcomed as {owner:?}", self.client.id);
@@ -237,6 +236,7 @@ impl Process {
             reply @ (Reply::Created { request, .. }
             | Reply::Held { request, .. }
             | Reply::Got { request, .. }
+            | Reply::Stream(request, _)
             | Reply::Waited { request, .. }) => {
                 let (&id, thread) = (self.threads.iter_mut().find(|(_, thread)| thread.asked(request)))
                     .ok_or_else(|| violation!(ShellContract, None, "nobody asked for {reply:?}"))?;

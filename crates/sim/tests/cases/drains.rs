@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_sim::Report;
-use tenure_sim::plan::{Fault, Manner, Part, Step, Task};
+use tenure_sim::plan::{Fault, Folder, Manner, Part, Step, Task};
 
 use crate::script::*;
 
@@ -111,4 +111,14 @@ fn an_heir_that_is_far_slower_than_the_others_is_replaced() {
     script.0.pace.transfer_per_mib = Duration::from_millis(10);
     // The node stays for the slow download, but nothing depends on that any more.
     script.at(25.0, crash(1, Manner::Plain)).check(|report| saw(report, "task: run again", 0..=0));
+}
+
+#[test]
+fn an_empty_node_drains_though_a_driver_has_lost_power_and_there_is_no_head() {
+    let (manner, restart_after) = (Manner::Silent, Duration::from_secs(200));
+    Script::new(2, [submit(task_on(1, [], value(SMALL, &[])), &[], &[]), get(0), sleep(60.0)])
+        .at(3.0, Fault::CrashNode { slot: 0, manner, restart_after })
+        .at(3.5, drain(1))
+        .at(6.0, Fault::CrashHead { manner, restart_after, folder: Folder::Current })
+        .check(|report| drained_at_no_cost(report, 1));
 }

@@ -311,3 +311,12 @@ fn by_default_long_tasks_among_short_ones_run_once() {
     let steps: Vec<_> = [sleep(2.0)].into_iter().chain((0..400).map(call)).collect();
     with_cpus(8, Script::new(NODES, steps)).check(ran_once);
 }
+
+#[test]
+#[should_panic(expected = "known-18")]
+fn a_value_whose_download_is_stuck_is_made_again_without_appending() {
+    let task = Task { backup: BackupRule::Never, ..anywhere(0.1, MIB) };
+    let script = Script::new(NODES, rounds(12, 2, &task)).at(0.5, slow(1, Part::Link, 100_000));
+    let may_append = |line: String| line.contains("confinement: None, is_rebuild: true");
+    assert!(!tenure_sim::replay(&script.0).story.all().map(|it| it.to_string()).any(may_append), "known-18");
+}

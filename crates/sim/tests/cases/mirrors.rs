@@ -75,3 +75,58 @@ fn puts_outlast_damage_while_their_mirrors_are_on_their_way() {
     script.0.nodes[0].store_bytes = 8 * LARGE;
     reads_all_after_damage(script.at(0.9, Fault::Pause(Place::Node(1), Duration::from_secs(1))), 1.8);
 }
+
+#[test]
+fn a_dropped_put_that_a_recipe_needs_outlasts_damage_to_its_owners_disk() {
+    let steps = [put(LARGE, &[]), submit(leaf(1), &[0], &[]), finish(1), release(0), sleep(40.0), get(1)];
+    rebuilds_after_damage(Script::new(2, steps));
+}
+
+#[test]
+fn packed_recipes_outlast_damage_to_their_owners_disk() {
+    let links = (0..8).flat_map(|place| [submit(leaf(1), &[place], &[]), finish(place + 1), release(place)]);
+    let steps = [submit(leaf(1), &[], &[])].into_iter().chain(links).chain([sleep(40.0), get(8)]);
+    let mut script = Script::new(2, steps.collect::<Vec<_>>());
+    script.0.nodes[0].recipe_budget_bytes = 1;
+    rebuilds_after_damage(script);
+}
+
+/// Node 1 dies with the driver's result, and the driver's disk is damaged before that is rebuilt.
+fn rebuilds_after_damage(script: Script) {
+    let script = script.at(15.0, crash(1, Manner::Plain));
+    (0..30).fold(script, |script, _| script.at(35.0, Fault::DamageDisk(0))).check(|report| {
+        saw(report, "task: rebuilt", 1..);
+        saw(report, "error", ..1);
+    });
+}
+
+/// A task puts twice as much as its node's store holds, and reads it back later.
+fn burst_on(slot: usize) -> Step {
+    let steps = [sleep(1.0)].into_iter().chain((0..16).map(|_| put(LARGE, &[]))).chain([sleep(3.0)]);
+    submit(task_on(slot, steps.chain((0..16).map(get)).collect::<Vec<_>>(), value(SMALL, &[])), &[], &[])
+}
+
+#[test]
+fn a_workers_puts_outlast_damage_while_their_mirrors_are_on_their_way() {
+    let mut script = Script::new(2, [burst_on(1), get(0)]);
+    script.0.nodes[1].store_bytes = 8 * LARGE;
+    let script = script.at(1.0, Fault::Pause(Place::Node(2), Duration::from_millis(1100)));
+    (0..30).fold(script, |it, _| it.at(2.0, Fault::DamageDisk(1))).check(|it| saw(it, "error", ..1));
+}
+
+#[test]
+fn nodes_that_wait_for_mirrors_still_take_each_others() {
+    let mut script = Script::new(2, [burst_on(1), burst_on(2), get(0), get(1)]);
+    script.0.nodes[1..].iter_mut().for_each(|node| node.store_bytes = 8 * LARGE);
+    script.check(|report| assert!(report.took < Duration::from_secs(7), "{:?}", report.took));
+}
+
+/// The driver's store is full of its own values, and it reads a result that takes most of that.
+#[test]
+fn puts_that_are_spilled_for_a_download_outlast_damage_while_their_mirrors_are_on_their_way() {
+    let make = submit(task_on(1, [], value(6 * LARGE, &[])), &[], &[]);
+    let steps = (0..7).map(|_| put(LARGE, &[])).chain([make, sleep(1.0), get(7), sleep(3.0)]);
+    let mut script = Script::new(1, steps.chain((0..7).map(get)).collect::<Vec<_>>());
+    script.0.nodes[0].store_bytes = 8 * LARGE;
+    reads_all_after_damage(script.at(0.9, Fault::Pause(Place::Node(1), Duration::from_secs(1))), 1.8);
+}

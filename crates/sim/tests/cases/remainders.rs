@@ -14,7 +14,7 @@ const fn seconds(count: u64) -> Duration {
 }
 
 /// The loader is cut off together with node 1. Its owner makes a value, names it, and lets go of it at about 13 s.
-fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
+fn load_behind_a_cut(make: &[Step], place: usize, span: u64) -> Script {
     let owner = [
         make,
         &[
@@ -41,7 +41,11 @@ fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
         ],
     )
     .driver(owner);
-    passes(&on_the_small_side(script, span).0).coverage.total("error: freed") > 0
+    on_the_small_side(script, span)
+}
+
+fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
+    passes(&load_behind_a_cut(make, place, span).0).coverage.total("error: freed") > 0
 }
 
 #[test]
@@ -53,6 +57,14 @@ fn a_load_on_the_small_side_of_a_cut_of_minutes_keeps_its_value() {
 }
 
 #[test]
+fn a_load_that_gave_up_keeps_a_large_put_though_held_values_fill_its_owners_share() {
+    let make = [put(1 << 29, &[]), put(1 << 29, &[]), put(1 << 29, &[])];
+    let script = load_behind_a_cut(&make, 2, 14).at(2.0, Fault::MeasureDisk(5, 1 << 30));
+    saw(&passes(&script.0), "error", ..1);
+}
+
+/// The owner's disk has not said that it has any room.
+#[test]
 #[should_panic(expected = "K13: the load")]
 fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
     let is_freed = |bytes| is_freed_behind_a_cut(&[put(bytes, &[])], 0, 14);
@@ -61,7 +73,6 @@ fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "K13: the load")]
 fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_two_levels_down() {
     let is_freed = |inner| {
         let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
@@ -70,6 +81,13 @@ fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_two_levels_down(
     };
     assert!(!is_freed(1));
     assert!(!is_freed(2), "K13: the load returned, and the value was freed afterwards");
+}
+
+#[test]
+fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside_though_a_recipe_retains_it() {
+    let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
+    let wrap = [make, get(0), put(SMALL, &[1]), release(0), release(1)];
+    assert!(!is_freed_behind_a_cut(&[&wrap[..], &[submit(leaf(3), &[2], &[])]].concat(), 2, 14));
 }
 
 #[test]

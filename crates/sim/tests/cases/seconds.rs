@@ -248,3 +248,14 @@ fn a_step_is_copied_after_all_if_the_next_one_fails_and_has_to_read_it_again() {
         saw(report, "task: run again", 2..=2);
     });
 }
+
+/// The link could carry each value once in the time that a drain has, but not twice.
+#[test]
+fn a_node_with_doubted_values_drains_behind_a_slow_link() {
+    let made = (0..12).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+    let span = Duration::from_secs(100);
+    with_a_small_driver(4, made.chain([sleep(50.0)]))
+        .at(4.0, Fault::Slow { slot: 1, part: Part::Link, factor: 8_000, span })
+        .at(5.0, Fault::Drain { slot: 1, restart_after: span })
+        .check(|report| saw(report, "drain: done", 1..));
+}

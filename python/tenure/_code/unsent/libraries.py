@@ -1,7 +1,11 @@
 """Arrow and Polars list folders in native code, and take one that lacks its files for an empty table."""
 
+import contextlib
+import functools
 import os
+import re
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 from tenure._code.stand_ins import StandIn
@@ -11,6 +15,8 @@ _READERS = {
     "polars": [f"{verb}_{it}" for verb in ("read", "scan") for it in ("csv", "ipc", "ndjson", "parquet")],
     "pyarrow.dataset": ["dataset"],  # pandas reads a folder through this.
 }
+_PATH = re.compile(rb"\x81\xa5inner([\xa0-\xbf]|\xd9.|\xda..)", re.DOTALL)
+"""In the MessagePack of a Polars plan, the start of a path, with its length."""
 _is_watching = False
 
 
@@ -24,6 +30,8 @@ def watch() -> None:
 def note_import(name: str) -> None:
     if not _is_watching or name not in _READERS or (module := sys.modules.get(name)) is None:
         return
+    if name == "polars" and hasattr(module, "LazyFrame"):
+        _watch_lazy_frames(module.LazyFrame)
     for reader in filter(None, map(vars(module).get, _READERS[name])):
         if not isinstance(reader, _Reader):
             checked = _Reader(reader, reader.__module__)
@@ -36,9 +44,46 @@ class _Reader(StandIn):
         source = args[0] if args else options.get("source")
         is_local = type(options.get("filesystem")).__name__ in ("LocalFileSystem", "NoneType")
         for path in map(places.text_of, source if isinstance(source, list | tuple) else [source]):
-            if is_local and path and "://" not in path:
-                if os.path.isdir(path):
-                    missing.check_listing(path, "**/[!_]*")
-                elif set(path) & set("*?["):
-                    missing.check_listing(*missing.pattern_of("glob.glob/2", (path, True, None, None)))
+            if is_local and path:
+                _check(path)
         return self.__wrapped__(*args, **options)
+
+
+def _check(path: str) -> None:
+    if os.path.isdir(path):
+        missing.check_listing(path, "**/[!_]*")
+    elif set(path) & set("*?[") and "://" not in path:
+        missing.check_listing(*missing.pattern_of("glob.glob/2", (path, True, None, None)))
+
+
+@functools.cache
+def _watch_lazy_frames(kind: Any) -> None:
+    """One that the caller has made passes no reader here. A task may still add to it, and return it."""
+    load, collect, lacking = kind.__setstate__, kind.collect, set[str]()
+
+    @functools.wraps(load)
+    def load_and_note(frame: Any, plan: bytes) -> None:
+        load(frame, plan)
+        for path in _paths_in(plan):
+            try:
+                _check(path)
+            except places.UnsentDataError:
+                lacking.add(path)
+
+    @functools.wraps(collect)
+    def check_and_collect(frame: Any, *args: Any, **options: Any) -> object:
+        plan = b""
+        with contextlib.suppress(Exception):  # Then it has a function that cannot be pickled.
+            plan = frame.__getstate__() if lacking else b""
+        for path in lacking.intersection(_paths_in(plan)):
+            _check(path)
+        return collect(frame, *args, **options)
+
+    kind.__setstate__, kind.collect = load_and_note, check_and_collect
+
+
+def _paths_in(plan: bytes) -> Iterator[str]:
+    """Polars has no way to ask for them without listing their folders."""
+    for found in _PATH.finditer(plan):
+        length = found[1][0] & 0x1F if len(found[1]) == 1 else int.from_bytes(found[1][1:])
+        yield os.fsdecode(plan[found.end() : found.end() + length])

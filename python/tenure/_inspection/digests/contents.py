@@ -101,7 +101,7 @@ class Contents:
 
     def layout(self, kind: type) -> Layout:
         if (known := self._layouts.get(id(kind))) is None:
-            known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope.is_job, self.exemptions)
+            known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope, self.exemptions)
             self.has_met_finalizers |= self._has_own_finalizer(kind)
         return known[1]
 
@@ -243,6 +243,8 @@ class Contents:
         is_of_the_job = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
         attributes = [*chain(*self.attributes_of(obj, layout, with_private=is_of_the_job))]
         read = libraries.reader_for(kind)
+        if not self.scope.is_for_calls and name_of_class(kind) == "decimal.Context":
+            read = libraries.settings_of_context
         own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
         return [kind, len(attributes), *attributes, *own]
 

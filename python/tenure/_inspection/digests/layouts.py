@@ -5,10 +5,9 @@ import enum
 import functools
 import io
 import types
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from tenure._inspection.digests.scope import Exemptions, module_of, namespace_of, peek
+from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 
 _OF_EACH_PROCESS = {
     "_abc._abc_data",
@@ -140,6 +139,14 @@ _SKIPPED = {
     "scipy.sparse._base._spbase": ("_has_canonical_format", "_has_sorted_indices"),
 }
 """The attributes that a copy lacks, or that merely reading adds."""
+_FILLED_BY_USE = {
+    "numpy.vectorize": ("_ufunc",),
+    "pandas.core.groupby.groupby.BaseGroupBy": ("_cache",),
+    "pandas.core.groupby.grouper.Grouping": ("_cache",),
+    "pandas.core.groupby.ops.BaseGrouper": ("_cache",),
+    "pandas.tseries.holiday.AbstractHolidayCalendar": ("_cache",),
+}
+"""Libraries' caches. Like those of `functools`, a task may leave them filled."""
 _HEAP_TYPE = 1 << 9
 
 
@@ -157,9 +164,9 @@ class Layout(NamedTuple):
     """The attributes that are not compared."""
 
 
-def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions) -> Layout:
+def layout_of(kind: type, scope: Scope, exemptions: Exemptions) -> Layout:
     bases, name = peek(kind, "__mro__"), name_of_class(kind)
-    module = module_of(kind)
+    module, is_job = module_of(kind), scope.is_job
     is_local = not exemptions.classes.isdisjoint(map(id, bases))
     is_immutable = module in _IMMUTABLE or name in _IMMUTABLE
     is_immutable |= (
@@ -175,6 +182,8 @@ def layout_of(kind: type, is_job: Callable[[str], bool], exemptions: Exemptions)
     ]
     cached = frozenset(name for name, it in members if issubclass(type(it), functools.cached_property))
     skipped = cached.union(exemptions.names_in(bases), *(_SKIPPED.get(name_of_class(it), ()) for it in bases))
+    if not scope.is_for_calls:
+        skipped = skipped.union(*(_FILLED_BY_USE.get(name_of_class(it), ()) for it in bases))
     defining = (_DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
         is_local or _is_of_each_process(kind),

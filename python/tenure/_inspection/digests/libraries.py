@@ -219,6 +219,12 @@ def _parts_of_frame(frame: Any) -> list[object]:
     return parts
 
 
+def settings_of_context(context: Any) -> list[object]:
+    """It leaves out a decimal context's flags, which any inexact division sets."""
+    names = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+    return [*(getattr(context, it) for it in names), *context.traps.values()]
+
+
 def _parts_of_context_variable(variable: contextvars.ContextVar[object]) -> list[object]:
     try:
         return [variable.name, variable.get()]

@@ -143,12 +143,18 @@ class Objects:
                 costs[node] += libraries.size_in_bytes(self.graph[node]) // _HASHED_BYTES_PER_NS
         return costs
 
-    def read_changed(self) -> None:
+    def read_changed(self) -> bool:
+        """Returns false if every change has been undone. Then no digest differs, and `keep` is not needed."""
         changed = {*self._parts.changed_tags(), *self._changed_volatile()}
         self._parts = self._parts.without([*changed]) if changed else self._parts
+        with_footprints = changed & self._with_footprints
         for node in changed:
             self._drop_notes(node)
-        self._read([*changed])
+        differs = self.graph.read_again(self, [*changed], self._parts if self._watches else None)
+        self.contents.forget_values()
+        # A frame's content does not show which arrays share its memory.
+        has_frame = any(libraries.is_frame(type(self.graph[it])) for it in changed if it in self.volatile)
+        return differs or has_frame or with_footprints != changed & self._with_footprints
 
     def keep(self, roots: list[Node], constants: list[Node]) -> None:
         """Lets go of what the roots no longer lead to, and stops watching what only a constant leads to."""

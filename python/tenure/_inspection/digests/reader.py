@@ -137,15 +137,19 @@ class Reader:
         """`modules` are in the order of their imports. A variable that is as in `like` gets its outline."""
         namespaces, listed, like = self._namespaces, self._listed, like or self._last
         objects, contents, cached_before = self._objects, Contents(scope), set(self._cached)
+        last, last_keys = self._last, self.keys
         self.clear()  # An interrupted reading must not be built upon.
         if objects is None or not _can_build_on(objects.contents, contents):
             objects, listed = Objects(contents, self._watches), None
-        objects.read_changed()
-        listed = self._list(objects, [*modules.items()], listed, namespaces)
+        may_differ = objects.read_changed() or scope.is_for_calls  # A call also compares cached results.
+        known, listed = listed, self._list(objects, [*modules.items()], listed, namespaces)
         roots, self._last = listed.roots, like
         self._nodes = {
             (name, path): it.node for name in roots for path, it in roots[name].items() if it.node is not None
         }
+        if not (may_differ or objects.contents.has_met_finalizers) and _is_same(known, listed):
+            self._objects, self._listed, self._last, self.keys = objects, listed, last, last_keys
+            return dict(last)
         kept = [*self._nodes.values()]
         digests = self._digests(roots, objects, kept)
         self._last = digests
@@ -334,10 +338,7 @@ class WatchedValue:
         return found.digest
 
     def has_changed(self) -> bool:
-        if not self._objects.has_changed():
-            return False
-        self._objects.read_changed()
-        return self._read() != self._digest
+        return self._objects.has_changed() and self._objects.read_changed() and self._read() != self._digest
 
 
 def mutable_objects_in(value: object) -> list[object]:
@@ -350,6 +351,14 @@ def mutable_objects_in(value: object) -> list[object]:
 def are_signs_due(check_count: int) -> bool:
     """Signs cost several full checks and may not last, so they are made ever more rarely."""
     return check_count > 1 and (check_count.bit_count() == 1 or check_count % 64 == 0)
+
+
+def _is_same(old: _Listing | None, new: _Listing) -> bool:
+    def contents(listing: _Listing) -> list[object]:
+        roots = ((name, *it) for name, each in listing.roots.items() for it in each.items())
+        return [(name, path, it.node, it.label) for name, path, it in roots]
+
+    return old is not None and old.modules == new.modules and contents(old) == contents(new)
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:

@@ -9,8 +9,10 @@ import contextlib
 import functools
 import os
 import re
+import struct
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
@@ -18,6 +20,7 @@ from typing import Any, NoReturn
 from tenure._code import cache, commands, writes
 from tenure._inspection import declarations, refusal
 from tenure._native import NativeFiles, add_audit_hook
+from tenure._state import turns
 from tenure._state.surroundings import databases, native_writes
 from tenure.exceptions import StateError
 
@@ -25,6 +28,9 @@ _HARMS = {"open": "empty", "os.truncate": "truncate", "os.remove": "remove", "os
 _HARMS |= {"os.rename": "move or replace"}
 _NOT_DATA = re.compile(r"^/(proc|sys)/|/__pycache__/")
 _REDIRECTION = re.compile(r"""(?<!>)>\|?\s*["']?([^\s"'<>|;&]+)""")
+_UNIQUE = re.compile(r"[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}|^tmp\w{8}\b")
+_CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
 
 
 class _Guarded(threading.local):
@@ -35,6 +41,8 @@ class _Guarded(threading.local):
         """The function of that module which is being repeated, if it is not the import."""
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
+        self.began_ns, self.listed = 0, set[str]()
+        """When the outermost of them began, and the folders that they have listed since."""
 
 
 _thread = _Guarded()
@@ -56,13 +64,15 @@ def guarding(
         module = None
     outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
+    if outer[1] is None:
+        _thread.began_ns, _thread.listed = time.clock_gettime_ns(_CLOCK_OF_FILES), set()
     try:
         if module is not None:
             _watch()
             _check_beforehand(callers or native_writes.Unguarded())
-        native = (
-            contextlib.nullcontext() if _thread.plugin is None else _guarding_native_code(module, callers)
-        )
+        # The guard cannot tell a task's other threads from those of a library that the import uses.
+        is_native = _thread.plugin or _native_guards or (module and not set_up and not turns.other_threads())
+        native = _guarding_native_code(module, callers) if is_native else contextlib.nullcontext()
         with watch, native:
             yield
     finally:
@@ -92,7 +102,7 @@ def importing_plugin(name: str | None) -> Iterator[None]:
 
 
 _native_guards: list[tuple[str | None, list[str]]] = []
-"""The imports under way for a plugin, each with the files that `_check_beforehand` has allowed it."""
+"""The imports under way, each with the files that `_check_beforehand` has allowed it."""
 
 
 @contextlib.contextmanager
@@ -119,7 +129,9 @@ def _check_beforehand(callers: native_writes.Unguarded) -> None:
     for harm in filter(None, map(native_writes.Written.harm, callers.files)):
         _refuse(harm)
     if callers.has_reached_out and _thread.plugin is not None:
-        _refuse(f"run a command or connect to a server, only because {_thread.plugin} is a plugin")
+        _refuse(
+            f"run a command, use ctypes or connect to a server, only because {_thread.plugin} is a plugin"
+        )
 
 
 def note_failure(error: BaseException) -> None:
@@ -135,6 +147,13 @@ def watch_databases() -> None:
 def _watch() -> None:
     writes.watch_all(_check_change, tells_appends=True)
     add_audit_hook(commands.EVENTS, _check_command)
+    add_audit_hook(["os.listdir", "os.scandir"], _note_listing)
+
+
+def _note_listing(event: str, args: tuple[Any, ...]) -> None:
+    if _is_guarded() and not _is_called_from("importlib._bootstrap_external", "_fill_cache"):
+        folder = f"/proc/self/fd/{args[0]}" if isinstance(args[0], int) else args[0] or "."
+        _thread.listed.add(os.path.realpath(os.fsdecode(folder)))
 
 
 def _is_guarded() -> bool:
@@ -144,9 +163,28 @@ def _is_guarded() -> bool:
 def _is_existing(path: str) -> bool:
     """Whether it is there, and the imports under way have not made it."""
     assert _thread.made is not None
-    if not os.path.lexists(path):
+    if not os.path.lexists(path) or _is_own_scratch_file(path):
         _thread.made.add(path)
     return not any(f"{path}/".startswith(f"{it}/") for it in _thread.made)
+
+
+def _is_own_scratch_file(path: str) -> bool:
+    """For one that a command or native code has made. Another process's new file would have a name that this
+    one could learn only from a listing."""
+    folder, name = os.path.split(path)
+    is_unique = _UNIQUE.search(name) or str(os.getpid()) in re.findall(r"\d+", name)
+    return bool(is_unique) and folder not in _thread.listed and _birth_ns(path) >= _thread.began_ns
+
+
+def _birth_ns(path: str) -> int:
+    """0 if the system does not tell."""
+    import ctypes
+
+    status, statx = ctypes.create_string_buffer(256), getattr(ctypes.CDLL(None), "statx", None)
+    if statx is not None:
+        statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, status)
+    known, seconds, nanoseconds = struct.unpack_from("=I76xqI", status)
+    return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
 def _check_change(path: str, event: str) -> None:
@@ -166,10 +204,9 @@ def _may_be_lock(path: str) -> bool:
     return path.endswith(".lock") or not (os.path.getsize(path) or _is_called_from("logging"))
 
 
-def _is_called_from(module: str) -> bool:
-    return any(
-        frame.f_globals.get("__name__") == module for frame, _ in traceback.walk_stack(sys._getframe())
-    )
+def _is_called_from(module: str, function: str | None = None) -> bool:
+    frames = (it for it, _ in traceback.walk_stack(sys._getframe()) if function in (None, it.f_code.co_name))
+    return any(it.f_globals.get("__name__") == module for it in frames)
 
 
 def _check_command(event: str, args: tuple[Any, ...]) -> None:

@@ -31,11 +31,12 @@ from tenure._state.surroundings import (
     moment,
     native_writes,
     options,
+    quantlib,
     script_assignments,
     variables,
 )
 from tenure._state.surroundings.moment import Moment
-from tenure._values import trust
+from tenure._values import classes, trust
 
 _THE_SAME_EVERYWHERE = sys.stdlib_module_names | {"__main__", "cloudpickle", "tenure"}
 
@@ -245,6 +246,8 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
     # The caller's outer import went on from this one's changes, so the repeat of that must too.
     lasts = any(outer in effects and name in effects[outer].inner for outer in _thread.repeats)
     with contextlib.ExitStack() as stack:
+        if classes.running is not None and classes.running.has_started and threading.active_count() == 1:
+            stack.enter_context(quantlib.deferring_settings())
         if not _thread.repeats:
             if threading.active_count() == 1 or is_job:
                 stack.enter_context(generators.around_import(may_seed=not keeps_inherited_settings))

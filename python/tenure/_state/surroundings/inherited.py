@@ -109,13 +109,31 @@ def _name_of(category: Any) -> tuple[str, str]:
 
 
 _inherited_filters: list[Any] = []
+_of_imports = set[Any]()
+"""The filters that imports have added."""
+
+
+@contextlib.contextmanager
+def noting_an_import() -> Iterator[None]:
+    before = list(warnings.filters)
+    yield
+    if warnings.filters != before:
+        _of_imports.update(it for it in warnings.filters if it not in before)
+
+
+def filters_apart_from_imports() -> list[Any]:
+    return _up_to_the_last_error(it for it in warnings.filters if it not in _of_imports)
+
+
+def _up_to_the_last_error(all_filters: Iterable[Any]) -> list[Any]:
+    filters = [it for it in all_filters if not isinstance(it[3], _WhileImporting)]
+    while filters and filters[-1][0] != "error":
+        filters.pop()
+    return filters
 
 
 def _read_filters(_: Any) -> tuple[object, bool]:
-    """Only those up to the last that raises."""
-    filters = [it for it in warnings.filters if not isinstance(it[3], _WhileImporting)]
-    while filters and filters[-1][0] != "error":
-        filters.pop()
+    filters = _up_to_the_last_error(warnings.filters)
     return [(*it[:2], _name_of(it[2]), *it[3:]) for it in filters], not filters
 
 

@@ -14,8 +14,8 @@ from collections.abc import Iterator
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules, refusal
-from tenure._native import Signs, has_cut_code_short
-from tenure._state.surroundings import moment, options, quantlib, seeds, variables
+from tenure._native import Parts, Signs, has_cut_code_short
+from tenure._state.surroundings import inherited, moment, options, quantlib, seeds, variables
 
 _WARNING_COUNT = 32
 
@@ -66,6 +66,7 @@ class _Baseline:
             self.reader.note_signs(signs := Signs())
             moment.note_signs(signs)
             signs.add_variables(vars(quantlib), "version")
+            signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
             self._signs = signs
         return found
 
@@ -79,6 +80,7 @@ class _Baseline:
 def _settings() -> Iterator[tuple[str, object]]:
     now = moment.now()
     yield "sys.argv", now.command_line
+    yield "warnings.filters", inherited.filters_apart_from_imports()
     for name, value in variables.changed_outside_imports().items():
         yield f"os.environ.{os.fsdecode(name)}", value
     for library, values in options.without_defaults(now.options).items():
@@ -126,13 +128,24 @@ def accepting(*, as_own: bool = False) -> Iterator[list[str]]:
     global _accepted
     check()
     outer, _accepted = _accepted, (names := list[str]())
+    before = _variables_of_modules() if as_own else {}
     try:
         yield names
         before_loading()
-        _own.update(names if as_own else ())
+        if as_own:  # After `CACHE = {}`, the variable has another object with the same digest.
+            _own.update(
+                names, (at for at, it in _variables_of_modules().items() if before.get(at, it) is not it)
+            )
         after_loading()
     finally:
         _accepted = outer
+
+
+def _variables_of_modules() -> dict[str, object]:
+    job = modules.job_modules().items()
+    return {
+        f"{name}.{at}": it for name, module in job for at, it in dict(modules.namespace_of(module)).items()
+    }
 
 
 def check() -> list[str]:
@@ -153,9 +166,8 @@ def confirm() -> None:
     global _has_confirmed
     if found := check():
         report(found[0], found[0])
-    if found or not _has_confirmed:
-        _has_confirmed = True
-        seeds.confirm_made()
+    is_first, _has_confirmed = not _has_confirmed, True
+    seeds.confirm_made(may_have_changed=is_first or bool(found))
 
 
 def report(what: str, name: str) -> None:

@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import functools
 import os
+import re
 import resource
 import stat
 import sys
@@ -25,6 +26,8 @@ from tenure._native import add_audit_hook, open_files
 
 _MOST_ARGUMENTS = 200
 _LONGEST_PATH = 1024
+_OF_FILES = re.compile(r"(creat|(f|fre|p)?open|remove|rename|syscall|system|f?truncate|unlink)(at)?(2|64)?$")
+"""The C library's functions that can destroy a file. No guard sees a call of one through `ctypes`."""
 
 _Stamp = tuple[int, int, int] | None
 
@@ -52,7 +55,7 @@ class Unguarded(NamedTuple):
 
     files: tuple[Written, ...] = ()
     has_reached_out: bool = False
-    """Whether it has run a command or connected to a server, either of which may have changed anything."""
+    """Whether it has run a command, used `ctypes` on files or connected to a server."""
 
 
 class _Meter:
@@ -216,5 +219,8 @@ def _watch() -> None:
                 each.meter.is_explained |= event in ("open", "update", "sqlite3.connect")
 
     add_audit_hook([*commands.EVENTS, "socket.connect", "sqlite3.connect"], note)
+    add_audit_hook(
+        ["ctypes.dlsym"], lambda event, args: note(event, args) if _OF_FILES.match(str(args[1])) else None
+    )
     add_audit_hook(["exec"], note_start)
     writes.watch_all(note_change)

@@ -7,7 +7,9 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 import contextlib
 import datetime
 import functools
+import sys
 from collections.abc import Callable, Iterable, Iterator
+from types import FrameType
 from typing import Any
 
 from tenure._inspection import declarations
@@ -40,11 +42,14 @@ _WRITERS = (
     "IndexManager_clearHistory",
     "IndexManager_setHistory",
 )
+_ENDS_OF_WATCHING = "enable", "setprofile", "start_joinable_thread", "start_new_thread"
 
 library: Any = None
 version = 0
 before_writing: list[Callable[[], None]] = []
 """They are called before the runtime changes the settings, which live objects observe."""
+_deferred: dict[str, Any] | None = None
+_deferring_count = 0
 _exchange_rates: dict[str, list[object]] = {}
 _reversals: Reversals | None = None
 _read: tuple[int, Tables] = -1, {}
@@ -52,6 +57,10 @@ _read: tuple[int, Tables] = -1, {}
 
 def read_settings(ql: Any) -> dict[str, Any]:
     """The date is sent even if nobody has set it, since a node's clock may already show another day."""
+    return _get(ql) if _deferred is None else _deferred.copy()
+
+
+def _get(ql: Any) -> dict[str, Any]:
     settings = ql.Settings.instance()
     found = {name: it for name, default in _FLAGS.items() if (it := getattr(settings, name)) != default}
     if not ql.IborCoupon.usingAtParCoupons():
@@ -60,9 +69,52 @@ def read_settings(ql: Any) -> dict[str, Any]:
 
 
 def write_settings(ql: Any, options: dict[str, Any]) -> None:
-    for listener in before_writing:
-        listener()
-    _set(ql, options)
+    global _deferred
+    _deferred = None
+    _stop_waiting()
+    _deferred = None if options == _get(ql) else options
+    if _deferred is not None and _deferring_count and sys.getprofile() is None:
+        sys.setprofile(_write_before_use)
+    else:
+        _write_deferred()
+
+
+@contextlib.contextmanager
+def deferring_settings() -> Iterator[None]:
+    """In the block, they are written only once QuantLib is used, since a new date resets every curve."""
+    global _deferring_count
+    _deferring_count += 1
+    try:
+        yield
+    finally:
+        _deferring_count -= 1
+        if not _deferring_count:
+            _write_deferred()
+
+
+def _write_before_use(frame: FrameType, event: str, function: Any) -> None:
+    """It would not be told of a use on a new thread, or under another profiler."""
+    if event == "c_call":
+        is_due = "QuantLib" in str(function.__module__) or function.__name__ in _ENDS_OF_WATCHING
+    else:
+        is_due = event == "call" and str(frame.f_globals.get("__name__")).startswith("QuantLib")
+    if is_due:
+        _write_deferred()
+
+
+def _stop_waiting() -> None:
+    if sys.getprofile() is _write_before_use:
+        sys.setprofile(None)
+
+
+def _write_deferred() -> None:
+    global _deferred
+    options, _deferred = _deferred, None
+    _stop_waiting()
+    if options is not None:
+        for listener in before_writing:
+            listener()
+        _set(library, options)
 
 
 def _set(ql: Any, options: dict[str, Any]) -> None:

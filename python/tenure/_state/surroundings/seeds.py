@@ -10,6 +10,7 @@ import dis
 import functools
 import random
 import sys
+import threading
 from collections.abc import Iterator
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -99,13 +100,19 @@ _first_states: dict[str, str] = {}
 _of_tasks = set[str]()
 """Those that a task has seeded, or that differ between workers."""
 _of_imports = reach.Objects()
-"""The modules' generators that no task has made."""
+"""The modules' generators that no task has made, and those that this worker was the first to make."""
+_empty_caches: list[Any] = []
+"""The modules' cached functions that have yet to be called. One may make a generator."""
+_drawn_copies = set[tuple[str, str]]()
+"""The origins and first states of the copies that the running task has drawn from."""
 _global_streams: dict[str, Stream] = {}
 _set_ups: dict[str, int] = {}
 """For each, the number of the last set-up that has seeded it."""
 _is_loading = False
 is_only_worker = False
 """Such a worker runs all of a pool's calls in their order, as one process would."""
+is_actor = False
+"""Its constructor may seed a generator for all its calls."""
 has_initializer = False
 """A pool's initializer may seed the global generators for all its calls."""
 
@@ -113,6 +120,8 @@ has_initializer = False
 class _Holders(reach.OpenClasses):
     def __missing__(self, kind: type) -> bool:
         """It calls no hook of a metaclass."""
+        if streams.is_generator(kind):
+            return self.setdefault(kind, False)
         is_container = issubclass(kind, _CONTAINERS) or module_of(kind).startswith("scipy.stats")
         return self.setdefault(
             kind, is_container or (modules.is_job(module_of(kind)) and not is_definition(kind))
@@ -122,26 +131,28 @@ class _Holders(reach.OpenClasses):
 def _data_of(value: Any) -> object:
     if type(value) is reach.Cached:
         return [result for _, result in Cache(value, frozenset()).entries()]
+    if type(value) is threading.local:
+        return vars(value)
     return reach.kept_by(value) if type(value) is FunctionType else value
 
 
 def _in_modules() -> Iterator[tuple[str, Any]]:
     seen, is_open = reach.Objects(), _Holders()
     seen |= {id(it): it for it in global_generators().values()}
-    variables = {
-        f"{name}.{path}": _data_of(value)
-        for name, module in modules.job_modules().items()
-        for path, value in modules.variables_of(module)
-    }
+    variables = {name: _data_of(value) for name, value in _variables()}
     for name in sorted(variables, key=_is_declared, reverse=True):  # A declaration covers its other names.
         objects = reach.Objects()
         with contextlib.suppress(TypeError):  # One of its classes cannot be hashed.
             objects = reach.objects_in([variables[name]], seen, is_open)
         objects = {key: it for key, it in objects.items() if key not in seen}
         seen |= objects
-        found = (it for it in objects.values() if streams.is_generator(type(it)))
-        for number, it in enumerate(() if _is_declared(name) else found):
+        for number, it in enumerate(() if _is_declared(name) else copied_generators.among(objects.values())):
             yield f"{name} {number}", it
+
+
+def _variables() -> Iterator[tuple[str, Any]]:
+    for name, module in modules.job_modules().items():
+        yield from ((f"{name}.{path}", value) for path, value in modules.variables_of(module))
 
 
 def _is_declared(name: str) -> bool:
@@ -162,14 +173,14 @@ def after_loading() -> None:
     global _is_loading
     if _is_loading and not is_only_worker:
         for name, it in global_generators().items():
-            known = _global_streams.get(name)
-            is_seeded = known.is_seeded_again() if known else it._bit_generator.seed_seq is None
+            is_seeded = _is_seeded_since(_global_streams.get(name), it)
             if (is_seeded or name in watched or name in _set_ups.keys() - _of_tasks) and not _is_declared(
                 name
             ):
-                watched[name] = Stream(it)
-        watched.update((name, Stream(it)) for name, it in _found(len(modules.job_modules())).items())
-        _of_imports.update({id(it): it for _, it in _made_on_first_use()})
+                _watch(name, it)
+        for name, it in _found(len(modules.job_modules())).items():
+            _watch(name, it)
+        _note_those_of_imports()
     _is_loading = False
 
 
@@ -193,7 +204,18 @@ def is_watched(generator: object) -> bool:
     return any(it.generator is generator for it in watched.values())
 
 
+@functools.cache
+def _screen() -> streams.Screen[str]:
+    return streams.Screen(watched)
+
+
+def _watch(name: str, generator: object) -> None:
+    watched[name] = Stream(generator)
+    _screen.cache_clear()
+
+
 def _release(name: str) -> None:
+    _screen.cache_clear()
     watched.pop(name, None)
     _of_tasks.add(name)
     _found.cache_clear()
@@ -201,19 +223,20 @@ def _release(name: str) -> None:
 
 def _note_draws(*, goes_on: bool = False) -> None:
     """If the task `goes_on`, the same seed as the import's is for the draws that are to come."""
-    for name, generator in list(watched.items()):
+    for name in _screen().candidates():
+        generator = watched[name]
         if name not in _granted and generator.has_moved():
             if not generator.has_drawn():
                 _release(name)
             else:
                 _drawn.setdefault(name, name not in _first_states)
-                watched[name] = Stream(generator.generator)
+                _watch(name, generator.generator)
                 _first_states.setdefault(name, generator.state)
         elif name not in _granted and generator.is_seeded_again():
             if goes_on and not generator.has_drawn():
                 _release(name)
             else:
-                watched[name] = Stream(generator.generator)
+                _watch(name, generator.generator)
 
 
 @contextlib.contextmanager
@@ -221,21 +244,30 @@ def building(recipe: int) -> Iterator[None]:
     """Each build of a per-worker object is meant to draw the same numbers, as each run of one task is."""
     confirm()
     _watch_anew()
-    others = {name: Stream(it) for name, it in global_generators().items() if name not in watched}
+    before, others = (
+        set(watched),
+        {name: Stream(it) for name, it in global_generators().items() if name not in watched},
+    )
     undrawn = copied_generators.undrawn.copy()
     yield
     confirm(recipe)
     _watch_anew()
     copied_generators.watch_again(undrawn)
-    _of_imports.update({id(it): it for _, it in _made_on_first_use()})
-    for name, it in others.items():
-        if it.is_seeded_again() and not _is_declared(name):
-            watched[name] = Stream(it.generator)
+    _note_those_of_imports()
+    _drawn_copies.clear()
+    for name, it in global_generators().items():
+        if name not in before and _is_seeded_since(others.get(name), it) and not _is_declared(name):
+            _watch(name, it)
+
+
+def _is_seeded_since(earlier: Stream | None, generator: Any) -> bool:
+    """With no earlier stream, NumPy's global generator has only just been loaded."""
+    return earlier.is_seeded_again() if earlier else generator._bit_generator.seed_seq is None
 
 
 def _watch_anew() -> None:
     for name in _granted & watched.keys():
-        watched[name] = Stream(watched[name].generator)
+        _watch(name, watched[name].generator)
         del _first_states[name]
     _granted.clear()
 
@@ -246,11 +278,14 @@ def confirm(recipe: int | None = None) -> None:
     task = recipe or classes.running.lineage
     for origin, stream in copied_generators.newly_drawn():
         kind = f"{type(stream.generator).__module__}.{type(stream.generator).__name__}"
+        # One task may have two copies, or an actor a new one with each call. The second counts as another's.
+        drawer = -task if (origin, stream.state) in _drawn_copies else task
+        _drawn_copies.add((origin, stream.state))
         if name := questions.ask(
-            places.driver, "copied_draw", origin, kind, task, stream.state, stream.state_now()
+            places.driver, "copied_draw", origin, kind, drawer, stream.state, stream.state_now()
         ):
             _refuse(f"copies of {name}", name)
-    _note_draws()
+    _note_draws(goes_on=is_actor)
     while _drawn:
         name, is_first = _drawn.popitem()
         answer = questions.ask(
@@ -265,32 +300,40 @@ def confirm(recipe: int | None = None) -> None:
             _refuse(f"{variable}, which an import or a set-up has seeded", variable)
 
 
-def confirm_made() -> None:
+def confirm_made(may_have_changed: bool) -> None:
     """A module may make its generator on first use, which one process does once and each worker again."""
+    if _empty_caches and any(it.cache_info().currsize for it in _empty_caches):
+        _empty_caches[:] = [it for it in _empty_caches if not it.cache_info().currsize]
+    elif not may_have_changed:
+        return
     if classes.running is None or places.driver is None or is_only_worker or has_initializer:
         return
-    for name, generator in _made_on_first_use():
-        # Its first state is gone. Only some generators keep a trace of their seed.
-        bits = streams.bits_of(generator)
-        origin = f"{name} {(bits and bits.state['state'].get('inc')) or streams.state_of(generator)}"
+    for place, generator in _in_modules():
+        name = place.partition(" ")[0]
+        if id(generator) in _of_imports or is_watched(generator) or _is_made_at_each_call(name):
+            continue
+        if getattr(generator, "n_children_spawned", None) == 0:
+            continue
+        _of_imports[id(generator)] = generator
+        origin = f"{place} {streams.trace_of_seed(generator)}"
         if questions.ask(places.driver, "copied_draw", origin, name, classes.running.lineage, "", "used"):
             _refuse(f"{name}, which is seeded as it is first used", name)
 
 
-def _made_on_first_use() -> Iterator[tuple[str, object]]:
-    for module_name, module in modules.job_modules().items():
-        variables = dict(modules.variables_of(module))
-        code = [it.__code__ for it in variables.values() if type(it) is FunctionType]
-        for path, value in variables.items():
-            parts: Any = _data_of(value) if type(value) is reach.Cached else [value]
-            for it in copied_generators.among(value.values() if type(value) is dict else parts):
-                is_known = id(it) in _of_imports or _is_declared(name := f"{module_name}.{path}")
-                if not is_known and not any(_assigns_before_reading(each, path) for each in code):
-                    yield name, it
+def _note_those_of_imports() -> None:
+    _of_imports.update({id(it): it for _, it in _in_modules()})
+    caches = (it for _, it in _variables() if type(it) is reach.Cached)
+    _empty_caches[:] = [it for it in caches if not it.cache_info().currsize]
+
+
+def _is_made_at_each_call(name: str) -> bool:
+    """Such a function seeds the generator at each call, in one process too."""
+    module, _, variable = name.rpartition(".")
+    functions = (it for at, it in _variables() if type(it) is FunctionType and at.startswith(f"{module}."))
+    return any(_assigns_before_reading(it.__code__, variable) for it in functions)
 
 
 def _assigns_before_reading(code: CodeType, name: str) -> bool:
-    """Such a function seeds the generator at each call, in one process too."""
     uses = (it.opname for it in dis.get_instructions(code) if it.argval == name)
     return name in code.co_names and next(uses, "") == "STORE_GLOBAL"
 
@@ -311,6 +354,7 @@ def end_task() -> None:
         _note_draws()
         _drawn.clear()
     if copied_generators.known:
+        _drawn_copies.clear()
         copied_generators.end_task()
     if not (is_only_worker or has_initializer or _is_loading):
         _forget_seeds()

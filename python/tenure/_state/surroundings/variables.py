@@ -6,6 +6,7 @@ must have set it too, or the task is refused.
 """
 
 import contextlib
+import functools
 import os
 import re
 import sys
@@ -380,32 +381,58 @@ def _explanation(dotted: str, setter: Setter) -> str:
     )
 
 
-_overlay = threading.local()
-_has_overlays = False
+def is_inherited(name: bytes, value: bytes | None) -> bool:
+    return value == _base.get(name)
+
+
+class _Thread(threading.local):
+    def __init__(self) -> None:
+        self.overlay: dict[bytes, tuple[bytes | None, bytes | None]] = {}
+        """For each variable, what this thread is to see, and the real value that this hides."""
+        self.reads: list[Values] = []
+
+
+_thread = _Thread()
+
+
+@functools.cache
+def _watch_reads() -> None:
+    kind = type(os.environ)
+    look_up = kind.__getitem__
+
+    def look_up_for_this_thread(environment: Any, name: Any) -> Any:
+        if not _thread.overlay and not _thread.reads:
+            return look_up(environment, name)
+        value = _data.get(key := environment.encodekey(name))
+        if key in _thread.overlay and _thread.overlay[key][1] == value:  # Otherwise the import has set it.
+            value = _thread.overlay[key][0]
+        for reads in _thread.reads:
+            reads.setdefault(key, value)
+        if value is None:
+            raise KeyError(name)
+        return environment.decodevalue(value)
+
+    kind.__getitem__ = look_up_for_this_thread  # type: ignore[method-assign]
 
 
 @contextlib.contextmanager
 def seen_by_this_thread(values: Values) -> Iterator[None]:
     """For an import beside other threads, which must go on seeing the present values."""
-    global _has_overlays
-    if not _has_overlays:
-        _has_overlays, kind = True, type(os.environ)
-        look_up = kind.__getitem__
-
-        def look_up_in_overlay(environment: Any, name: Any) -> Any:
-            overlay = getattr(_overlay, "values", None)
-            if not overlay or (key := environment.encodekey(name)) not in overlay:
-                return look_up(environment, name)
-            if overlay[key][1] != _data.get(key):  # The import has since set it.
-                return look_up(environment, name)
-            if overlay[key][0] is None:
-                raise KeyError(name)
-            return environment.decodevalue(overlay[key][0])
-
-        kind.__getitem__ = look_up_in_overlay  # type: ignore[method-assign]
-    outer = getattr(_overlay, "values", None)
-    _overlay.values = {name: (it, _data.get(name)) for name, it in differences(values).items()}
+    _watch_reads()
+    outer = _thread.overlay
+    _thread.overlay = {name: (it, _data.get(name)) for name, it in differences(values).items()}
     try:
         yield
     finally:
-        _overlay.values = outer
+        _thread.overlay = outer
+
+
+@contextlib.contextmanager
+def noting_reads() -> Iterator[Values]:
+    """The variables that this thread reads in the block end up in the dict."""
+    _watch_reads()
+    _thread.reads.append(reads := Values())
+    try:
+        yield reads
+    finally:
+        _thread.reads.pop()

@@ -17,7 +17,10 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Keeping, Unavailable};
 use crate::timing::DISK_REST;
-use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time};
+use crate::{
+    AttemptId, CallEnd, Cause, EndedCall, Failure, Happening, NodeId, Outcome, ProcessId, Reach, Role, Seq,
+    TaskSeq, Time,
+};
 
 /// An output whose download has failed. Its host may only have paused, or room may yet be freed.
 #[derive(Clone, Copy, Debug)]
@@ -98,11 +101,19 @@ fn on_finished(
         _ => unreachable!("{outcome:?} does not pass the check of limits"),
     };
     let mut failure = failing::failure(state, call, host, cause);
-    Arc::make_mut(&mut failure).is_disturbed = matches!(outcome, Outcome::Raised { retry: true, .. });
+    if matches!(outcome, Outcome::Raised { retry: true, .. }) {
+        mark_as_faulted(&mut failure, state);
+    }
     match exception {
         Some(exception) => exceptions::secure(state, host, ended, exception, failure, services),
         None => failing::fail(state, call, failure, services),
     }
+}
+
+/// A fault has failed one of this owner's calls. Nothing would make a driver's call again, so its readers may handle the error.
+pub(in crate::owner) fn mark_as_faulted(failure: &mut Arc<Failure>, state: &OwnerState) {
+    let is_drivers = state.results.owner.process == ProcessId::DRIVER;
+    Arc::make_mut(failure).ended_call = Some(if is_drivers { EndedCall::Final } else { EndedCall::Faulted });
 }
 
 fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, services: &mut Services) {
@@ -111,6 +122,17 @@ fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, ser
     line.remove_sent(ended.id);
     if end == Some(CallEnd::Overtaken) {
         return give_up(state, call);
+    }
+    if end == Some(CallEnd::Unread) {
+        let host = line.sent_to.map_or(line.actor.owner.node, |it| it.host);
+        let mut failure = failing::failure(
+            state,
+            call,
+            host,
+            Cause::ActorUnavailable { may_have_run: true, is_guess: true },
+        );
+        mark_as_faulted(&mut failure, state);
+        return failing::fail(state, call, failure, services);
     }
     if end == Some(CallEnd::HandedBack) {
         line.handed_back.get_or_insert(ended.id);

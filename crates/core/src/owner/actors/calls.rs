@@ -41,7 +41,7 @@ impl Actors {
 pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
     let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
     let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
-    line.add(call, state.actors.origin);
+    line.add(call, &state.actors.origin);
     line.last_used = cx.now;
 }
 
@@ -106,8 +106,11 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
         return true;
     }
     let is_dead = matches!(line.status, Some(ActorStatus::Dead(_)));
-    let is_ready = |call| is_dead || matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
-    let Some(place) = line.next_ready(is_ready) else { return false };
+    if let Some(address) = line.address() {
+        line.earlier_tries.ask_if_due(state.results.owner.process, address, cx);
+    }
+    let has_inputs = |call| matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
+    let Some(place) = line.next_ready(has_inputs) else { return false };
     let call = line.unsent[place];
     if is_dead || state.tasks.phase(call).is_none() {
         line.take_unsent(place);
@@ -184,10 +187,16 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
     } else {
         let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
         let hosts = line.address().into_iter().chain(line.sent_to).map(|it| it.host);
-        let is_guess = line.unavailable_for >= UNAVAILABLE_AFTER
+        let is_guess =
+            line.unavailable_for >= UNAVAILABLE_AFTER && line.status != Some(ActorStatus::Restarting);
+        let is_faulted = line.unavailable_for >= UNAVAILABLE_AFTER
             || hosts.chain([node]).any(|it| is_silent(it, &services.cx));
         let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
-        failing::failure(state, call, node, cause)
+        let mut failure = failing::failure(state, call, node, cause);
+        if is_faulted {
+            answers::mark_as_faulted(&mut failure, state);
+        }
+        failure
     };
     failing::fail(state, call, failure, services);
 }

@@ -8,12 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::earlier_tries::EarlierTries;
 use super::hurrying::Standstill;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, Message, ProcessId, TaskId, TaskSeq, Time,
+    ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, LeftCalls, Message, ProcessId, TaskId,
+    TaskSeq, Time,
 };
 
 /// Beyond those that the actor runs at once, this many of one caller's calls may be at its host.
@@ -23,12 +25,14 @@ const WINDOW: usize = 4096;
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Where in its process a call comes from.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Origin {
     /// The attempt that the process was running.
     pub attempt: Option<SlotId>,
     /// That attempt's task, if the calling thread descends from it.
     pub task: Option<TaskId>,
+    /// What the earlier attempts of that attempt's task have left.
+    pub left_calls: Vec<LeftCalls>,
 }
 
 #[derive(Clone, Debug)]
@@ -56,8 +60,7 @@ pub(super) struct Line {
     task_starts: BTreeMap<TaskSeq, Option<TaskSeq>>,
     /// The attempt that was running at the last call.
     pub last_attempt: Option<SlotId>,
-    /// The tasks whose last tries have raised with calls held up. The next try's calls may not pass those.
-    pub raised: BTreeSet<TaskId>,
+    pub earlier_tries: EarlierTries,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
@@ -85,7 +88,7 @@ impl Line {
             handed_back,
             task_starts: BTreeMap::new(),
             last_attempt: None,
-            raised: BTreeSet::new(),
+            earlier_tries: EarlierTries::default(),
             ready: BTreeSet::new(),
             ask_at,
             unavailable_for,
@@ -139,28 +142,46 @@ impl Line {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
-    pub fn add(&mut self, call: TaskSeq, Origin { attempt, task }: Origin) {
+    pub fn add(&mut self, call: TaskSeq, &Origin { attempt, task, ref left_calls }: &Origin) {
         if self.is_empty() {
             self.task_starts.clear();
-            self.raised.clear();
         } else if attempt.is_some() && attempt != self.last_attempt {
             let oldest = self.unsent.front().into_iter().chain(self.sent.iter().map(|(_, call)| call)).min();
             self.task_starts = self.task_starts.split_off(oldest.unwrap_or(&call));
             self.task_starts.insert(call, None);
         }
-        if task.is_none_or(|task| self.raised.remove(&task))
+        if task.is_none()
             && let Some(mut start) = self.task_starts.last_entry()
         {
             start.get_mut().get_or_insert(call);
         }
-        self.last_attempt = attempt;
+        if std::mem::replace(&mut self.last_attempt, attempt) != attempt {
+            self.earlier_tries.begin(call, left_calls.iter().copied());
+        }
+        self.earlier_tries.add(call);
         self.unsent.push_back(call);
+    }
+
+    /// The first and the last of the last attempt's unfinished calls.
+    pub fn left_by_last_attempt(&self) -> Option<(TaskSeq, TaskSeq)> {
+        let start = self.task_starts.keys().next_back();
+        let calls = self.sent.iter().map(|(_, call)| call).chain(&self.unsent);
+        let own = calls.filter(|&call| Some(call) >= start).copied();
+        own.clone().min().zip(own.max())
+    }
+
+    pub fn on_earlier_calls_started(&mut self, calls: LeftCalls) {
+        for first in self.earlier_tries.on_started(calls) {
+            if let Some(&next) = self.unsent.get(self.unsent.partition_point(|&call| call < first)) {
+                self.note_ready(next);
+            }
+        }
     }
 
     /// The unsent calls of the last attempt's, from the first that lacks an input or a place in the window, or may not pass one that does.
     pub fn held_up_of_last_attempt(&self, has_inputs: impl Fn(TaskSeq) -> bool) -> Vec<TaskSeq> {
         let (start, in_order_from) = self.task_starts.last_key_value().unzip();
-        let can_go = |call, place| place < WINDOW && has_inputs(call);
+        let can_go = |call, place| place < WINDOW && has_inputs(call) && !self.earlier_tries.hold_up(call);
         let first_held =
             self.unsent.iter().zip(self.sent.len()..).find(|&(&call, place)| !can_go(call, place));
         let behind_from = in_order_from.and_then(|&from| Some(from?.max(*first_held?.0)));
@@ -180,7 +201,9 @@ impl Line {
     }
 
     /// The place of an unsent call that is no longer waiting for its inputs, and is the first of its task's.
-    pub fn next_ready(&mut self, is_ready: impl Fn(TaskSeq) -> bool) -> Option<usize> {
+    pub fn next_ready(&mut self, has_inputs: impl Fn(TaskSeq) -> bool) -> Option<usize> {
+        let is_dead = matches!(self.status, Some(ActorStatus::Dead(_)));
+        let is_ready = |call| is_dead || (has_inputs(call) && !self.earlier_tries.hold_up(call));
         if self.unsent.front().is_some_and(|&call| is_ready(call)) {
             return Some(0);
         }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lives` | whether an actor is up, starts again or is dead |
 //! | `line`, `calls` | the order of one caller's calls to one actor, and when each is sent |
+//! | `earlier_tries` | the order between the calls of two attempts of one task |
 //! | `answers` | what becomes of a call that was sent |
 //! | `hurrying` | calls that stand still for want of a named resource |
 //!
@@ -11,22 +12,25 @@
 
 pub(super) mod answers;
 pub(super) mod calls;
+mod earlier_tries;
 mod hurrying;
 mod line;
 pub(super) mod lives;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use super::retries::rule;
 use super::state::OwnerState;
 use super::tasks::{Phase, Tasks, ending};
 use super::{Owner, Owners};
+use crate::context::Context;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Cancellation, Killing, NodeId, OwnerId,
-    Role, TaskId, TaskSeq, Time,
+    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Cancellation, Killing, LeftCalls,
+    Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -107,8 +111,15 @@ fn held_up(line: &line::Line, tasks: &Tasks) -> Vec<TaskSeq> {
 
 impl Owner {
     /// Call it before submitting a call. Returns whether that may be this attempt's first of the actor.
-    pub fn note_caller(&mut self, actor: ActorId, attempt: Option<SlotId>, task: Option<TaskId>) -> bool {
-        self.state.actors.origin = line::Origin { attempt, task };
+    pub fn note_caller(
+        &mut self,
+        actor: ActorId,
+        attempt: Option<SlotId>,
+        task: Option<TaskId>,
+        left_calls: &[LeftCalls],
+    ) -> bool {
+        let left_calls = left_calls.iter().copied().filter(|it| it.actor == actor).collect();
+        self.state.actors.origin = line::Origin { attempt, task, left_calls };
         self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
     }
 
@@ -121,13 +132,47 @@ impl Owner {
         }
     }
 
-    /// The attempt has raised. If this process runs the task's next try, its calls wait for those that are held up.
-    pub fn keep_calls_before_retry(&mut self, attempt: SlotId, task: TaskId) {
-        let OwnerState { actors, tasks, .. } = &mut self.state;
-        for line in actors.lines.values_mut() {
-            if line.last_attempt == Some(attempt) && !held_up(line, tasks).is_empty() {
-                line.raised.insert(task);
-            }
+    /// Cancels those of them that are unsent.
+    pub fn withdraw_left_calls(&mut self, calls: LeftCalls, services: &mut Services) {
+        let unsent = self.state.actors.lines.get(&calls.actor).into_iter().flat_map(|line| &line.unsent);
+        for call in unsent.copied().filter(|&call| calls.contains(call)).collect::<Vec<_>>() {
+            self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
+        }
+    }
+
+    pub fn is_any_held_up(&self, calls: LeftCalls) -> bool {
+        !held_up(&self.state.actors.lines[&calls.actor], &self.state.tasks).is_empty()
+    }
+
+    /// The attempt's unfinished calls, for each actor.
+    pub fn calls_left_by(&self, attempt: SlotId) -> Vec<LeftCalls> {
+        let lines = self.state.actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
+        let left = |line: &line::Line| {
+            let (first, last) = line.left_by_last_attempt()?;
+            Some(LeftCalls { actor: line.actor, caller: self.state.results.owner, first, last })
+        };
+        lines.filter_map(left).collect()
+    }
+
+    /// An attempt of this task has left these calls, which those of its later attempts must follow.
+    pub fn on_calls_left(&mut self, task: TaskSeq, calls: Vec<LeftCalls>) {
+        if self.state.tasks.phase(task).is_some() {
+            Arc::make_mut(self.state.tasks.run(task).ancestry.get_or_insert_default())
+                .left_calls
+                .extend(calls);
+        }
+    }
+
+    /// `None` while one of these calls of this owner's is unsent. Otherwise, whether any is unfinished.
+    pub fn has_sent(&self, calls: LeftCalls) -> Option<bool> {
+        let Some(line) = self.state.actors.lines.get(&calls.actor) else { return Some(false) };
+        let is_unsent = |&call: &TaskSeq| calls.contains(call) && self.state.tasks.phase(call).is_some();
+        (!line.unsent.iter().any(is_unsent)).then(|| line.sent.iter().any(|&(_, call)| calls.contains(call)))
+    }
+
+    pub fn on_earlier_calls_started(&mut self, calls: LeftCalls) {
+        if self.state.actors.lines.contains_key(&calls.actor) {
+            self.state.actors.wake(calls.actor).on_earlier_calls_started(calls);
         }
     }
 
@@ -138,6 +183,15 @@ impl Owner {
 
     pub fn on_actor_up(&mut self, actor: TaskSeq, address: ActorAddress, services: &mut Services) {
         lives::on_up(&mut self.state, actor, address, &mut services.cx);
+    }
+
+    /// An actor never gives back what it holds, so one that needs named resources must not become an heir itself.
+    pub fn hurry_start(&self, actor: ActorId, rank: Rank, cx: &mut Context) {
+        let Some(life) = self.state.tasks.get(actor.seq).filter(|it| it.run.is_some()) else { return };
+        let itself = life.template.needs.named.is_empty().then(|| actor.first_output());
+        for result in life.inputs().iter().copied().chain(itself) {
+            cx.send(result.owner.node, Message::Hurry { result, rank });
+        }
     }
 
     pub fn on_actor_named(&mut self, actor: TaskSeq) {

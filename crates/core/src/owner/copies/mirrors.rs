@@ -1,9 +1,9 @@
-//! A second copy, on another node, of each held value that its owner keeps on disk and could not rebuild.
+//! A second copy, on another node, of each value that its owner keeps on disk and could not rebuild. Packs of recipes are among those.
 //!
 //! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
 //!
 //! The value stays in memory meanwhile (`store/lingering.rs`). **Nothing is refused for a mirror.** It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
-//! Another node is then asked, as it is when the mirror's node dies or drains. A mirror is freed with the value's last hold.
+//! Another node is then asked, as it is when the mirror's node dies or drains. A mirror lasts while the value is held, or a rebuild may need it.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use super::is_listed;
 use super::requests::{self, Search, share_a_machine};
+use crate::context::Context;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::timing::DISK_REST;
@@ -49,10 +50,9 @@ struct Request {
 }
 
 impl Mirrors {
-    /// Nothing holds the value. A mirror that is still on its way is freed when it arrives, like any other copy.
-    pub fn forget(&mut self, seq: Seq) {
-        self.waiting.remove(&seq);
-        self.holders.remove(&seq);
+    /// Whether the node has the value's mirror, or has been asked for it.
+    pub fn is_on(&self, seq: Seq, node: NodeId) -> bool {
+        self.holders.get(&seq) == Some(&node) || self.asked.get(&seq).is_some_and(|it| it.node == node)
     }
 
     /// The owner has outlived a verdict, and the copies that it claims are no longer spare.
@@ -76,7 +76,7 @@ impl Mirrors {
 
 /// A copy that the owner keeps is on its disk, or on its way there.
 pub(in crate::owner) fn on_spilled(state: &mut OwnerState, seq: Seq, services: &mut Services) {
-    if state.results.is_held(seq) {
+    if state.results.is_worth_a_mirror(seq) {
         state.mirrors.waiting.insert(seq);
         advance(state, services);
         // Its turn comes after those that are on their way.
@@ -87,6 +87,18 @@ pub(in crate::owner) fn on_spilled(state: &mut OwnerState, seq: Seq, services: &
             services.store.linger(copy, services.cx.now);
             state.mirrors.in_line.push(copy);
         }
+    }
+}
+
+/// Nothing holds the value. A mirror that is no longer wanted, and is still on its way, is freed when it arrives.
+pub(super) fn on_released(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
+    let OwnerState { mirrors, results, .. } = state;
+    let mirror = mirrors.holders.get(&seq).and_then(|&node| Some((node, results.copy_on(seq, node)?)));
+    if !results.is_worth_a_mirror(seq) {
+        mirrors.waiting.remove(&seq);
+        mirrors.holders.remove(&seq);
+    } else if let Some((node, copy)) = mirror {
+        cx.send(node, Message::Park(vec![copy]));
     }
 }
 
@@ -194,10 +206,10 @@ fn ask_in_turn(state: &mut OwnerState, services: &mut Services) {
     }
 }
 
-/// The owner's copy, if the value is held and relies on that.
+/// The owner's copy, if the value is worth a mirror and relies on that.
 fn kept_copy(state: &OwnerState, seq: Seq, services: &Services) -> Option<CopyId> {
-    let (entry, me) = (state.results.get(seq).filter(|entry| entry.holds > 0)?, services.cx.me.node);
-    let stored = entry.stored()?;
+    let entry = state.results.get(seq).filter(|_| state.results.is_worth_a_mirror(seq))?;
+    let (stored, me) = (entry.stored()?, services.cx.me.node);
     let is_relied_on = stored.copies[0] == me || (entry.output.is_none() && stored.copies.contains(&me));
     Some(state.results.copy(seq, stored.checksum))
         .filter(|&copy| is_relied_on && services.store.is_kept(copy))

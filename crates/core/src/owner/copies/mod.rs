@@ -97,7 +97,8 @@ fn is_first(state: &OwnerState, seq: Seq, node: NodeId) -> bool {
 
 /// A value with no recipe needs this only if its owner's copy was damaged, until that is repaired.
 fn promote_next(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
-    let needed = state.results.get(seq).filter(|entry| entry.holds > 0 || entry.needs_precaution());
+    let needed =
+        state.results.get(seq).filter(|it| state.results.is_worth_a_mirror(seq) || it.needs_precaution());
     if let Some(&next) = needed.and_then(Entry::stored).and_then(|stored| stored.copies.first()) {
         requests::ask(state, seq, CopyPurpose::First, next, cx);
     }
@@ -220,7 +221,7 @@ pub(super) fn repair(state: &mut OwnerState, seq: Seq, services: &mut Services) 
 
 /// Nothing holds the result.
 pub(super) fn on_released(state: &mut OwnerState, seq: Seq, services: &mut Services) {
-    state.mirrors.forget(seq);
+    mirrors::on_released(state, seq, &mut services.cx);
     if state.results.get(seq).is_none() {
         state.missing.forget(seq);
     }

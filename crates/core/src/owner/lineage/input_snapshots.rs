@@ -120,7 +120,12 @@ fn pay_for(state: &mut OwnerState, location: &Location, charge: u64, services: &
 }
 
 /// The input snapshot for an input that is at hand, with one more hold.
-fn input_snapshot(state: &mut OwnerState, answer: Answer, site: SiteId, services: &mut Services) -> Seq {
+pub(in crate::owner) fn input_snapshot(
+    state: &mut OwnerState,
+    answer: Answer,
+    site: SiteId,
+    services: &mut Services,
+) -> Seq {
     if let Answer::Stored(location) = &answer
         && let Some(&seq) = state.input_snapshots.by_copy.get(&location.copy)
     {

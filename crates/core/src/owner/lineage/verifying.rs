@@ -87,16 +87,24 @@ pub(in crate::owner) fn try_another_platform(
     outputs: &[Output],
     services: &Services,
 ) -> bool {
-    let (task, policy) = (state.tasks.task(seq), &services.placement.policy);
-    let Some(made_on) = task.made_on else { return false };
-    let Some(ran_on) = policy.platforms().of(runner).filter(|&kind| kind != made_on) else { return false };
+    let task = state.tasks.task(seq);
     let differs = outputs.iter().enumerate().any(|(index, output)| {
         let entry = state.results.get(seq.output(index));
         entry.is_some_and(|entry| contradicts(entry, output, &task.template, &services.cx))
     });
-    if !differs {
-        return false;
-    }
+    differs && rule_out(state, seq, runner, services)
+}
+
+/// The same, for an output or an item that is known to differ.
+pub(in crate::owner) fn rule_out(
+    state: &mut OwnerState,
+    seq: TaskSeq,
+    runner: NodeId,
+    services: &Services,
+) -> bool {
+    let (task, policy) = (state.tasks.task(seq), &services.placement.policy);
+    let Some(made_on) = task.made_on else { return false };
+    let Some(ran_on) = policy.platforms().of(runner).filter(|&kind| kind != made_on) else { return false };
     let constraints = task.run.as_mut().expect("it has a run").constrain();
     constraints.platform = Some(made_on);
     constraints.ruled_out.insert(ran_on);
@@ -134,7 +142,7 @@ pub(in crate::owner) fn failure(
         is_provisional,
         is_shelved: false,
         is_stalled: false,
-        is_disturbed: false,
+        ended_call: None,
         absent_lender: None,
         call: None,
     })

@@ -8,7 +8,7 @@ use super::Results;
 use super::entry::{Stored, Value};
 use crate::context::Context;
 use crate::owner::seq_map::{SeqQueue, SeqSet};
-use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, Seq};
+use crate::{Answer, Checksum, CopyId, Location, Map, Message, Need, NodeId, ResultKind, Seq};
 
 /// A reader is told of this many sources.
 const SOURCES: usize = 2;
@@ -53,6 +53,10 @@ impl Results {
                 need == Need::Ready && entry.is_finished() && !matches!(entry.value, Value::Absent);
             return (entry.is_finished() || matches!(entry.value, Value::Failed(_)))
                 .then_some(Answer::Finished);
+        }
+        // Another owner's copy of it (`inherited.rs`) would not hold the handles inside.
+        if need == Need::Copy && seq.kind() == ResultKind::Exception && entry.inner.is_some() {
+            return Some(Answer::Finished);
         }
         // Nobody has seen a value then, so the task may still give any.
         if let (Value::Failed(failure), false) = (&entry.value, entry.is_finished()) {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::rule::{self, Reason};
+use crate::owner::actors::answers;
 use crate::owner::copies::{seconds, securing};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::{exceptions, unread};
@@ -17,8 +18,8 @@ use crate::services::Services;
 use crate::signal::Signal;
 use crate::timing::{DISK_OUTAGE_LIMIT, DISK_REST, REBUILD_FAILURE_LASTS};
 use crate::{
-    Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Seq,
-    Stop, StoreFull, Symptom, TaskSeq, Time, Warning,
+    Cancellation, Cause, Exit, Failure, FilesChanged, Happening, Message, NodeId, Outcome, ResultId, Role,
+    Seq, Stop, StoreFull, Symptom, TaskSeq, Time, Warning,
 };
 
 /// A full store is not the task's fault, so it uses up none of `max_retries`. A node's first refusal is not even
@@ -62,7 +63,11 @@ pub(in crate::owner) fn on_setback(
         Arc::make_mut(&mut failure).absent_lender = *absent_lender;
         return Some(failure);
     }
-    let failure = count(state, seq, runner, outcome, services);
+    let is_faulted = matches!(outcome, Outcome::Raised { met_unsettled_call: true, .. });
+    let mut failure = count(state, seq, runner, outcome, services);
+    if let Some(failure) = failure.as_mut().filter(|it| is_faulted && !it.is_provisional) {
+        answers::mark_as_faulted(failure, state);
+    }
     if failure.is_none() && state.tasks.phase(seq).is_some() {
         retries::keep_last_try(state, seq, services);
     }
@@ -256,6 +261,10 @@ pub(in crate::owner) fn fail(
 ) {
     if stalling::stall(state, seq, &failure, services) {
         return;
+    }
+    let is_faulted = stalling::may_pass(&failure, &services.cx) || failure.is_of_faulted_call();
+    if is_faulted && state.tasks.task(seq).template.role == Role::Method {
+        answers::mark_as_faulted(&mut failure, state);
     }
     if failure.is_provisional && !state.tasks.run(seq).is_rebuild {
         Arc::make_mut(&mut failure).is_provisional = false;
@@ -465,7 +474,7 @@ pub(in crate::owner) fn failure(
         is_provisional,
         is_shelved: false,
         is_stalled: false,
-        is_disturbed: false,
+        ended_call: None,
         absent_lender: None,
         call: None,
     })

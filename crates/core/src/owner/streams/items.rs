@@ -11,7 +11,7 @@ use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::owner::tasks::ending;
 use crate::services::Services;
-use crate::{Cause, NodeId, Reach, StreamItem, TaskSeq};
+use crate::{Cause, NodeId, Reach, Role, StreamItem, TaskSeq};
 
 pub(in crate::owner) fn on_item(
     state: &mut OwnerState,
@@ -39,10 +39,18 @@ pub(in crate::owner) fn on_item(
             stream.is_some_and(|stream| feed.received == stream.ready && feed.digest != stream.digest);
         restore_if_lost(state, runner, item, services);
         if differs && state.tasks.task(task).template.verify {
+            if try_another_platform(state, task, runner, services) {
+                return attempts::stop(state, task, services);
+            }
             return fail_as_different(state, task, runner, services);
         }
     }
     attempts::on_received(state, task, index, services);
+}
+
+/// An item has differed. An actor's call has no other node to go to.
+fn try_another_platform(state: &mut OwnerState, task: TaskSeq, runner: NodeId, services: &Services) -> bool {
+    state.tasks.task(task).template.role == Role::Task && verifying::rule_out(state, task, runner, services)
 }
 
 /// An attempt has not repeated the items that are ready, so nothing more that it yields would belong with those.
@@ -108,7 +116,10 @@ fn restore_if_lost(state: &mut OwnerState, runner: NodeId, item: &StreamItem, se
         replicas::on_rebuilt(state, [result], &services.cx);
         state.waiters.wake(result);
     } else {
-        if is_lost {
+        if is_lost && try_another_platform(state, task, runner, services) {
+            state.streams.wanted.insert(result);
+            attempts::stop(state, task, services);
+        } else if is_lost {
             let failure = verifying::failure(state, task, result, runner, (output, item.reach), services);
             failing::fail_rebuild(state, result, &failure, services);
         }

@@ -23,8 +23,8 @@ use crate::owner::state::OwnerState;
 use crate::owner::suspension;
 use crate::services::Services;
 use crate::timing::{
-    CALL_AWAITS_FAULT_FOR, DORMANCY, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS, SUSPECT_AFTER,
-    UNWANTED_STALL_LASTS,
+    CALL_AWAITS_FAULT_FOR, DORMANCY, DRIVER_GRACE_PERIOD, EXPECTED_BACK_FOR, REBUILD_FAILURE_LASTS,
+    SUSPECT_AFTER, UNWANTED_STALL_LASTS,
 };
 use crate::{Cause, Failure, NodeId, OwnerId, ProcessId, Role, Seq, TaskSeq, Time};
 
@@ -44,6 +44,20 @@ pub(in crate::owner) struct Stall {
 pub(crate) fn may_return(owner: OwnerId, cx: &Context) -> bool {
     let verdict = cx.roster.get(owner.node).filter(|member| member.verdict.is_some());
     owner.process == ProcessId::DRIVER && verdict.is_none_or(|dead| Departure::of(dead) != Departure::Final)
+}
+
+pub(crate) fn may_pass(failure: &Failure, cx: &Context) -> bool {
+    failure.is_provisional || failure.lost_owner().is_some_and(|owner| may_return(owner, cx))
+}
+
+/// Whether it comes of a driver's silence that has had no verdict. Actors and their calls wait a grace period for that,
+/// since they could not take back what they made of the error.
+pub(crate) fn is_of_silent_driver(failure: &Failure, cx: &Context) -> bool {
+    let profile = cx.roster.get(failure.node).and_then(|it| it.profile.as_ref());
+    failure.is_provisional
+        && failure.cause == Cause::OwnerLost
+        && profile.is_none_or(|it| it.has_driver)
+        && !is_away(failure.node, cx)
 }
 
 /// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
@@ -244,7 +258,7 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
     let is_call = task.template.role == Role::Method;
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
-        Cause::OwnerLost if is_call && !is_away(failure.node, cx) => CALL_AWAITS_FAULT_FOR,
+        _ if is_call && is_of_silent_driver(failure, cx) => DRIVER_GRACE_PERIOD,
         Cause::Nondeterministic { was_kept: true, .. } if is_call => CALL_AWAITS_FAULT_FOR,
         // Its caller's later calls wait behind it.
         _ if is_call => Duration::ZERO,

@@ -44,8 +44,11 @@ impl Allocator {
                 let is_preempted =
                     reason == WaitReason::HigherPriority && is_short(cpu.max(entitled), wanted);
                 let is_waiting = is_preempted || self.claims_of(job).any(|it| it.is_waiting());
-                let (account, priority, waiting) =
-                    (terms.account.clone(), terms.priority, is_waiting.then_some(reason));
+                let (account, priority, waiting) = (
+                    self.accounts.name_of(&terms.account).into(),
+                    terms.priority,
+                    is_waiting.then_some(reason),
+                );
                 standings.insert(job, JobStanding { account, priority, cpu, entitled, wanted, waiting });
             }
             left -= taken;

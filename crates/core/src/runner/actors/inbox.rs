@@ -15,15 +15,16 @@ use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
 use crate::timing::{DISK_REST, DRIVER_GRACE_PERIOD};
 use crate::{
-    ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
-    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time, View,
+    ActorMessage, ActorName, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, LeftCalls,
+    Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId,
+    TaskSeq, Time, View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
 const SENT_AHEAD: usize = 512;
 
 /// With a head, a silent caller has had its verdict by then. With none, it must not hold up the actor for ever.
-const LEAVE_AWAITED_FOR: Duration = DRIVER_GRACE_PERIOD;
+const CALLER_AWAITED_FOR: Duration = DRIVER_GRACE_PERIOD;
 
 /// The inputs of calls that have yet to start are fetched early while they take less than one part in this many of the store.
 const STORE_PARTS: u64 = 16;
@@ -33,7 +34,7 @@ pub(super) struct Inbox {
     life: SlotId,
     pub process: ProcessId,
     concurrency: usize,
-    pub name: SharedName,
+    name: Option<SharedName>,
     /// The latest call of each driver's that the worker has had. Only a driver outlives a verdict, and sends its calls again.
     latest: BTreeMap<OwnerId, TaskSeq>,
     /// For each caller that has any, by their numbers of arrival.
@@ -84,6 +85,8 @@ pub(super) struct Assigned {
     rank: Rank,
     /// If not, the caller's node has died.
     pub has_caller: bool,
+    /// See [`CallEnd::Unread`].
+    pub is_unread: bool,
     pub may_have_handles: bool,
     input_bytes: u64,
 }
@@ -117,7 +120,7 @@ impl Waiting {
 }
 
 impl Inbox {
-    pub fn new(life: SlotId, process: ProcessId, concurrency: u32, name: SharedName) -> Self {
+    pub fn new(life: SlotId, process: ProcessId, concurrency: u32, name: Option<SharedName>) -> Self {
         let (waiting, firsts, fetching, barred, assigned, producers, covered) = Default::default();
         let (concurrency, input_bytes, arrivals, turns) = (concurrency as usize, 0, 0, 0);
         Self {
@@ -204,9 +207,13 @@ impl Inbox {
         }
     }
 
-    pub fn on_name_confirmed(&mut self, services: &mut Services) {
-        self.name.confirm();
+    pub fn on_name_confirmed(&mut self, until: Time, services: &mut Services) {
+        self.name.iter_mut().for_each(|name| name.confirm(until));
         self.advance(services);
+    }
+
+    pub fn name_of_absent_job(&self, cx: &Context) -> Option<(JobId, ActorName)> {
+        self.name.as_ref()?.of_absent_job(cx)
     }
 
     pub fn needs_ticks(&self) -> bool {
@@ -214,6 +221,7 @@ impl Inbox {
             || !self.retrying.is_empty()
             || self.may_await_name()
             || self.lends_until.is_some()
+            || self.may_wait_behind_generator()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -226,18 +234,40 @@ impl Inbox {
     }
 
     fn may_await_name(&self) -> bool {
-        !matches!(self.name, SharedName::None) && !self.waiting.is_empty()
+        self.name.is_some() && !self.waiting.is_empty()
     }
 
     pub fn tick(&mut self, services: &mut Services) {
         self.ask_for_room_again(services);
+        if self.may_wait_behind_generator() {
+            self.close_unread_generators(&mut services.cx);
+        }
         let overdue = self.retrying.iter().filter(|(_, it)| it.1 <= services.cx.now).map(|(&call, _)| call);
         for call in overdue.collect::<Vec<_>>() {
             self.on_leave_to_retry(call, false, &mut services.cx);
         }
         if self.may_await_name() {
-            self.name.ask_if_due(self.life.into(), &mut services.cx);
+            self.name.iter_mut().for_each(|name| name.ask_if_due(self.life.into(), &mut services.cx));
             self.advance(services);
+        }
+    }
+
+    fn may_wait_behind_generator(&self) -> bool {
+        !self.producers.is_empty() && self.assigned.len() > self.concurrency
+    }
+
+    /// With no head, nothing else would end a generator whose caller has died. If that is only paused, its call fails.
+    fn close_unread_generators(&mut self, cx: &mut Context) {
+        let missing: BTreeSet<_> = cx.suspicion.missing_for(CALLER_AWAITED_FOR, cx.now).collect();
+        let is_any_held_up =
+            self.assigned.iter().skip(self.concurrency).any(|(_, it)| !missing.contains(&it.id.submitter));
+        for (_, call) in self.assigned.iter_mut().take(self.concurrency) {
+            let Some(producer) = self.producers.get_mut(&call.id) else { continue };
+            cx.expect(call.id.submitter);
+            if is_any_held_up && missing.contains(&call.id.submitter) {
+                call.is_unread = true;
+                producer.stop(cx);
+            }
         }
     }
 
@@ -261,7 +291,7 @@ impl Inbox {
         let Some(&Assigned { id, has_caller: true, .. }) = self.assigned(turn) else {
             return cx.reply(self.process, Reply::whether(request, false));
         };
-        self.retrying.insert(id, (request, cx.now + LEAVE_AWAITED_FOR));
+        self.retrying.insert(id, (request, cx.now + CALLER_AWAITED_FOR));
         self.producers.get_mut(&id).into_iter().for_each(Producer::start_again);
         cx.send(id.submitter, Message::Actor(ActorMessage::AskToRetry(id.attempt)));
     }
@@ -277,6 +307,13 @@ impl Inbox {
         let next = self.waiting.values().filter_map(|queue| Some(queue.front()?.1.call.rank));
         let inherited = self.inheritance.map(|(rank, _)| rank).unwrap_or_default();
         self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(inherited, Rank::raised_to)
+    }
+
+    /// Whether the worker has yet to be given one of these calls.
+    pub fn awaits(&self, calls: LeftCalls, may_resend: bool) -> bool {
+        let mut waiting = self.waiting.get(&calls.caller).into_iter().flatten();
+        waiting.any(|(_, it)| calls.contains(it.call.task.seq))
+            || (may_resend && self.barred.contains(&calls.caller))
     }
 
     pub fn has_all_callers(&self) -> bool {
@@ -350,7 +387,7 @@ impl Inbox {
 
     fn may_assign(&self, cx: &Context) -> bool {
         self.assigned.len() < self.concurrency + SENT_AHEAD
-            && !self.name.is_in_doubt(cx)
+            && !self.name.as_ref().is_some_and(|name| name.is_in_doubt(cx))
             && self.lends_until.is_none()
     }
 
@@ -422,7 +459,17 @@ impl Inbox {
         self.turns += 1;
         self.assigned.push_back((
             self.turns,
-            Assigned { id, task, job, rank, returns, has_caller: true, may_have_handles, input_bytes },
+            Assigned {
+                id,
+                task,
+                job,
+                rank,
+                returns,
+                has_caller: true,
+                is_unread: false,
+                may_have_handles,
+                input_bytes,
+            },
         ));
         let call =
             Invocation { turn: self.turns, task, method, returns, is_generator, retries, args, inputs };

@@ -1,6 +1,6 @@
 //! An actor's part in [lending](crate::runner::lending), as its callers ask for it (`owner/actors/hurrying.rs`).
 //!
-//! An idle actor lends its named resources while a call's lost input is rebuilt. **It is given no call until it has them back.**
+//! An idle actor lends its named resources while a call's overdue input is made. **It is given no call until it has them back.**
 
 use std::time::Duration;
 
@@ -13,10 +13,9 @@ use crate::{Life, Message, Rank, ResultId};
 const REQUEST_LASTS: Duration = Duration::from_secs(3);
 
 impl Runner {
-    pub fn let_actor_inherit(&mut self, life: Life, inherits_custom: bool, cx: &Context) {
+    pub fn let_actor_inherit(&mut self, life: Life, rank: Rank, cx: &Context) {
         let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) else { return };
-        if inherits_custom || inbox.inheritance.is_none_or(|(rank, _)| !rank.inherits_custom) {
-            let rank = Rank { inherits_resources: true, inherits_custom, ..Rank::default() };
+        if inbox.inheritance.is_none_or(|(other, _)| rank.raised_to(other) == rank) {
             inbox.inheritance = Some((rank, cx.now + REQUEST_LASTS));
         }
     }
@@ -27,7 +26,8 @@ impl Runner {
         let Some(grant) = worker.grant.as_ref().filter(|it| !it.needs.named.is_empty()) else { return };
         let inherits_custom = grant.needs.custom().next().is_some();
         (worker.is_idle_lender, inbox.lends_until) = (true, Some(cx.now + REQUEST_LASTS));
-        let rank = Rank { inherits_resources: true, inherits_custom, ..Rank::default() };
+        let rank =
+            Rank { inherits_resources: true, inherits_custom, inherits_from_actor: true, ..Rank::default() };
         cx.send(input.owner.node, Message::Hurry { result: input, rank });
     }
 

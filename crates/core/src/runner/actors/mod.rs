@@ -19,9 +19,9 @@ use crate::services::Services;
 use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
 use crate::timing::{DORMANCY, SUSPECT_AFTER};
 use crate::{
-    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, Life, Map,
-    Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Role,
-    Sealed, TaskId, Time,
+    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, LeftCalls, Life,
+    Map, Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId,
+    Role, Sealed, TaskId, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -71,7 +71,7 @@ impl Hosted {
         if let Some(inbox) = self.inboxes.remove(&life) {
             let cx = &services.cx;
             self.absent.retain(|_, until| cx.now < *until);
-            self.absent.extend(inbox.name.of_absent_job(cx).map(|it| (it, cx.now + DORMANCY)));
+            self.absent.extend(inbox.name_of_absent_job(cx).map(|it| (it, cx.now + DORMANCY)));
             inbox.close(services);
         }
     }
@@ -151,6 +151,14 @@ impl Runner {
         self.slots.get(attempt).is_some_and(|it| it.met_passing_failure)
     }
 
+    /// A constructor that now raises starts again. A task does not, but its readers may then make no fallback either.
+    pub fn on_faulted_call(&mut self, process: ProcessId, is_unsettled: bool) {
+        let Some((id, _)) = self.running_attempt(process) else { return };
+        let (is_actor, slot) = (self.is_actor(process), self.slots.slot(id));
+        slot.met_passing_failure |= is_actor;
+        slot.met_unsettled_call |= is_unsettled;
+    }
+
     /// The actor whose life the worker is running.
     pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
         self.running_attempt(process).filter(|_| self.is_actor(process))
@@ -167,26 +175,22 @@ impl Runner {
         if self.pool.worker(process).has_met_shutdown {
             return;
         }
+        self.pool.worker(process).runs_several_calls = concurrency > 1;
         let driver = self.pool.worker(process).job.id.driver();
         self.actors.inboxes.entry(life).or_insert_with(|| {
             cx.send(
                 life.submitter,
                 Message::Actor(ActorMessage::Up { actor, epoch: life.attempt, concurrency }),
             );
-            let mut name = name.map_or(SharedName::None, |name| SharedName::Unconfirmed {
-                name,
-                actor,
-                driver,
-                ask_at: cx.now,
-            });
-            name.ask_if_due(life.into(), cx);
+            let mut name = name.map(|name| SharedName::new(name, actor, driver, cx.now));
+            name.iter_mut().for_each(|name| name.ask_if_due(life.into(), cx));
             Inbox::new(life, process, concurrency, name)
         });
     }
 
-    pub fn on_name_confirmed(&mut self, life: Life, services: &mut Services) {
+    pub fn on_name_confirmed(&mut self, life: Life, until: Time, services: &mut Services) {
         if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
-            inbox.on_name_confirmed(services);
+            inbox.on_name_confirmed(until, services);
         }
     }
 
@@ -224,6 +228,23 @@ impl Runner {
             Some(inbox) => inbox.add(call, services),
             None => end(inbox::id_of(&call), CallEnd::NoActor, &mut services.cx),
         }
+    }
+
+    /// Whether this epoch of the actor has been given all of these calls that it ever will.
+    pub fn has_started(&self, calls: LeftCalls, epoch: AttemptId, may_resend: bool) -> bool {
+        let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
+        self.actors.inboxes.get(&life).map_or(!may_resend, |inbox| !inbox.awaits(calls, may_resend))
+    }
+
+    /// `None` if the attempt has ended.
+    pub fn descendants_calls(&mut self, attempt: SlotId) -> Option<&mut Vec<LeftCalls>> {
+        self.slots.get(attempt)?;
+        Some(&mut self.slots.slot(attempt).descendants_calls)
+    }
+
+    /// The calls that this attempt's must follow.
+    pub fn calls_before(&self, attempt: SlotId) -> &[LeftCalls] {
+        self.slots.get(attempt).and_then(|it| it.attempt.ancestry.as_ref()).map_or(&[], |it| &it.left_calls)
     }
 
     pub fn cancel_call(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
@@ -266,7 +287,7 @@ impl Runner {
     pub fn has_hosted(&self, job: JobId, name: &ActorName, cx: &Context) -> bool {
         let wanted = (job, name.clone());
         self.actors.absent.contains_key(&wanted)
-            || self.actors.inboxes.values().any(|it| it.name.of_absent_job(cx).as_ref() == Some(&wanted))
+            || self.actors.inboxes.values().any(|it| it.name_of_absent_job(cx).as_ref() == Some(&wanted))
     }
 
     /// An actor works for its callers, so its own tasks must not wait behind those.
@@ -328,6 +349,10 @@ impl Runner {
         }
         if !call.has_caller {
             return outputs::discard(process, ending, services);
+        }
+        if call.is_unread {
+            outputs::discard(process, ending, services);
+            return end(call.id, CallEnd::Unread, &mut services.cx);
         }
         let outcome = outputs::store_values(process, call.task, call.job, ending, services);
         let inner: Vec<_> = outcome.values(call.task).flat_map(|(_, value)| &value.inner).copied().collect();

@@ -68,22 +68,10 @@ impl Attempt {
 
     /// Makes outputs until one needs room in the store, and gives that one's size.
     pub fn make_outputs(&mut self, row: &Row, scene: &mut Scene) -> Option<u64> {
-        while self.abort.is_none()
-            && let Some(contents) = self.task.outputs.get(self.outputs.len())
-        {
-            let result = self.id.output(self.outputs.len());
-            let (inner, inputs) = (row.results(&contents.inner), self.inputs.clone());
-            let value = Value::new(
-                result,
-                contents.size,
-                inner,
-                inputs,
-                self.task.nature,
-                scene.place(&self.cpus_read),
-                &mut scene.env.rng,
-            );
+        while self.abort.is_none() && self.outputs.len() < self.task.returns() {
+            let value = self.make_value(self.outputs.len(), None, row, scene);
             let size = value.size;
-            self.outputs.push((scene.oracle.made(value), None));
+            self.outputs.push((value, None));
             if size > CARRIED_BYTES {
                 return Some(size);
             }
@@ -92,6 +80,44 @@ impl Attempt {
             self.make_exception(row, scene);
         }
         None
+    }
+
+    /// Makes an output from the task's inputs, or an item from those and the item before it.
+    pub fn make_value(
+        &self,
+        index: usize,
+        previous: Option<&Rc<Value>>,
+        row: &Row,
+        scene: &mut Scene,
+    ) -> Rc<Value> {
+        let (result, contents) = (self.id.output(index), &self.task.outputs[index]);
+        let (inputs, nature, place) = if self.is_completion(result) {
+            (Vec::new(), Nature::Deterministic, (scene.store.node, Vec::new()))
+        } else {
+            (
+                self.inputs.iter().chain(previous).cloned().collect(),
+                self.task.nature,
+                scene.place(&self.cpus_read),
+            )
+        };
+        let inner = row.results(&contents.inner);
+        scene.oracle.made(Value::new(result, contents.size, inner, inputs, nature, place, &mut scene.env.rng))
+    }
+
+    pub fn seal(
+        &self,
+        value: &Value,
+        extent: Option<Extent>,
+        client: &mut Client,
+        scene: &mut Scene,
+    ) -> Sealed {
+        let is_doubted = self.task.nature == Nature::Doubted && !self.is_completion(value.result);
+        Sealed { doubt: is_doubted.then(|| "a type".into()), ..client.seal(value, extent, scene.store) }
+    }
+
+    /// A generator's own output is always `None`.
+    fn is_completion(&self, result: ResultId) -> bool {
+        self.task.stream.is_some() && result == self.id.first_output()
     }
 
     /// A worker looks at its job's files after every task. If they have changed, nothing that the task did counts.
@@ -132,11 +158,7 @@ impl Attempt {
     pub fn end(&self, client: &mut Client, scene: &mut Scene) -> Ending {
         let Some(abort) = self.abort.clone() else {
             let ran_us = (scene.env.now() - self.began).as_micros() as u32;
-            let doubt = (self.task.nature == Nature::Doubted).then(|| Box::from("a type"));
-            let outputs = self.outputs.iter().map(|(value, extent)| Sealed {
-                doubt: doubt.clone(),
-                ..client.seal(value, *extent, scene.store)
-            });
+            let outputs = self.outputs.iter().map(|(value, extent)| self.seal(value, *extent, client, scene));
             return Ending::Returned {
                 outputs: outputs.collect(),
                 loaded_names: self.loaded_names,

@@ -3,6 +3,7 @@
 mod attempt;
 mod questions;
 mod row;
+mod streams;
 
 use std::fmt;
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use tenure_core::{
 use self::attempt::{Abort, Attempt};
 use self::questions::{Keep, Question};
 use self::row::Row;
+use self::streams::{Producer, Reader};
 use super::client::{Client, Handle};
 use super::{Scene, ThreadId};
 use crate::agenda::Action;
@@ -76,6 +78,8 @@ pub struct Thread {
     waits_for_disk: Duration,
     alarm: Alarm,
     round: Round,
+    producer: Option<Producer>,
+    reader: Option<Reader>,
 }
 
 impl Thread {
@@ -95,6 +99,8 @@ impl Thread {
             waits_for_disk: Duration::ZERO,
             alarm,
             round: Round::Due,
+            producer: None,
+            reader: None,
         }
     }
 
@@ -113,6 +119,7 @@ impl Thread {
         let role = Role::Task(Attempt::new(id, call, inputs, now));
         Self {
             names_known: Some(call.names_known),
+            producer: call.task.stream.map(|_| Producer::new(id)),
             ..Self::new(role, call.task.steps.clone(), handles, views)
         }
     }
@@ -135,9 +142,12 @@ impl Thread {
     }
 
     pub fn is_reading(&self) -> bool {
-        self.questions
-            .iter()
-            .any(|(_, question)| matches!(question, Question::Get(..) | Question::Wait { .. }))
+        self.questions.iter().any(|(_, question)| {
+            matches!(
+                question,
+                Question::Get(..) | Question::Wait { .. } | Question::Upcoming(_) | Question::MoreCredit
+            )
+        })
     }
 
     pub fn has_questions(&self) -> bool {
@@ -150,6 +160,7 @@ impl Thread {
             Some(Question::Get(handles, _)) => handles.iter().map(|it| it.result).collect(),
             Some(Question::Wait { results, enough }) if *enough < results.len() => vec![results[0]],
             Some(Question::Wait { results, .. } | Question::Hold(results, ..)) => results.to_vec(),
+            Some(&Question::Upcoming(item)) => vec![item],
             _ => Vec::new(),
         }
     }
@@ -172,7 +183,7 @@ impl Thread {
     fn stop_waiting(&mut self, client: &mut Client, env: &mut Env) {
         match self.questions.first() {
             None => self.alarm = Alarm::Off,
-            Some((_, Question::Hold(..))) => {}
+            Some((_, Question::Hold(..) | Question::Credit | Question::Items)) => {}
             Some(&(request, _)) => {
                 self.alarm = Alarm::Expired;
                 client.send(Request::Expire(request), env);
@@ -214,6 +225,9 @@ impl Thread {
             if matches!(self.role, Role::Main) {
                 scene.oracle.history.last_driver_step = scene.env.now();
             }
+            if self.awaits_credit(client, scene.env) {
+                break;
+            }
             let Some(step) = program.get(self.next_step) else { return Ok(self.end(client, scene)) };
             self.next_step += 1;
             if let Some(progress) = self.step(step, client, scene) {
@@ -240,8 +254,16 @@ impl Thread {
                 let (inputs, carried) = (self.row.results(inputs), self.row.results(carried));
                 let parent = self.attempt().map(|attempt| attempt.id);
                 let submission = Submission { parent, task: task.clone(), inputs, carried, names_known };
-                self.row.extend(client.submit(submission, scene));
+                let handles = client.submit(submission, scene);
+                if let Some(options) = task.stream {
+                    self.close_stream(client, scene);
+                    self.reader = Some(Reader::new(handles[0].clone(), options));
+                }
+                self.row.extend(handles);
             }
+            Step::Yield => self.make_item(client, scene),
+            Step::Next => self.next_item(client, scene),
+            Step::Close => self.close_stream(client, scene),
             Step::Put(ref contents) => self.begin_put(contents, client, scene),
             Step::Discard(size) => self.create(size, Question::RoomToDiscard, client, scene.env),
             Step::Get(ref picks) => self.get(self.row.handles(picks), None, client, scene),
@@ -331,6 +353,7 @@ impl Thread {
     }
 
     fn end(&mut self, client: &mut Client, scene: &mut Scene) -> Progress {
+        self.close_stream(client, scene);
         let attempt = match &mut self.role {
             Role::Main => return Progress::Waiting,
             Role::Background => {

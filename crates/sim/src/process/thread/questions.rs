@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
     Cause, Cover, Extent, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId, ResultId, SiteId,
-    StoreFull, Time, View,
+    StoreFull, StreamReply, Time, View,
 };
 
 use super::attempt::Abort;
@@ -40,7 +40,13 @@ pub enum Question {
     Publish(ResultId),
     RoomForPut(Rc<Value>),
     RoomForOutput,
+    RoomForItem(Rc<Value>),
     RoomToDiscard,
+    Credit,
+    MoreCredit,
+    /// The first item that the thread has not taken.
+    Upcoming(ResultId),
+    Items,
 }
 
 impl Thread {
@@ -160,6 +166,7 @@ impl Thread {
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
                         self.abort(Abort::Raised);
                         if let Some(exception) = failure.exception() {
+                            scene.oracle.shown_exception(exception, &failure);
                             let get = |request| Request::Get { request, results: vec![exception] };
                             self.questions.push((client.ask(get, scene.env), Question::Exception(exception)));
                         }
@@ -179,6 +186,21 @@ impl Thread {
                 if self.round == Round::Asked && ready.len() < enough {
                     self.round = Round::TimedOut;
                 }
+            }
+            (Question::Credit, Reply::Stream(_, StreamReply::Credit(credit))) => {
+                self.on_credit(credit, scene.env.now())
+            }
+            (Question::MoreCredit, Reply::Waited { .. }) => {
+                scene.env.coverage.count("stream: waited for credit")
+            }
+            (Question::Upcoming(item), Reply::Waited { .. }) => {
+                client.send(Request::Release(vec![item]), scene.env);
+                if !may_expire {
+                    self.take_items(client, scene.env);
+                }
+            }
+            (Question::Items, Reply::Stream(_, StreamReply::Items { values, end })) => {
+                self.on_items(&values, end, client, scene)?
             }
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
@@ -247,7 +269,7 @@ impl Thread {
         };
         scene.env.coverage.count("get: exception");
         let mut pinned = Vec::new();
-        let value = client.read(exception, &views[0], &mut pinned, scene)?;
+        let value = client.read(scene.oracle.original_of(exception), &views[0], &mut pinned, scene)?;
         client.unpin(pinned, scene);
         if !value.inner.is_empty() {
             self.hold(value.inner.clone(), Cover::Value(exception), Keep::Nothing, client, scene.env);
@@ -285,8 +307,11 @@ impl Thread {
             (Question::RoomForOutput, Ok(extent)) => {
                 self.attempt().expect("it is a task").write_output_at(extent)
             }
+            (Question::RoomForItem(item), Ok(extent)) => self.send_item(item, Some(extent), client, scene),
             (_, Ok(extent)) => client.discard(extent, scene),
-            (Question::RoomForOutput | Question::RoomForPut(_), Err(full)) => self.abort(Abort::NoRoom(full)),
+            (Question::RoomForOutput | Question::RoomForPut(_) | Question::RoomForItem(_), Err(full)) => {
+                self.abort(Abort::NoRoom(full))
+            }
             (_, Err(_)) => self.abort(Abort::Raised),
         }
         Ok(())
@@ -298,6 +323,7 @@ fn request_of(reply: &Reply) -> Option<RequestId> {
         Reply::Created { request, .. }
         | Reply::Held { request, .. }
         | Reply::Got { request, .. }
+        | Reply::Stream(request, _)
         | Reply::Waited { request, .. } => Some(request),
         _ => None,
     }

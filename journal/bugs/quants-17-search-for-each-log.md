@@ -1,0 +1,11 @@
+# quants-17: a log file for each task costs a search of the heap (open)
+
+**Found by** a tester of the clients. It is a regression.
+
+**How it showed.** Each task called `logging.basicConfig(filename=..., force=True)` beside a million objects, and took 60 ms.
+
+**Cause.** Python keeps no list of its files, so `_find_files` in `_worker/open_files.py` searches for each that a task leaves open, in order to flush it.
+
+**A proposed fix.** Account for new descriptors by the streams of logging's handlers first. It was not built.
+
+**Test.** `test_a_log_file_for_each_task_costs_no_search_of_the_heap`, which is expected to fail.

@@ -1,0 +1,70 @@
+"""The waiting calls of a lost attempt's finished children are cancelled, as its own are."""
+
+import time
+
+import pytest
+
+import tenure
+from support.actors import crash, start
+from support.tasks import gated, get
+
+
+class Total:
+    def reset(self):
+        self.total = 0
+
+    def add(self, amount):
+        self.total += amount
+
+    def read(self):
+        return self.total
+
+
+def post(total, amounts):
+    return total.add.remote(amounts[0])
+
+
+@tenure.remote
+def book(trace, total, amounts, how):
+    get(total.reset.remote())
+    call = post(total, amounts) if how == "itself" else get(tenure.remote(post).remote(total, amounts))
+    if trace.note("posted") == 1:
+        crash()
+    get(call)
+    time.sleep(1)
+    return get(total.read.remote())
+
+
+@pytest.mark.parametrize("how", ["a child", "itself"], ids=["a child", "control"])
+def test_a_lost_attempts_finished_child_leaves_no_call_to_run_among_the_retrys(cluster, trace, how):
+    cluster.start(2, cpus=3)
+    booked = book.remote(trace, start(Total), [gated.remote(trace, "amount", 100)], how)
+    trace.wait_for("posted", 2)
+    trace.open("amount")
+    assert get(booked) == 100
+
+
+OPEN_CASES = {"test_nor_does_it_if_the_attempt_is_lost_with_its_node": "docket-10"}
+
+
+def test_nor_does_it_if_the_attempt_is_lost_with_its_node(cluster, trace):
+    sound, doomed = cluster.start(2, cpus=3)
+    total, amounts = start(Total, **sound.pin), [gated.options(**sound.pin).remote(trace, "amount", 100)]
+    child = tenure.remote(**sound.pin)(post)
+
+    @tenure.remote(**doomed.pin)
+    def parent():
+        get(total.reset.remote())
+        call = get(child.remote(total, amounts))
+        trace.note("posted")
+        get(call)
+        time.sleep(3)
+        return get(total.read.remote())
+
+    booked = parent.remote()
+    trace.wait_for("posted")
+    doomed.kill()
+    doomed.start()
+    trace.wait_for("posted", 2)
+    trace.open("amount")
+    assert get(booked) == 100

@@ -1,0 +1,181 @@
+"""An actor keeps objects of the script's classes, whose methods use the script's globals."""
+
+import pytest
+
+START = "import functools, tenure\ntenure.init(num_cpus=1)\n"
+
+
+def known(*values, bug):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=bug))
+
+
+MARKET = """
+QUOTES = {{"EUR": 1}}
+class Market:
+    quotes = {{"EUR": 1}}
+    def mark(self, rate): {quotes}["EUR"] = rate
+    def rate(self): return {quotes}["EUR"]
+
+@tenure.remote
+class Desk:
+    def __init__(self, market): self.market = market
+    def keep(self, market): self.market = market
+    def mark(self, rate): self.market.mark(rate)
+    def rate(self, unused=None): return self.market.rate()
+
+desk = {desk}
+desk.mark.remote(5)
+rates = tenure.get([desk.rate.remote(), desk.rate.remote(Market()), desk.rate.remote()])
+assert rates == [5, 5, 5], rates
+"""
+DESKS = [
+    "Desk.remote(Market())",
+    "Desk.remote(tenure.put(Market()))",
+    "Desk.remote(tenure.remote(lambda: Market()).remote())",
+    known("Desk.remote(None); desk.keep.remote(Market())", bug="quants-19"),
+]
+
+
+@pytest.mark.parametrize("desk", DESKS)
+@pytest.mark.parametrize("quotes", ["QUOTES", "self.quotes"])
+def test_an_arguments_arrival_does_not_undo_an_actors_update(script, quotes, desk):
+    script(START + MARKET.format(quotes=quotes, desk=desk)).succeed()
+
+
+LATER_CHANGE = """
+BUMP = 1
+class Market:
+    def rate(self): return BUMP
+
+@tenure.remote
+class Desk:
+    def __init__(self, market): self.market = market
+    def own(self): return self.market.rate()
+    def given(self, market): return market.rate()
+    def fetched(self, handles): return tenure.get(handles[0]).rate()
+
+desk = Desk.remote({market})
+BUMP = 2
+for call in desk.given.remote(Market()), desk.fetched.remote([tenure.put(Market())]):
+    try:
+        assert tenure.get(call) == 2
+    except tenure.exceptions.StateError:
+        pass
+assert tenure.get(desk.own.remote()) == 1
+"""
+
+
+@pytest.mark.parametrize("market", ["Market()", "tenure.remote(lambda: Market()).remote()"])
+def test_the_callers_later_change_does_not_reach_a_constructors_argument(script, market):
+    script(START + LATER_CHANGE.format(market=market)).succeed()
+
+
+BOOK = """
+FX, MEMO, SCALE = {{"EUR": 1}}, {{}}, 1
+@functools.cache
+def fx(): return FX["EUR"]
+class Trade:
+    {trade}
+
+@tenure.remote
+class Book:
+    def add(self, trade): self.trade = trade
+    def value(self): return self.trade.value()
+    def rate(self): return SCALE * FX["EUR"]
+    def mark(self, rate):
+        FX["EUR"] = rate
+        fx.cache_clear(), MEMO.clear()
+
+book = Book.remote()
+"""
+MOVE = """
+book.add.remote(Trade()), book.value.remote(), book.mark.remote(5)
+assert tenure.get(book.value.remote()) == 5 * SCALE
+"""
+TRADES = [
+    "def value(self): return fx()",
+    "def value(self): return MEMO.setdefault(0, FX['EUR'])",
+    "value, fix = lambda _: FX['EUR'], lambda _: FX.update(EUR=2)",
+    known("fx = FX; value = lambda self: self.fx['EUR']", bug="quants-20"),
+    known("def value(self, fx=FX): return fx['EUR']", bug="quants-20"),
+]
+
+
+@pytest.mark.parametrize("trade", TRADES)
+def test_a_trade_that_an_actor_keeps_follows_its_market(script, trade):
+    script(START + BOOK.format(trade=trade) + MOVE).succeed()
+
+
+@pytest.mark.xfail(strict=True, reason="quants-20")
+def test_a_kept_trade_follows_the_market_after_the_caller_has_changed_another_global(script):
+    script(START + BOOK.format(trade="def value(self): return SCALE * fx()") + "SCALE = 2" + MOVE).succeed()
+
+
+def test_an_arguments_write_reaches_the_actor(script):
+    calls = "book.add.remote(Trade()), book.value.remote(); assert tenure.get(book.rate.remote()) == 2"
+    script(START + BOOK.format(trade="def value(self): FX['EUR'] += 1") + calls).succeed()
+
+
+UNSHARED = {
+    "a memo of a setting that the caller has changed": """
+def value(_): return MEMO.setdefault(0, SCALE)
+assert ask(value) == 1
+SCALE = 2; MEMO.clear()
+""",
+    "a cached helper that is defined again": """
+@functools.cache
+def fx(): return 2 * FX["EUR"]
+def value(_): return fx()
+""",
+    "a global with a second name": """
+MARKETS = [FX]
+def value(_):
+    FX["EUR"] = 2
+    return MARKETS[0]["EUR"]
+""",
+    "a set-up behind a flag": """
+is_ready = False
+def value(_):
+    global is_ready
+    if not is_ready:
+        is_ready, FX["EUR"] = True, FX["EUR"] + 1
+    return FX["EUR"]
+ask(value)
+""",
+}
+
+
+@pytest.mark.parametrize("case", UNSHARED)
+def test_an_argument_keeps_its_own_globals_where_the_actors_would_mislead_it(script, case):
+    ask = "def ask(function): return tenure.get(book.__ray_call__.remote(function))"
+    script(START + BOOK.format(trade="pass") + ask + UNSHARED[case] + "assert ask(value) == 2").succeed()
+
+
+CONSUMER = """
+from tenure.util.queue import Queue
+
+SEEN = []
+class Trade:
+    def price(self): return {price}
+
+@tenure.remote
+def consume(trades, prices):
+    for _ in range(3):
+        prices.put({call})
+
+trades, prices = Queue(), Queue()
+consumer = consume.remote(trades, prices)
+for BUMP in 1, 2, 3:
+    trades.put(Trade())
+    assert prices.get(timeout=60) == BUMP
+"""
+CONSUMERS = [
+    ("SEEN.append(0) or len(SEEN)", "trades.get().price()"),
+    known("SEEN.append(0) or BUMP", "trades.get().price()", bug="docket-9"),
+    known("BUMP", "Trade.price(trades.get())", bug="docket-9"),
+]
+
+
+@pytest.mark.parametrize(("price", "call"), CONSUMERS)
+def test_a_queues_consumer_prices_each_item_as_one_process_would(script, price, call):
+    script(START + "BUMP = 1" + CONSUMER.format(price=price, call=call)).succeed()

@@ -1,0 +1,109 @@
+"""Programs whose state changes between two of the runtime's looks. Each must be right, or raise."""
+
+from support.scenes.one_process_values import check as check
+
+INIT = "num_cpus=1"
+
+CACHED = """
+    import functools
+
+    @functools.cache
+    def curve():
+        return [1]
+
+    def bump():
+        curve()[0] += 1
+
+    def read():
+        return curve()[0]
+"""
+
+
+def test_every_worker_has_the_same_cached_result_after_a_task_has_changed_it(check):
+    source = """
+        import market
+        tenure.get(tenure.remote(market.bump).remote())
+        read = tenure.remote(market.read)
+        first = tenure.get(read.options(max_calls=1).remote())
+        report(first, lambda: tenure.get(read.remote()))
+    """
+    check(source, market=CACHED)
+
+
+def test_a_task_with_no_per_worker_object_sees_no_builders_change_to_a_cached_result(check):
+    source = """
+        import market
+        tenure.get(tenure.remote(str).remote(tenure.per_worker(market.bump)))
+        report(1, lambda: tenure.get(tenure.remote(market.read).remote()))
+    """
+    check(source, market=CACHED)
+
+
+def test_a_change_that_a_thread_takes_back_during_a_pickle_reaches_no_later_call(check):
+    check("""
+        import threading
+
+        class Moment:
+            def __init__(self, rate):
+                self.rate = rate
+
+            def __reduce__(self):
+                (thread := threading.Thread(target=RATES.__setitem__, args=(0, self.rate))).start()
+                thread.join()
+                return int, ()
+
+        BOOK = [Moment(2), RATES := [1], Moment(1)]
+        read = tenure.remote(lambda: BOOK[1][0])
+        read.remote()
+        report(RATES[0], lambda: tenure.get(read.remote()))
+    """)
+
+
+def test_a_shared_set_that_items_return_has_one_order_whatever_the_parts(check):
+    check("""
+        import random
+        SETS = [{random.Random(100 * seed + it).random() for it in range(40)} for seed in range(30)]
+        pick = tenure.remote(lambda at: SETS[at])
+
+        def orders(size):
+            return [list(it) for it in tenure.get(pick.map(range(30), chunksize=size))]
+
+        report(True, lambda: orders(1) == orders(30))
+    """)
+
+
+def test_an_operand_of_reduce_is_the_object_that_its_class_knows(check):
+    check("""
+        class Side:
+            pass
+
+        Side.BUY = Side()
+        sides = tenure.remote(lambda _: Side.BUY).map(range(2))
+        report(True, lambda: tenure.get(sides.reduce(lambda one, other: one is type(one).BUY)))
+    """)
+
+
+def test_a_bump_to_a_cached_property_reaches_no_later_task(check):
+    check("""
+        import functools
+
+        class Curve:
+            rate = functools.cached_property(lambda self: 100)
+
+        @tenure.remote
+        def bumped(curve):
+            curve.rate += 1
+            return curve.rate
+
+        curve = tenure.per_worker(Curve)
+        report([101] * 3, lambda: [tenure.get(bumped.remote(curve)) for _ in range(3)])
+    """)
+
+
+OPEN_CASES = {
+    "test_every_worker_has_the_same_cached_result_after_a_task_has_changed_it": "known-25",
+    "test_a_task_with_no_per_worker_object_sees_no_builders_change_to_a_cached_result": "desk-2",
+    "test_a_shared_set_that_items_return_has_one_order_whatever_the_parts": "callers-12",
+    "test_an_operand_of_reduce_is_the_object_that_its_class_knows": "callers-12",
+    "test_a_bump_to_a_cached_property_reaches_no_later_task": "quants-6",
+}
