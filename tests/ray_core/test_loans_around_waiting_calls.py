@@ -1,0 +1,58 @@
+"""A call that waits for a licensed argument keeps neither a retry nor other callers waiting."""
+
+import time
+
+import pytest
+
+import tenure
+from support.actors import Log, start
+from support.tasks import echo, gated, get
+
+OPEN_CASES = {
+    "test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting[new worker]": "turns-4",
+    "test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting[child]": "turns-4",
+    "test_an_actor_answers_others_while_a_calls_argument_is_queued[12]": "turns-2",
+}
+
+LICENSED = {"resources": {"licence": 1}}
+
+
+@pytest.mark.parametrize("caller", ["new worker", "child", "control"])
+def test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting(cluster, trace, caller):
+    cluster.start(cpus=3, resources={"licence": 2 if caller == "control" else 1})
+    log = start(Log)
+    get(log.pid.remote())
+
+    def book():
+        return tenure.get(log.add.remote("second"))
+
+    @tenure.remote(retry_exceptions=True, max_retries=2, max_calls=int(caller != "child"), **LICENSED)
+    def desk():
+        if trace.note("try") == 1:
+            log.add.remote(echo.options(**LICENSED).remote(gated.remote(trace, "quotes")))
+            raise ConnectionError
+        trace.open("quotes")
+        return tenure.get(tenure.remote(book).remote()) if caller == "child" else book()
+
+    result = desk.remote()
+    trace.wait_for("try", 2)
+    ready, _ = tenure.wait([result], timeout=20)
+    assert ready
+    assert get(result) in (1, 2)
+
+
+@pytest.mark.parametrize("queued_s", [12, 0])
+def test_an_actor_answers_others_while_a_calls_argument_is_queued(cluster, trace, queued_s):
+    cluster.start(cpus=4, resources={"licence": 2})
+    model, client = start(Log, **LICENSED), start(Log)
+    get([model.pid.remote(), client.pid.remote()])
+    long_task = gated.options(**LICENSED)
+    running = long_task.remote(trace, "running")
+    trace.wait_for("running")
+    waiting = model.add.remote(long_task.remote(trace, "queued"))
+    time.sleep(queued_s)
+    ready, _ = tenure.wait([client.call.remote(lambda: tenure.get(model.read.remote()))], timeout=10)
+    trace.open("running")
+    trace.open("queued")
+    get([running, waiting])
+    assert ready
