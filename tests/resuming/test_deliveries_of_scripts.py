@@ -275,4 +275,4 @@ def test_a_deleted_file_is_not_kept_by_a_drain(office, node, end):
     assert saved(office, "report") == []
 
 
-OPEN_CASES = {"test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[headless]": "cron-28"}
+OPEN_CASES = {"test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[headless]": "cron-28?"}
