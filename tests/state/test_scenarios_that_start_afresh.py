@@ -61,7 +61,12 @@ def test_a_second_task_goes_on_with_the_sequence_or_raises(check, case):
     check(CALL, source, model=MODELS[case])
 
 
-FORGETTERS = {"function": "forgetting()", "class": "Forgetting()", "mock": "mock.patch.dict('sys.modules')"}
+FORGETTERS = {
+    "function": "forgetting()",
+    "class": "Forgetting()",
+    "generator": "fresh()",
+    "mock": "mock.patch.dict('sys.modules')",
+}
 
 
 @pytest.mark.parametrize("way", FORGETTERS)
@@ -78,6 +83,10 @@ def test_a_module_that_is_imported_afresh_has_its_own_scenario(check, way):
             def __enter__(self): sys.modules.pop("settings", None)
             def __exit__(self, *_): pass
 
+        @contextlib.contextmanager
+        def fresh():
+            yield sys.modules.pop("settings", None)
+
         def read(scenario):
             os.environ["SCENARIO"] = scenario
             with {FORGETTERS[way]}:
@@ -87,9 +96,3 @@ def test_a_module_that_is_imported_afresh_has_its_own_scenario(check, way):
         report(["up", "down"], lambda: [call(read, "up"), call(read, "down")])
     """
     check(CALL, source, settings="import os\nSCENARIO = os.environ['SCENARIO']")
-
-
-OPEN_CASES = {
-    "test_a_module_that_is_imported_afresh_has_its_own_scenario[class]": "shocks-10",
-    "test_a_module_that_is_imported_afresh_has_its_own_scenario[mock]": "shocks-10",
-}

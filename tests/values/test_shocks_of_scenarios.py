@@ -92,9 +92,3 @@ def test_a_parent_may_fill_a_global_of_a_put_value_with_what_cannot_be_sent(chec
         report(1, lambda: tenure.get(parent.remote([tenure.put(Trade())])))
     """
     check(source, may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_trade_has_the_shock[two results]": "quants-25",
-    "test_a_trade_has_the_shock[loaded by a result]": "quants-21",
-}

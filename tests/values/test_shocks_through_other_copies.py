@@ -64,7 +64,5 @@ def test_a_shock_is_seen_or_refused(check, case):
 
 OPEN_CASES = {
     "test_a_shock_is_seen_or_refused[holder beside a trade]": "shocks-8",
-    "test_a_shock_is_seen_or_refused[result clears a cache]": "shocks-2",
-    "test_a_shock_is_seen_or_refused[result assigns]": "shocks-6",
     "test_a_shock_is_seen_or_refused[child beside a lock]": "shocks-7",
 }

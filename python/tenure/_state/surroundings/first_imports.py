@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules
-from tenure._interpreter.bytecode import imports_in, names_in, with_inner
+from tenure._interpreter.bytecode import imports_in, names_in, strings_in, with_inner
 from tenure._native import checksum
 from tenure._script_globals import namespaces
 from tenure._state.surroundings import moment, variables
@@ -138,11 +138,18 @@ def _may_import_anew() -> bool:
     """One process too has a new import after `reload`, or once the module has left `sys.modules`."""
     values = [it for module in modules.job_modules().values() for _, it in modules.variables_of(module)]
     values += namespaces.of_the_running_task.copy().values()
+    if (task := classes.running) is not None:
+        values += *task.settled, *task.functions.values()
+    values += [it for cls in values if issubclass(type(cls), type) for it in vars(cls).copy().values()]
+    values += [it.__func__ for it in values if issubclass(type(it), classmethod | staticmethod)]
+    values += [vars(it).get("__wrapped__") for it in values if type(it) is FunctionType]
     functions = [(it.__globals__, it.__code__) for it in values if type(it) is FunctionType]
     functions += ((it.f_globals, it.f_code) for it in variables.stack())
-    homes = ((str(namespace.get("__name__")), names_in(code)) for namespace, code in functions)
-    named = (names for home, names in homes if home == "__main__" or modules.is_job(home))
-    return any("reload" in it or {"sys", "modules"} <= it for it in named)
+    homes = ((str(namespace.get("__name__")), code) for namespace, code in functions)
+    own = [code for home, code in homes if home == "__main__" or modules.is_job(home)]
+    if any("reload" in it or {"sys", "modules"} <= it for it in map(names_in, own)):
+        return True
+    return any("sys.modules" in strings_in(it) for it in own)
 
 
 def _code_of(spec: Any) -> CodeType:
