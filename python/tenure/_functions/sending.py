@@ -20,7 +20,7 @@ from tenure._inspection import declarations, modules, reach
 from tenure._interpreter import expiry, lazy_annotations, singletons
 from tenure._interpreter.bytecode import globals_changed_by, names_in, strings_in
 from tenure._native import ObjectRef, Parts, Signs
-from tenure._script_globals import anchors, keys, namespaces, puts, result_globals
+from tenure._script_globals import anchors, keys, left_out, namespaces, puts, result_globals
 from tenure._script_globals.arguments import callers_namespace
 from tenure._state import caller, copied_parts, held_functions, parts, subclasses, surroundings
 from tenure._values import classes as _classes
@@ -243,6 +243,7 @@ def _dump(sending: Sending, extra: list[type] | None = None) -> Pickled:
         function = Loads(operator.getitem, (extra, reducers, function), 2)
     sending.watch = Watch(follows_code=True)
     sending.watch.begin(sending.function, mention, of_aliases, *extra or (), *(it.args for it in reducers))
+    left_out.add_to(sending.watch, mention.__defaults__ if mention else ())
     handles = dump(pickler, function)
     sending.watch.cover([*pickler.script_functions, *pickler.script_classes])
     _confirm_globals(pickler, sending.watch)

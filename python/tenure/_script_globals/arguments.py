@@ -21,7 +21,7 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import reach, refusal
 from tenure._interpreter.main_module import script_globals
-from tenure._script_globals import anchors, manifest, namespaces
+from tenure._script_globals import anchors, holders, left_out, manifest, namespaces
 from tenure._script_globals.result_globals import TasksGlobals
 from tenure._values import (
     classes,
@@ -98,6 +98,7 @@ class _SecondPickler(_Pickler):
     def __init__(
         self,
         levels: list[anchors.StandIns],
+        held: list[str],
         keeps_nans: bool,
         is_dated: bool,
         file: io.BytesIO,
@@ -107,12 +108,14 @@ class _SecondPickler(_Pickler):
             self.persistent_id = stand_ins.home_of_nan
         super().__init__(file, **options)
         self.kept, self.dates_classes, self._levels, self._file = {}, is_dated, levels, file
+        self._held = {name: callers_namespace().get(name) for name in held}
 
     def dump(self, value: object) -> None:
         levels, self._levels = self._levels, []
         for level in levels:
             stand_ins.write(self, self._file, level)
-        super().dump(value)
+        held, self._held = self._held, {}
+        super().dump(stand_ins.Loads(_holder, value, held) if held else value)
 
 
 def dump(value: object, undated: list[Any] | None = None) -> Pickled:
@@ -133,9 +136,11 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
     if not any(by_definition.values()):
         return pickled
     keeps_nans = stand_ins.may_have_nan(pickled[0]) and _has_a_modules_nan(list(by_definition.values()))
-    if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans:
+    is_put = (written := manifest.current.get()) is not None and written.brought is None
+    held = holders.names_held_by(value, by_definition, callers_namespace()) if is_put else []
+    if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans and not held:
         return pickled
-    pickler = functools.partial(_SecondPickler, levels, keeps_nans, undated is None)
+    pickler = functools.partial(_SecondPickler, levels, held, keeps_nans, undated is None)
     data, buffers, handles = slices.dump(value, pickler, dump_value)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))
@@ -184,6 +189,7 @@ class Script:
         self.for_results = TasksGlobals(namespace, {it.__code__ for it in functions})
         self._times: dict[str, float] = {}
         """For the other names, the time of the value that the running task has been given."""
+        self._held = holders.Held(namespace)
         self._users = Counter[str]()
         """How many functions mention each of those. Without any, it goes when no task is running."""
 
@@ -207,6 +213,7 @@ class Script:
     def leave(self) -> None:
         global current
         current = None
+        self._held.newer.clear()
         self.for_results.leave()
         self._drop_unused()
 
@@ -225,6 +232,7 @@ class Script:
         others = values.keys() - self.names
         if not self.is_loading_arguments:
             self._check_age(others, time)
+            left_out.check(self.namespace.get(namespaces.GIVEN, ()), {it: values[it] for it in others})
         self._add_user(function, others)
         for name, value in values.items():
             if name in others:
@@ -265,7 +273,12 @@ class Script:
         is_running = classes.running is None or classes.running.has_started
         is_given = name in self._times and name in self.namespace
         if not is_given or (time > self._times[name] and not is_running):
-            self.namespace[name], self._times[name] = value, time
+            table = self._held.newer if is_given and name in self._held.newer else self.namespace
+            table[name], self._times[name] = value, time
+
+    def note_holder(self, copies: namespaces.Namespace) -> None:
+        for name in copies.keys() & self._times.keys() & self.namespace.keys():
+            self._held.note(name, copies[name])
 
     @staticmethod
     def _release(reference: "weakref.ref[Script]", names: Iterable[str]) -> None:
@@ -303,6 +316,13 @@ def _make_function(is_checked: bool, code: Any, copy: namespaces.Namespace, *res
     if current is None and is_checked and (own := namespaces.of_the_running_task).get(namespaces.GIVEN):
         copy = namespaces.Following.of(copy, own)  # It is a pool's call.
     return classes.function_of_a_result(code, copy, *rest)
+
+
+def _holder(value: object, copies: namespaces.Namespace) -> object:
+    """The last step in the pickle of a value that holds these globals."""
+    if current is not None and classes.running is not None and not classes.running.is_serving:
+        current.note_holder(copies)
+    return value
 
 
 def _set_state(function: FunctionType, dated: tuple[Any, int]) -> None:

@@ -22,7 +22,7 @@ from tenure._inspection.reach import objects_in
 from tenure._interpreter.bytecode import names_in, strings_in
 from tenure._interpreter.main_module import script_globals
 from tenure._native import ObjectRef
-from tenure._script_globals import anchors, arguments, keys, manifest, namespaces, versions
+from tenure._script_globals import anchors, arguments, holders, keys, left_out, manifest, namespaces, versions
 from tenure._script_globals.manifest import Manifest
 from tenure._script_globals.versions import Version
 from tenure._values import classes as _classes
@@ -34,7 +34,6 @@ Given = frozenset[str | type]
 
 _Noted = list[tuple[CodeType | None, list[Version]]]
 
-_CONSTRUCTORS = {"__init__", "__init_subclass__", "__new__", "__post_init__"}
 _NO_INSTANCE = None, ()
 _NOTHING = Given()
 _SUBCLASSES = "__subclasses__"
@@ -137,7 +136,7 @@ def _is_variable(namespace: namespaces.Namespace, name: str) -> bool:
 def _record(value: object, noted: _Noted, sealed: frozenset[Version]) -> Record:
     found = frozenset(version for _, each in noted for version in each)
     used = frozenset[str]().union(
-        *(names_in(it) | strings_in(it) for it, _ in noted if it and it.co_name not in _CONSTRUCTORS)
+        *(names_in(it) | strings_in(it) for it, _ in noted if it and it.co_name not in holders.CONSTRUCTORS)
     )
     tables = {it: _objects_of(it) for it in found if it.key in used}
     own = _with_identity(objects_in([value])) if any(tables.values()) else {}
@@ -303,7 +302,9 @@ class _Values:
         }
         changes += sorted(sharing, key=lambda it: it.name)
         wanted |= more | {it.variable for it in sharing}
-        wanted = (wanted & given) | that_can_travel(wanted - given)
+        standing_for = {left_out.name_in(it) or it: it for it in given}
+        known = Given(standing_for[it] for it in wanted if it in standing_for)
+        wanted = known | that_can_travel(wanted.difference(standing_for))
 
         # A variable brings along all that its own code mentions, and some of that must come with the value.
         staying = {it.variable: it.name for it in local}
@@ -431,8 +432,14 @@ def _refuse(name: str, why: str) -> NoReturn:
 
 
 def that_can_travel(given: Given) -> Given:
-    values = {it: namespaces.of_the_caller().get(it) if isinstance(it, str) else it for it in given}
-    return Given(key for key, it in values.items() if not pickling.failure_to_pickle(it))
+    """With a mark for each global that cannot. An earlier mark is made again if this process has its global."""
+    namespace, found = namespaces.of_the_caller(), set[str | type]()
+    for key in {name if (name := left_out.name_in(it) or "") in namespace else it for it in given}:
+        if not pickling.failure_to_pickle(namespace.get(key) if isinstance(key, str) else key):
+            found.add(key)
+        elif isinstance(key, str):
+            found.add(left_out.mark_for(key, namespace.get(key)))
+    return Given(found)
 
 
 def function_that_mentions(given: Given) -> Any:
