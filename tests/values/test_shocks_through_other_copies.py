@@ -59,7 +59,7 @@ MARKET = """
 
 CALLS = {
     "holder alone": "call(first, tenure.put(Bump()))",
-    "holder beside a holder": "call(first, tenure.put(Bump()), tenure.put(Quote()))",
+    "older holder of one class": "call(first, tenure.put(Bump()), tenure.put(Bump()))",
     "argument clears a cache": "call(ratio, Rebuild())",
     "result clears a cache": "call(ratio, made(Rebuild))",
     "argument assigns": "call(hiked, Hike())",
@@ -83,6 +83,9 @@ HOLDERS = {
     "identity": "call(first, tenure.put(Quote()), Trade())",
     "the newer of one class": "call(lambda _, it: it.value(), tenure.put(Bump()), tenure.put(Bump()))",
     "beside a direct holder": "call(first, Bump(), tenure.put(Quote()))",
+    "beside a holder": "call(first, tenure.put(Bump()), tenure.put(Quote()))",
+    "after a holder": "call(lambda _, it: it.value(), tenure.put(Quote()), tenure.put(Bump()))",
+    "after a direct holder": "call(lambda _, it: it.value(), Quote(), tenure.put(Bump()))",
     "fetched after a bump": "call(fetch_after_a_bump, Trade(), [tenure.put(Quote())])",
 }
 
@@ -90,6 +93,62 @@ HOLDERS = {
 @pytest.mark.parametrize("case", HOLDERS)
 def test_a_put_value_stays_with_the_global_that_it_holds(check, case):
     check(MARKET, f"report(2, lambda: {HOLDERS[case]})", may_refuse=False)
+
+
+BOOKS = """
+    import dataclasses
+
+    @dataclasses.dataclass(frozen=True)
+    class Currency:
+        code: str
+        def is_home(self): return self is USD
+
+    USD, CURVES, DESKS = Currency("USD"), {"EUR": [1], "GBP": [1]}, []
+
+    class Swap:
+        def __init__(self): self.ccy, self.curve = USD, CURVES["EUR"]
+        def is_whole(self): return self.ccy.is_home() and self.curve is CURVES["EUR"]
+
+    class Bond:
+        def __init__(self): self.ccy, self.curve = USD, CURVES["GBP"]
+        def is_whole(self): return self.ccy is USD and self.curve is CURVES["GBP"]
+
+    class Desk:
+        def is_whole(self): return self in DESKS
+
+    class Firm:
+        def is_whole(self): return len(DESKS) == 1
+
+    DESKS.append(Desk())
+    def call(function, *args): return tenure.get(tenure.remote(function).remote(*args))
+    def are_whole(*values): return all(it.is_whole() for each in values for it in each)
+"""
+WHOLE = {
+    "two books": "call(are_whole, tenure.put([Swap(), Swap()]), tenure.put([Bond()]))",
+    "three books": "call(are_whole, *(tenure.put([it()]) for it in (Swap, Bond, Swap)))",
+    "fetched": "call(lambda it: are_whole(*tenure.get(it)), [tenure.put([Swap()]), tenure.put([Bond()])])",
+    "a member": "call(lambda one, desk: one.is_whole() and desk.is_whole(), Firm(), tenure.put(DESKS[0]))",
+    "in the driver": "tenure.get(tenure.put(Swap())).curve == [1]",
+}
+
+
+@pytest.mark.parametrize("case", WHOLE)
+def test_put_values_still_have_the_very_parts_of_globals(check, case):
+    check(BOOKS, f"report(True, lambda: {WHOLE[case]})", may_refuse=False)
+
+
+def test_two_reads_of_a_holder_are_two_copies(check):
+    source = """
+        def delta(handles):
+            base, bumped = tenure.get(handles[0]), tenure.get(handles[0])
+            bumped.curve[0] += 1
+            return bumped.curve[0] - base.curve[0]
+
+        report(1, lambda: call(delta, [tenure.put(Swap())]))
+        report(1, lambda: call(lambda _, it: delta(it), Bond(), [tenure.put(Swap())]))
+        report(1, lambda: call(lambda _, it: delta(it), tenure.put(Bond()), [tenure.put(Swap())]))
+    """
+    check(BOOKS, source, may_refuse=False)
 
 
 BESIDE_A_LOCK = """
@@ -130,6 +189,6 @@ def test_a_child_has_a_local_global_as_it_was_at_the_put(check):
 
 
 OPEN_CASES = {
-    "test_a_shock_is_seen_or_refused[holder beside a holder]": "shocks-8",
+    "test_a_shock_is_seen_or_refused[older holder of one class]": "shocks-8",
     "test_a_shock_beside_a_lock_is_seen_or_refused[a new entry]": "shocks-7",
 }

@@ -98,7 +98,7 @@ class _SecondPickler(_Pickler):
     def __init__(
         self,
         levels: list[anchors.StandIns],
-        held: list[str],
+        readers: holders.Readers,
         keeps_nans: bool,
         is_dated: bool,
         file: io.BytesIO,
@@ -108,14 +108,19 @@ class _SecondPickler(_Pickler):
             self.persistent_id = stand_ins.home_of_nan
         super().__init__(file, **options)
         self.kept, self.dates_classes, self._levels, self._file = {}, is_dated, levels, file
-        self._held = {name: callers_namespace().get(name) for name in held}
+        self._readers = readers
 
     def dump(self, value: object) -> None:
         levels, self._levels = self._levels, []
         for level in levels:
             stand_ins.write(self, self._file, level)
-        held, self._held = self._held, {}
-        super().dump(stand_ins.Loads(_holder, value, held) if held else value)
+        readers, self._readers = self._readers, {}
+        if readers:
+            held = holders.Holding({it: callers_namespace().get(it) for it in readers}, readers)
+            if not self.slices:  # The value's views would stay with its own copy.
+                stand_ins.write(self, self._file, holders.stand_ins_for(value, held, _match))
+            value = stand_ins.Loads(_holder, value, held)
+        super().dump(value)
 
 
 def dump(value: object, undated: list[Any] | None = None) -> Pickled:
@@ -137,10 +142,10 @@ def dump(value: object, undated: list[Any] | None = None) -> Pickled:
         return pickled
     keeps_nans = stand_ins.may_have_nan(pickled[0]) and _has_a_modules_nan(list(by_definition.values()))
     is_put = (written := manifest.current.get()) is not None and written.brought is None
-    held = holders.names_held_by(value, by_definition, callers_namespace()) if is_put else []
-    if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans and not held:
+    readers = holders.readers_in(value, by_definition, callers_namespace()) if is_put else {}
+    if not any(levels := _stand_ins_for(by_definition, value)) and not keeps_nans and not readers:
         return pickled
-    pickler = functools.partial(_SecondPickler, levels, held, keeps_nans, undated is None)
+    pickler = functools.partial(_SecondPickler, levels, readers, keeps_nans, undated is None)
     data, buffers, handles = slices.dump(value, pickler, dump_value)
     if keeps_nans:
         call = stand_ins.Loads(stand_ins.load_with_nans, data, list(map(pickle.PickleBuffer, buffers)))
@@ -189,7 +194,7 @@ class Script:
         self.for_results = TasksGlobals(namespace, {it.__code__ for it in functions})
         self._times: dict[str, float] = {}
         """For the other names, the time of the value that the running task has been given."""
-        self._held = holders.Held(namespace)
+        self.held = holders.Held(namespace)
         self._users = Counter[str]()
         """How many functions mention each of those. Without any, it goes when no task is running."""
 
@@ -213,7 +218,7 @@ class Script:
     def leave(self) -> None:
         global current
         current = None
-        self._held.newer.clear()
+        self.held.clear()
         self.for_results.leave()
         self._drop_unused()
 
@@ -273,12 +278,13 @@ class Script:
         is_running = classes.running is None or classes.running.has_started
         is_given = name in self._times and name in self.namespace
         if not is_given or (time > self._times[name] and not is_running):
-            table = self._held.newer if is_given and name in self._held.newer else self.namespace
+            table = self.held.newer if is_given and name in self.held.newer else self.namespace
             table[name], self._times[name] = value, time
 
-    def note_holder(self, copies: namespaces.Namespace) -> None:
-        for name in copies.keys() & self._times.keys() & self.namespace.keys():
-            self._held.note(name, copies[name])
+    def given_by_values(self) -> set[str]:
+        """The globals that the task has from its arguments and inputs. An actor's calls share none."""
+        is_serving = classes.running is None or classes.running.is_serving
+        return set() if is_serving else self._times.keys() & self.namespace.keys()
 
     @staticmethod
     def _release(reference: "weakref.ref[Script]", names: Iterable[str]) -> None:
@@ -318,10 +324,15 @@ def _make_function(is_checked: bool, code: Any, copy: namespaces.Namespace, *res
     return classes.function_of_a_result(code, copy, *rest)
 
 
-def _holder(value: object, copies: namespaces.Namespace) -> object:
-    """The last step in the pickle of a value that holds these globals."""
-    if current is not None and classes.running is not None and not classes.running.is_serving:
-        current.note_holder(copies)
+def _match(held: holders.Holding, parts: list[object]) -> list[object]:
+    """The first step in the pickle of a value that holds these globals."""
+    return parts if current is None else current.held.match(held, current.given_by_values(), parts)
+
+
+def _holder(value: object, held: holders.Holding) -> object:
+    """The last step."""
+    if current is not None:
+        current.held.note(held, current.given_by_values())
     return value
 
 

@@ -3,9 +3,10 @@
 An object that the script has taken from a job's module is not copied. The task gets the worker's own.
 """
 
+import collections
 import contextlib
-from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType
+from collections.abc import Callable, Iterator
+from types import BuiltinFunctionType, FunctionType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
@@ -39,6 +40,35 @@ def fingerprint_of(value: object) -> object:
     with contextlib.suppress(Exception):
         return fingerprint(value)
     return None
+
+
+def entries_of(value: Any) -> list[tuple[str, object]]:
+    """Its items or attributes, each with the text that selects it, if its pickle plainly has them all."""
+    kind = type(value)
+    if kind in (dict, collections.OrderedDict, collections.defaultdict):
+        return [(f"[{key!r}]", it) for key, it in list(value.items())]
+    if kind in (list, tuple):
+        return [(f"[{at}]", it) for at, it in enumerate(value)]
+    if kind is not SimpleNamespace and (kind in reach.ATOMS or not _is_plain(kind)):
+        return []
+    return [(f".{name}", it) for name, it in vars(value).copy().items()]
+
+
+def _is_plain(kind: type) -> bool:
+    bases = (it for it in kind.__mro__[:-1] if reach.package_of(it) not in ("abc", "typing"))
+    is_plain = all(reach.is_jobs(it) and reach.PICKLING_METHODS.isdisjoint(vars(it)) for it in bases)
+    return is_plain and bool(kind.__dictoffset__) and not reach.is_code(kind)
+
+
+def parts_by_path(value: object) -> Iterator[tuple[str, object]]:
+    """The value and all that its entries lead to. A part that occurs again is not entered again."""
+    waiting, seen = [("", value)], set[int]()
+    while waiting:
+        path, part = waiting.pop()
+        yield path, part
+        if id(part) not in seen:
+            seen.add(id(part))
+            waiting += ((path + step, it) for step, it in entries_of(part))
 
 
 # Sending

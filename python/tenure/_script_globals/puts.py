@@ -432,7 +432,7 @@ def _refuse(name: str, why: str) -> NoReturn:
 
 
 def that_can_travel(given: Given) -> Given:
-    """With a mark for each global that cannot. An earlier mark is made again if this process has its global."""
+    """With a mark for each global that cannot. An old mark is made again if the caller has its global."""
     namespace, found = namespaces.of_the_caller(), set[str | type]()
     for key in {name if (name := left_out.name_in(it) or "") in namespace else it for it in given}:
         if not pickling.failure_to_pickle(namespace.get(key) if isinstance(key, str) else key):
