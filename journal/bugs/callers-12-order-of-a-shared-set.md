@@ -19,3 +19,7 @@ If a copy of a shared item would reorder one of its sets, the item is taken from
 ## Test
 
 The test is `test_a_set_that_items_share_has_one_order_whatever_the_parts` in `tests/batches/test_items_against_single_calls.py`.
+
+## What is left
+
+A shared set that an item returns is copied before it is stored, which may reorder it. An operand of `reduce` is copied too if its class holds it, since the function may change it. No fix for either has been tried, and nothing shows that none exists. The tests are in `tests/state/test_changes_that_no_check_sees.py`.

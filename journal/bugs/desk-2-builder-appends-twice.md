@@ -11,3 +11,5 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Fix.** A builder's changes are taken back before a task that lacks its object, and before it runs again. See [what a builder leaves](../what-a-builder-leaves.md), which has the cost.
 
 **Test.** `test_what_a_builder_appends_is_there_once`.
+
+**What is left.** A builder's change to a result that `functools` has cached is not taken back, which is the kind of [known-25](known-25-change-reaches-later-tasks.md). In an actor, the builder of a method's argument changes its own copy of a global. No fix for either has been tried, and nothing shows that none exists.

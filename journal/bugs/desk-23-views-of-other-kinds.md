@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Test.** `test_a_global_view_of_any_kind_shows_a_write_to_its_array`.
 
 **Second pass.** Views of arrays of objects are now joined too, and so are the cells and the masks of masked arrays. A view that its array's own cells lead to is still a copy, since it would be loaded before that array has any memory.
+
+No fix for that case has been tried, and nothing shows that none exists. Raising at the call would refuse the tasks that only read the two, which are right today.

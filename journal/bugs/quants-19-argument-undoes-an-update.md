@@ -10,6 +10,7 @@ A tester of the clients found it. Its kind is "wrong answer" (model-labelled).
 
 **The cost.** A call now raises `StateError` if it uses an attribute or a method of such a class that the caller has changed since.
 
-**What is left.** A class that first came with a call is still replaced by the next call. Keeping it whenever the caller sends the same state would miss a caller's `MEMO.clear()` between calls, which is right today. A fix must know whether the actor has kept an instance. None has been tried.
+**What is left.** A class that first came with a call is still replaced by the next call. No fix was built, because none can keep today's right programs right.
+Take the failing case, and let the driver run `QUOTES["EUR"] = 1` before its second `Market()`. One process then gives 1, and so does the actor today. That write changes nothing in the driver, so both programs send the same bytes, and one process gives 5 for one and 1 for the other. Keeping the update, or raising, would break the second. A caller's `MEMO.clear()` is such a write too.
 
-**The test.** See `test_an_arguments_arrival_does_not_undo_an_actors_update` in `tests/ray_core/test_what_actors_keep.py`.
+**The test.** See `test_an_arguments_arrival_does_not_undo_an_actors_update` in `tests/ray_core/test_what_actors_keep.py`. The second program is `test_a_callers_reset_reaches_a_class_that_came_with_a_call`.

@@ -42,6 +42,12 @@ def test_an_arguments_arrival_does_not_undo_an_actors_update(script, quotes, des
     script(START + MARKET.format(quotes=quotes, desk=desk)).succeed()
 
 
+def test_a_callers_reset_reaches_a_class_that_came_with_a_call(script):
+    program = MARKET.format(quotes="QUOTES", desk="Desk.remote(None); desk.keep.remote(Market())")
+    reset = "QUOTES['EUR'] = 1; assert tenure.get(desk.rate.remote(Market())) == 1"
+    script(START + program.partition("rates =")[0] + reset).succeed()
+
+
 LATER_CHANGE = """
 BUMP = 1
 class Market:

@@ -65,6 +65,7 @@ FORGETTERS = {
     "function": "forgetting()",
     "class": "Forgetting()",
     "generator": "fresh()",
+    "library": "contextlib.nullcontext(__import__('pydoc').safeimport('settings', forceload=True))",
     "mock": "mock.patch.dict('sys.modules')",
 }
 
@@ -96,3 +97,6 @@ def test_a_module_that_is_imported_afresh_has_its_own_scenario(check, way):
         report(["up", "down"], lambda: [call(read, "up"), call(read, "down")])
     """
     check(CALL, source, settings="import os\nSCENARIO = os.environ['SCENARIO']")
+
+
+OPEN_CASES = {"test_a_module_that_is_imported_afresh_has_its_own_scenario[library]": "shocks-10"}

@@ -141,3 +141,43 @@ SOUND = {
 @pytest.mark.parametrize("case", SOUND)
 def test_sharing_spares_a_sound_program(check, case):
     check(MARKET, SOUND[case], may_refuse=False)
+
+
+KEPT = {
+    "beside eval": """
+        class Formula:
+            def apply(self):
+                global RATE
+                RATE = eval("2")
+        report(2, lambda: call(lambda it: it.apply() or RATE, made(Formula)))
+    """,
+    "loaded before": """
+        loaded = None
+        def load():
+            global loaded
+            return (loaded := loaded or {"EUR": 1})
+        class Loading:
+            def __init__(self): load()
+            def value(self): return load()["EUR"]
+        report(2, lambda: call(lambda it: load().update(EUR=2) or it.value(), made(Loading)))
+    """,
+    "through a local name": """
+        class Shift:
+            def apply(self):
+                market = FX
+                market["EUR"] += 1
+        report(2, lambda: call(replaced, made(Trade), made(Shift)))
+    """,
+}
+
+
+@pytest.mark.parametrize("case", KEPT)
+def test_a_change_that_a_result_keeps_is_seen_or_refused(check, case):
+    check(MARKET, KEPT[case])
+
+
+OPEN_CASES = {
+    "test_a_change_that_a_result_keeps_is_seen_or_refused[beside eval]": "shocks-6",
+    "test_a_change_that_a_result_keeps_is_seen_or_refused[loaded before]": "quants-21",
+    "test_a_change_that_a_result_keeps_is_seen_or_refused[through a local name]": "quants-25",
+}
