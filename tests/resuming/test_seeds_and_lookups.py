@@ -198,3 +198,125 @@ def test_a_name_follows_a_call_that_is_made_again_and_rewrites_its_file(night):
         print(len(set(tenure.get([tenure.checkpoint(it, read.remote) for it in env("NAMES")]))))
     """)
     assert [night.succeed(NAMES=it) for it in ("a", "ab")] == ["1", "1"]
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        pytest.param("numpy.random.seed(None); main()", id="numpy_none"),
+        pytest.param("random.seed(None); main()", id="random_none"),
+        pytest.param("(child := get_context('fork').Process(target=main)).start(); child.join()", id="fork"),
+        pytest.param("main()", id="control"),
+    ],
+)
+def test_a_checkpointed_draw_with_no_seed_is_kept(night, start):
+    night.write(f"""
+        import random, numpy.random
+        from multiprocessing import get_context
+
+        def draw():
+            return tenure.put((random.random(), numpy.random.rand()))
+
+        def main():
+            init()
+            print(tenure.get(tenure.checkpoint("scenarios", draw)))
+            tenure.shutdown()
+
+        {start}
+        """)
+    first = night.succeed()
+    assert night.succeed() == first
+
+
+@pytest.mark.parametrize(
+    "seeding",
+    ["set_state(RandomState(seed).get_state())", "set_bit_generator(PCG64(seed))", "seed(seed)"],
+    ids=["set_state", "set_bit_generator", "control"],
+)
+def test_a_base_case_and_its_bump_have_the_same_scenarios(night, seeding):
+    night.write(f"""
+        import numpy
+        from numpy.random import PCG64, RandomState
+
+        init()
+        seed, drawn = os.getpid(), []
+        for name in env("NAMES").split():
+            numpy.random.{seeding}
+            drawn.append(tenure.get(tenure.checkpoint(name, lambda: tenure.put(numpy.random.rand()))))
+        print(drawn[0] == drawn[-1])
+        """)
+    night.succeed(NAMES="base")
+    assert night.succeed(NAMES="base bump") == "True"
+
+
+@pytest.mark.parametrize("module", ["numpy.random", "random"])
+@pytest.mark.parametrize("seeding", ["", pytest.param("rng.seed(os.getpid())", id="control")])
+def test_a_bump_that_rewinds_the_generator_has_the_scenarios_of_its_base_case(night, module, seeding):
+    get, put = ("getstate", "setstate") if module == "random" else ("get_state", "set_state")
+    night.write(f"""
+        import {module} as rng
+
+        init()
+        {seeding}
+        start, drawn = rng.{get}(), []
+        for name in env("NAMES").split():
+            rng.{put}(start)
+            drawn.append(tenure.get(tenure.checkpoint(name, lambda: tenure.put(rng.random()))))
+        print(drawn[0] == drawn[-1])
+        """)
+    night.succeed(NAMES="base")
+    assert answer(night, NAMES="base bump") == ("True" if seeding else REFUSED)
+    assert night.succeed(NAMES="base bump") == "True"
+
+
+LONG_AGO = {
+    "python": ("import random as rng", "rng.seed(day)", "for _ in range(2100): rng.getrandbits(1_000_000)"),
+    "numpy": (
+        "import numpy.random as rng",
+        "rng.set_state(rng.RandomState(day).get_state())",
+        "rng.random(1_000_000)",
+    ),
+}
+
+
+@pytest.mark.parametrize("is_seeded", [True, False], ids=["seeded", "unseeded"])
+@pytest.mark.parametrize("case", LONG_AGO)
+def test_only_a_seed_is_compared_though_many_draws_come_before_the_first_name(night, case, is_seeded):
+    importing, seeding, drawing = LONG_AGO[case]
+    night.write(f"""
+        {importing}
+        init()
+        day = int(env("DAY"))
+        {seeding if is_seeded else ""}
+        {drawing if is_seeded else drawing.replace("2100", "200")}
+        print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(rng.random()))))
+    """)
+    assert (night.succeed(DAY="1") != night.succeed(DAY="2")) == is_seeded
+
+
+def test_a_checkpointed_draw_is_kept_though_another_came_straight_after_an_empty_seed(night):
+    night.write("""
+        import random
+        random.seed(None)
+        random.random()
+        init()
+        print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(random.random()))))
+    """)
+    assert night.succeed() == night.succeed()
+
+
+@pytest.mark.parametrize("length", [3000, pytest.param(2000, id="control")])
+def test_a_long_text_counts_as_a_seed(night, length):
+    night.write(f"""
+        import random
+        random.seed(env("DAY") * {length})
+        init()
+        print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(random.random()))))
+    """)
+    assert night.succeed(DAY="1") != night.succeed(DAY="2")
+
+
+OPEN_CASES = {
+    "test_a_checkpointed_draw_is_kept_though_another_came_straight_after_an_empty_seed": "handover-2",
+    "test_a_long_text_counts_as_a_seed[3000]": "handover-2",
+}

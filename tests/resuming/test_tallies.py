@@ -97,3 +97,181 @@ def test_a_tally_that_is_only_printed_shows_the_calls_that_were_made(night, set_
     write(night, set_up, addition, f"print({shown}); tenure.checkpoint('end', tenure.put, 0)")
     night.succeed(NAMES="ab")
     assert night.succeed(NAMES="abcd") == "2"
+
+
+CLOSURES = """
+def main():
+    total = 0
+
+    def fee():
+        nonlocal total
+        total += 10
+
+    def stage(desk):
+        {body}
+
+    init()
+    return tenure.get([tenure.checkpoint(str(it), stage, it) for it in range(3)]), total
+
+print(main())
+"""
+MODULES = """
+from book import ROWS, note
+
+def stage(desk):
+    ROWS.append(desk)
+    if desk < 0:
+        note(desk)
+    return square.remote(desk)
+
+init()
+tenure.get([tenure.checkpoint(str(it), stage, it) for it in range(3)])
+print(sum(ROWS))
+"""
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        pytest.param(
+            CLOSURES.format(body="nonlocal total; total += 100; fee(); return square.remote(desk)"),
+            id="both_add",
+        ),
+        pytest.param(CLOSURES.format(body="fee(); return square.remote(total)"), id="one_reads"),
+        pytest.param(MODULES, id="imported_list"),
+        pytest.param(CLOSURES.format(body="fee(); return square.remote(desk)"), id="control"),
+    ],
+)
+def test_a_variable_with_two_names_gets_a_skipped_calls_additions_once(night, source):
+    night.write("ROWS = []\ndef note(row):\n    ROWS.append(row)", "book.py")
+    night.write(source)
+    first = night.succeed()
+    assert night.succeed() == first
+
+
+@pytest.mark.parametrize(
+    "write",
+    ["print(','.join(rows), file=report)", "report.write(','.join(rows))"],
+    ids=["printed", "control"],
+)
+def test_a_report_that_is_printed_to_a_file_has_every_row(night, tmp_path, write):
+    night.write(f"""
+        rows = []
+
+        def stage(desk):
+            rows.append(desk)
+            return square.remote(2)
+
+        init()
+        tenure.get([tenure.checkpoint(it, stage, it) for it in env("DESKS").split()])
+        with open("{tmp_path}/report.csv", "w") as report:
+            {write}
+        """)
+    night.succeed(DESKS="rates")
+    night.succeed(DESKS="rates fx")
+    assert (tmp_path / "report.csv").read_text().strip() == "rates,fx"
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "tenure.checkpoint('a', lambda: collect(slow.remote()))",
+        "collect(tenure.checkpoint('a', slow.remote))",
+    ],
+    ids=["inside", "control"],
+)
+def test_a_total_that_callbacks_collect_has_every_name(night, name):
+    night.write(f"""
+        losses, slow = [], tenure.remote(lambda: time.sleep(0.5) or 9)
+
+        def collect(result):
+            result.future().add_done_callback(lambda it: losses.append(it.result()))
+            return result
+
+        init()
+        tenure.get({name})
+        deadline = time.monotonic() + 20
+        while not losses and time.monotonic() < deadline: time.sleep(0.01)
+        print(sum(losses))
+        """)
+    assert [night.succeed(), night.succeed()] == ["9", "9"]
+
+
+@pytest.mark.parametrize(
+    "thread",
+    ["Thread(target=load)", "Thread(target=list, args=[map(load, iter(desks.get, None))])"],
+    ids=["own", "idle"],
+)
+def test_what_another_thread_appends_during_a_call_is_not_added_again(night, thread):
+    night.write(f"""
+        import gc, queue, threading, traceback
+        rows, desks = [], queue.SimpleQueue()
+        gc.disable()  # A collection within `_current_frames` can deadlock Python 3.11.
+        def is_loading():
+            tops = sys._current_frames().values()
+            return any(it.f_code.co_name == "load" for top in tops for it, _ in traceback.walk_stack(top))
+        def load(desk=None):
+            rows.append(desk or desks.get())
+            trace.note("loaded")
+        def stage():
+            desks.put(5)
+            while not trace.count("loaded") or is_loading(): time.sleep(0.01)
+            rows.append(100)
+            return square.remote(2)
+        init()
+        (thread := threading.{thread}).start()
+        while {thread == "Thread(target=load)"} and not is_loading(): time.sleep(0.01)
+        tenure.get(tenure.checkpoint("rates", stage))
+        if trace.count("square") < int(env("LAUNCH")):
+            desks.put(5)
+        desks.put(None)
+        thread.join()
+        print(sum(rows))
+    """)
+    assert [night.succeed(LAUNCH=it, DESPITE="__main__.desks") for it in "12"] == ["105", "105"]
+
+
+@pytest.mark.parametrize(
+    "start",
+    ["threading.Thread(target=report, daemon=True).start(); main()", "in_a_thread()"],
+    ids=["reports", "waits"],
+)
+def test_a_thread_that_adds_nothing_costs_no_saved_name(night, trace, start):
+    night.write(f"""
+        import gc, threading, traceback
+        rows = []
+        gc.disable()  # A collection within `_current_frames` can deadlock Python 3.11.
+        def report():
+            while True:
+                time.sleep(0.01)
+                print(len(rows), file=sys.stderr) if len(rows) > 1 else None
+        def stage():
+            time.sleep(0.1)
+            rows.append(100)
+            return square.remote(2)
+        def main():
+            tenure.get(tenure.checkpoint("rates", stage))
+        def in_a_thread():
+            def once_joined():
+                first = threading.main_thread().ident
+                while "join" not in [it.name for it in traceback.extract_stack(sys._current_frames()[first])]:
+                    time.sleep(0.01)
+                time.sleep(0.5)
+                main()
+            (thread := threading.Thread(target=once_joined)).start()
+            thread.join()
+        init()
+        {start}
+        print(sum(rows))
+    """)
+    assert (night.succeed(), night.succeed(), trace.count("square")) == ("100", "100", 1)
+
+
+def test_an_imported_list_that_only_its_module_reads_has_every_row(night):
+    night.write("ROWS = []\ndef total():\n    return sum(ROWS)", "book.py")
+    write(night, "from book import ROWS, total", "ROWS.append(ord(name))", "print(total())")
+    night.succeed(NAMES="ab")
+    assert night.succeed(NAMES="abcd") == "394"
+
+
+OPEN_CASES = {"test_what_another_thread_appends_during_a_call_is_not_added_again[idle]": "handover-8"}

@@ -15,6 +15,7 @@ A *run* is all the *launches* of a script under one address. docs/design/saved-r
 | `checkpoints`, `comparison` | Whether a name is loaded, computed again or refused |
 | `stems`, `reads`, `channels` | Which names follow one that is computed again |
 | `changes`, `tallies`, `progress` | The variables that a skipped call would have changed |
+| `overlaps` | The other threads that may have changed those meanwhile |
 | `draws`, `seeding`, `entropy` | Random generators that it would have advanced |
 | `lease_helper`, `processes` | Keeping the lease of a driver that is busy |
 | `sharing` | Whether the nodes have the run's folder, and may write to it |
@@ -33,7 +34,7 @@ from typing import ParamSpec, TypeVar
 from tenure._api import job_notes, runs
 from tenure._code.runtime_env import RuntimeEnv
 from tenure._native import Client
-from tenure._resume import entropy as entropy  # It must see the generator before the script seeds that.
+from tenure._resume import entropy as entropy  # It must see the generator before a draw.
 from tenure._resume.notices import warn
 
 _P = ParamSpec("_P")

@@ -1,17 +1,15 @@
 """What `checkpoint` does with a name: it loads the saved value, calls the function, or does both."""
 
-import contextlib
 import functools
 import sys
-import threading
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any, NamedTuple
 
 from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import changes, channels, draws, format_1, handles, seeding, tallies
+from tenure._resume import changes, channels, draws, format_1, handles, overlaps, seeding, tallies
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
@@ -30,7 +28,7 @@ class _Request(NamedTuple):
     call: Callable[[], object]
     read: Callable[[], Reach]
     threads: set[int]
-    """Those that have been in a checkpoint meanwhile. With two, nothing shows which has changed what."""
+    """Those that have been at work meanwhile. With two, nothing shows which has changed what."""
 
     def holding_back(self) -> "_Request":
         return self._replace(call=functools.partial(completing.call_holding_back, self.call))
@@ -51,27 +49,6 @@ class _Called(NamedTuple):
     """As it is after the call."""
 
 
-class _Overlaps:
-    def __init__(self) -> None:
-        self._blocks: dict[object, set[int]] = {}
-        self._lock = threading.Lock()
-
-    @contextlib.contextmanager
-    def noting(self) -> Iterator[set[int]]:
-        """The set gains the threads that are in such a block during this one."""
-        key, threads = object(), {own := threading.get_ident()}
-        with self._lock:
-            for others in self._blocks.values():
-                others.add(own)
-                threads |= others
-            self._blocks[key] = threads
-        try:
-            yield threads
-        finally:
-            with self._lock:
-                del self._blocks[key]
-
-
 class Checkpoints:
     def __init__(
         self,
@@ -89,7 +66,7 @@ class Checkpoints:
         self._sequences = draws.Sequences(index.draw_starts)
         self.reads = Reads(index, loader)
         self.puts = set[int]()
-        self._tallies, self._overlaps = tallies, _Overlaps()
+        self._tallies, self._overlaps = tallies, overlaps.Overlaps()
         self._changing_nothing = set[frozenset[object]]()
         """The code of the calls of format 1 that have been made once to find that out."""
         self._repeated = Reasons("has its function called again")
@@ -145,11 +122,9 @@ class Checkpoints:
                 raise OutdatedError(f"the release that saved it has no record of what its call did to {it}")
         if any(script_class(name) is None for it in saved for name in it.entry.classes or ()):
             raise OutdatedError("its value has a class that the script has yet to define")
-        drawn = {
-            name: it
-            for name, it in (entry.draws or {}).items()
-            if name not in (entry.seeded or ()) and name.removesuffix(".mtrand") not in self._comparer.despite
-        }
+        drawn = self._compared_draws(entry)
+        for name in (it for it in self._tallies.read_among(drawn) if states.get(it) != drawn[it][0]):
+            raise OutdatedError(f"the script rewinds {name}, which has no seed")
         if not self._sequences.are_in_step(drawn, states):
             raise OutdatedError("it comes at another place in the sequence of a seeded generator")
         for name, change in self._changed_by(entry).items():
@@ -167,6 +142,13 @@ class Checkpoints:
             raise OutdatedError(f"the script may have read {source!r}, which has been computed again")
         self._check_sources(reach.sources, saved)
         return agreement
+
+    def _compared_draws(self, entry: Entry) -> draws.Draws:
+        return {
+            name: it
+            for name, it in (entry.draws or {}).items()
+            if name not in (entry.seeded or ()) and name.removesuffix(".mtrand") not in self._comparer.despite
+        }
 
     def _changed_by(self, entry: Entry) -> dict[str, list[str]]:
         changed = Changes(*entry.changes).variables if entry.changes else {}
@@ -204,7 +186,11 @@ class Checkpoints:
         # If the call did not seed a generator after all, that has no seed, and any state will do.
         may_have_seeded = seeding.may_be_unseen(reach.variables.in_the_driver, entry.seeded is not None)
         self._sequences.repeat(
-            drawn, reach.generators, states, drawn if may_have_seeded else entry.seeded or ()
+            drawn,
+            reach.generators,
+            states,
+            drawn if may_have_seeded else entry.seeded or (),
+            self._compared_draws(entry),
         )
         self._tallies.note_call(entry.tallies, reach, is_skipped=True)
         if saved[0].stamp.is_format_1:
@@ -300,7 +286,7 @@ class Checkpoints:
             Maps(self._marks, reach.variables),
             len(sys.modules),
         )
-        lists = changes.of_the_interpreter(reach)
+        lists, threads = changes.of_the_interpreter(reach), overlaps.other_threads()
         token = completing.on_map.set(maps.note)
         try:
             with (
@@ -311,6 +297,9 @@ class Checkpoints:
                 added = tallies.additions_since(sizes, grown, reach)
         finally:
             completing.on_map.reset(token)
+        request.threads.update(overlaps.at_work_since(threads))
+        if later := self._tallies.read_among(tallies.left_to_callbacks(sizes, reach), reach):
+            grown, added = [*dict.fromkeys(grown + later)], {}
         if not isinstance(result, ObjectRef | Batch):
             kind = type(result).__name__
             raise TypeError(
@@ -348,6 +337,7 @@ class Checkpoints:
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
         drawn = draws.since(before, reach.generators, seeded or ())
+        self._tallies.check_rewinds(request.name, self._sequences.rewound(drawn or {}) - {*(seeded or ())})
         return _Called(
             result, inputs, drawn, imports, items, changed, afterwards, grown, additions, seeded, after
         )

@@ -45,12 +45,17 @@ class Sequences:
     def __init__(self, starts: Mapping[str, set[str]]) -> None:
         """`starts` has, for each generator, the digests of the states from which saved calls drew."""
         self._starts, self._seeded = starts, set[str]()
+        self._passed = set[tuple[str, str]]()
+        """The states of unseeded global generators at skipped calls, which had drawn from other states."""
+        entropy.note_new_seed()
 
     def look_at(self, generators: Mapping[str, Any], variables: Mapping[str, str]) -> dict[str, str]:
         """It must be called before every call, skipped or not. Returns the digests of their states.
 
         A variable that calls change counts as a generator too.
         """
+        if "random" in self._starts and "random" not in self._seeded:
+            entropy.note_new_seed()
         now = digests_of({name: generators[name] for name in self._starts.keys() & generators.keys()})
         now |= {name: variables[name] for name in self._starts.keys() & variables.keys()}
         self._seeded.update(name for name, it in now.items() if it in self._starts[name])
@@ -68,9 +73,14 @@ class Sequences:
         )
 
     def repeat(
-        self, draws: Draws, generators: Mapping[str, Any], now: Mapping[str, str], seeded: Container[str]
+        self,
+        draws: Draws,
+        generators: Mapping[str, Any],
+        now: Mapping[str, str],
+        seeded: Container[str],
+        compared: Container[str],
     ) -> None:
-        """A generator that has another state than it had then is left alone, unless the call `seeded` it."""
+        """A generator that had another state then is not restored, unless the call `seeded` it."""
         for name, (before, after) in draws.items():
             if now.get(name, _UNIMPORTED) == before or (
                 name in seeded and name in (*generators, "numpy.random.mtrand")
@@ -80,6 +90,13 @@ class Sequences:
                 state = pickle.loads(base64.b64decode(after))
                 (global_generators() | dict(generators))[name].__setstate__(state)
                 self._seeded.add(name)
+            elif name in now and name in compared and (generator := global_generators().get(name)):
+                self._passed.add((name, now[name]))
+                generator.random()  # Now only the script can bring that state back.
+
+    def rewound(self, draws: Draws) -> set[str]:
+        """Those from which a real call was meant to draw the same numbers as a skipped one."""
+        return {name for name, (before, _) in draws.items() if (name, before) in self._passed}
 
 
 def _digest(state: bytes) -> str:

@@ -47,6 +47,8 @@ def variables_in(path: str) -> set[tuple[str, bool]]:
 
     bound = {it: _bound_in(it) for it in nodes if isinstance(it, _FUNCTIONS)}
     found, read = set(), {(it.arg, False) for it in nodes if isinstance(it, ast.arg)}
+    # The module that a variable comes from can read it too.
+    read.update((it.asname or it.name, True) for it in nodes if isinstance(it, ast.alias))
     for name in (it for it in nodes if isinstance(it, ast.Name)):
         outer = list(around(name))
         # A function's defaults and decorators are outside it.
@@ -99,10 +101,16 @@ def _is_harmless(name: ast.Name, around: list[ast.AST]) -> bool:
         case [ast.Attribute(_, method) as callee, ast.Call(called), ast.Expr()] if callee is called:
             return method in _ADDING
         case [*inner, ast.Call() as call, ast.Expr()] if _name_of(call) in _PRINTING:
-            return all(map(_only_formats, inner))
+            return not _has_a_file(call) and all(map(_only_formats, inner))
         case [*inner, ast.Assert()]:
             return all(map(_only_formats, inner))
     return False
+
+
+def _has_a_file(call: ast.Call) -> bool:
+    files = [it.value for it in call.keywords if it.arg in ("file", "stream", None)]
+    files += call.args[1:2] if _name_of(call) == "pprint" else []
+    return any(ast.unparse(it).removeprefix("sys.") not in ("stderr", "stdout") for it in files)
 
 
 def _is_new(value: ast.AST | None) -> bool:

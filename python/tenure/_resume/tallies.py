@@ -9,6 +9,7 @@ import contextlib
 from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
+from tenure._interpreter.bytecode import names_in
 from tenure._resume import changes
 from tenure._resume.index import Changes, Entry, Segment
 from tenure._resume.inputs import Reach
@@ -17,12 +18,23 @@ from tenure.exceptions import ResumeError
 
 
 def sizes_of(reach: Reach) -> dict[str, Any]:
-    now = {name: it.read() for name, it in reach.variables.tallies.items()}
+    """One that has several names comes once, under a name that is restored if it has any."""
+    now, variables = dict[object, tuple[str, Any]](), reach.variables
+    for name in sorted(variables.tallies, key=variables.progress.__contains__):
+        value = (place := variables.tallies[name]).read()
+        now.setdefault(id(value) if type(value) in (list, set) else place.identity(), (name, value))
     return {
         name: len(it) if type(it) in (list, set) else it if type(it) in (int, float) else None
-        for name, it in now.items()
+        for name, it in now.values()
         if not _is_read(name, it, reach)
     }
+
+
+def left_to_callbacks(names: Iterable[str], reach: Reach) -> list[str]:
+    """Those to which the call may add after it has returned."""
+    own = [it for it in names if it not in reach.variables.only_in_workers]
+    codes = (it.__code__ for it in reach.variables.in_the_driver)
+    return own if own and any("add_done_callback" in names_in(it) for it in codes) else []
 
 
 def additions_since(sizes: Mapping[str, Any], names: Iterable[str], reach: Reach) -> dict[str, object]:
@@ -93,10 +105,23 @@ class Tallies:
         read = {name for name, (before, _) in changes.variables.items() if before} & self.unrecorded
         self._note_reads(checkpoint, read, read)
 
-    def _note_reads(self, checkpoint: str, read: set[str], incomplete: set[str]) -> None:
+    def check_rewinds(self, checkpoint: str, generators: set[str]) -> None:
+        """The state of an unseeded generator is also left out only until a checkpoint depends on it."""
+        self._record(generators)
+        for name in sorted(generators):
+            raise ResumeError(
+                f"The script has rewound {name.removesuffix('.mtrand')}, so the checkpoint {checkpoint!r} "
+                "needs the numbers that a skipped call drew in an earlier launch. Launch the script again, "
+                "and it will make that call. Seed the generator to keep such values."
+            )
+
+    def _record(self, read: set[str]) -> None:
         if new := read - self._read:
             self._read |= new
             self._append(Segment(read_tallies=sorted(new)))
+
+    def _note_reads(self, checkpoint: str, read: set[str], incomplete: set[str]) -> None:
+        self._record(read)
         for name in self.read_among(sorted(incomplete)):
             raise ResumeError(
                 f"The checkpoint {checkpoint!r} reads {name}, which lacks the changes of skipped calls. "

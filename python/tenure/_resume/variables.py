@@ -67,6 +67,11 @@ class Place(NamedTuple):
     owner: Any
     name: str
 
+    def identity(self) -> tuple[int, str]:
+        """It is the same under each name of a variable. A cell has a name for each function that has it."""
+        is_module = issubclass(type(self.owner), ModuleType)
+        return id(modules.namespace_of(self.owner) if is_module else self.owner), self.name
+
     def read(self) -> Any:
         if type(self.owner) is CellType:
             try:
@@ -148,7 +153,14 @@ class Variables:
         self._leave_out_what_is_not_read()
 
     def _leave_out_what_is_not_read(self) -> None:
-        self.tallies = {name: it for name, it in self.tallies.items() if name not in self.places}
+        if added_to := {it.identity() for it in self.tallies.values()}:
+            read = {name: key for name, (it, _) in self.places.items() if (key := it.identity()) in added_to}
+            self.uses.update({it: self.uses[it] | Use.ADD for it in read})
+            self.tallies = {
+                name: it
+                for name, it in self.tallies.items()
+                if name not in self.places and it.identity() not in read.values()
+            }
         reads_what_it_adds = any(Use.ADD in self.uses[it] for it in self.places)
         blind_to_order = Use.LOOK_UP if reads_what_it_adds else Use.LOOK_UP | Use.BE_APPENDED
         for name, digest in list(self.digests.items()):
