@@ -21,7 +21,10 @@ later name that shares one with a repeated call is computed again. A library tha
 number that was lost, a function that writes in the driver with no wait after it, a writer that had failed, and a call that is made again for its
 changes.
 
-**What is left.** Files are recognised by the names and texts in the code. A call that reaches one through `os`, under a bare word, is missed. Counting
-every use of `os` was not tried. `shows_no_path_and_no_write` is expected to fail.
+Every function of `os` and `os.path` counts as a way to files, under any name, apart from a few such as `getenv` and `join`.
 
-**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k "count or failed_to_write"`.
+**What is left.** In the libraries that mostly compute, files are recognised by the names and texts in the code. A call that reaches one under a bare
+word, by a function such as SciPy's `hb_write`, is missed. Counting every use of those libraries would have most names of most jobs computed again.
+The case `scipy` of `shows_no_path_and_no_write` is expected to fail.
+
+**The test.** Run `pytest tests/resuming/test_hidden_sources.py -k "count or failed_to_write or shows_no_path"`.

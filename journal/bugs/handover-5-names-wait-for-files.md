@@ -6,6 +6,9 @@ A tester of the fixes to saved runs and submitted jobs found it at 5c1b9575. It 
 
 **The cause.** A name waits for the files that were written before it.
 
-**A fix.** The driver now warns after 12 s. We keep the wait. A name that is not saved is computed again, whereas a name that is saved before its files loses them silently if the machine dies. Marking such names as conditional on their launch's files would need a change of format, and was not built.
+**The fix.** The wait stays, since a name that is saved before its files loses them silently if the machine dies. The driver warns after 12 s. One
+that leaves while its names wait puts their segment in its folder of notes, and the supervisor writes that once it has saved the files.
 
-**The test.** Run `pytest tests -k saves_to_its_own_sound_run`.
+**What is left.** If the driver or its machine dies during the outage, the names that waited are computed again.
+
+**The test.** Run `pytest tests -k saves_to_its_own_sound_run`. The case `dies` is expected to fail.

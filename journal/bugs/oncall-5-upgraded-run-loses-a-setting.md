@@ -8,7 +8,6 @@ computed again without it.
 **The cause.** Version 1 has no record of what a call changed, and the guess in `format_1.py` looked only at globals.
 
 **The fix.** An entry of version 1 is skipped at once only if its code stores no item or attribute, and calls nothing unknown. Otherwise the call is
-made. If it changes nothing, the saved value stands, and later names with the same code are skipped. That costs the tasks of one name for each
-function.
+made. If it changes nothing, the saved value stands. Since [oncall-6](oncall-6-upgraded-run-skips-a-calibration.md), that holds for each of its names.
 
 **The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k first_checkpoint_had_set`.

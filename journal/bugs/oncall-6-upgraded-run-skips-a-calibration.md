@@ -4,10 +4,10 @@ A tester of the operator's tools found it at e592424b. Its kind is "wrong answer
 
 **How it showed.** A half-saved run of 0.2.0 skipped `model.calibrate()` or `fillna(inplace=True)`, and new names used the raw object.
 
-**The cause and the fix.** They are those of [oncall-5](oncall-5-upgraded-run-loses-a-setting.md). Code that assigns attributes is called for every
-name.
+**The cause.** Version 1 has no record of what a call changed. The fix of [oncall-5](oncall-5-upgraded-run-loses-a-setting.md) made each function's
+first saved call, and guessed from that that its later calls changed nothing either.
 
-**What is left.** A function changes a library's object only in a later saved call, and no new call changes it. Version 1 has nothing that shows this.
-Only making every call would, which is to start the run afresh.
+**The fix.** The guess is gone. A function that may change something is called for every name that 0.2.0 saved. The saved value stands if the call
+changes nothing, but the call's tasks run again. So such a run gains little from its saved names, and is best finished before the upgrade.
 
-**The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k first_checkpoint_had_set`. The case `in_a_later_call` is expected to fail.
+**The test.** Run `pytest tests/resuming/test_old_and_copied_runs.py -k first_checkpoint_had_set`.

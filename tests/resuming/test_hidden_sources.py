@@ -216,18 +216,52 @@ def test_a_name_follows_a_source_that_had_failed_to_write_its_file(night, launch
     assert [night.succeed(UP="1", DESKS=it) for it in launches][-1] == "True True"
 
 
-def test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write(night):
+UNSEEN_FILES = {
+    "os": ("", "os.symlink(str(shock), 'next'); os.rename('next', 'shock')", "os.readlink('shock')"),
+    "other_names": (
+        "from os import readlink as look, rename as move, symlink as tie",
+        "tie(str(shock), 'next'); move('next', 'shock')",
+        "look('shock')",
+    ),
+    "scipy": (
+        "from scipy.io import hb_read, hb_write; from scipy.sparse import csc_array",
+        "hb_write('shock', csc_array([[shock]]))",
+        "float(hb_read('shock').sum())",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", UNSEEN_FILES)
+def test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write(night, case):
+    importing, writing, reading = UNSEEN_FILES[case]
     night.write(f"""
+        {importing}
         os.chdir(os.path.dirname(RUN)){START}
         def draw():
-            os.symlink(str(rng.random()), "next")
-            return tenure.put(os.rename("next", "shock") or 1)
+            shock = rng.random()
+            {writing}
+            return tenure.put(1)
         tenure.get(tenure.checkpoint("shock", draw))
-        desks = [tenure.checkpoint(it, lambda: tenure.put(os.readlink("shock"))) for it in env("DESKS")]
+        desks = [tenure.checkpoint(it, lambda: tenure.put({reading})) for it in env("DESKS")]
         print(len(set(tenure.get(desks))), "shock")
     """)
     night.succeed(DESKS="a")
     assert night.succeed(DESKS="ab") == "1 shock"
 
 
-OPEN_CASES = {"test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write": "cron-33"}
+def test_a_name_that_uses_os_for_no_file_does_not_follow_a_source(night):
+    night.write(f"""{START}
+        called = []
+        def draw():
+            return tenure.put(rng.random() + os.cpu_count())
+        def price():
+            called.append(1)
+            return same.remote(os.cpu_count())
+        tenure.get(tenure.checkpoint("shock", draw))
+        tenure.get(tenure.checkpoint("price", price))
+        print(called)
+    """)
+    assert [night.succeed(), night.succeed()] == ["[1]", "[]"]
+
+
+OPEN_CASES = {"test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write[scipy]": "cron-33"}

@@ -58,6 +58,3 @@ def test_an_upgraded_run_has_what_its_first_checkpoint_had_set(tmp_path, kind):
     copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1-first-steps", tmp_path / "copy")
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch", KIND=kind, NAMES="abc")
     assert launch.succeed().strip() == FIRST_STEPS[kind]
-
-
-OPEN_CASES = {"test_an_upgraded_run_has_what_its_first_checkpoint_had_set[in_a_later_call]": "oncall-6"}

@@ -12,6 +12,9 @@ from support.processes import command
 from support.scenes.nights import REFUSED, answer
 from support.scenes.operators import office as office
 from support.trace import eventually
+from tenure._resume.index import Index
+from tenure._resume.run import Run
+from tenure._storage import open_address
 
 AWAY = pytest.mark.parametrize("away", [True, pytest.param(False, id="control")])
 REPORT = "import tenure\ntenure.init(resume=True)\nopen('report.csv', 'w').write('priced')"
@@ -72,8 +75,12 @@ def test_a_success_closes_a_run_whose_folder_was_away_as_the_script_ended(office
     assert "priced tuesday" in command("logs", "-f", office.submit("desk/risk.py", source)).stdout
 
 
-@pytest.mark.parametrize("is_away", [True, pytest.param(False, id="control")])
-def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(office, is_away):
+@pytest.mark.parametrize(
+    ("is_away", "leaving"),
+    [(True, "tenure.shutdown()"), (True, "time.sleep(6)"), (False, "tenure.shutdown()")],
+    ids=["leaves", "dies", "control"],
+)
+def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(office, is_away, leaving):
     office.head()
     office.node()
     root = office.root
@@ -86,9 +93,9 @@ def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(offi
         with open("risk.log", "w") as log:
             log.write("pricing")
         tenure.get([tenure.checkpoint(str(it), tenure.put, it) for it in range(5)])
-        tenure.shutdown()
+        {leaving}
         open("{root}/left", "w").close()
-        raise SystemExit(3)
+        {"raise SystemExit(3)" if leaving == "tenure.shutdown()" else "os._exit(3)"}
         """
     job = office.submit("desk/risk.py", source, f"--run={root}/filer/run")
     eventually((root / "started").exists, "the script")
@@ -104,9 +111,11 @@ def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(offi
     assert command("wait", job).returncode == 3
     [run] = json.loads(command("runs", f"{root}/own", "--json").stdout)["runs"]
     assert run["checkpoints"] == 5, command("logs", "-f", job).stdout
+    storage = open_address(f"{root}/own")
+    assert Index(storage, Run(storage).last_claim()).count == 5
 
 
-OPEN_CASES = {"test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away[True]": "handover-5"}
+OPEN_CASES = {"test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away[dies]": "handover-5"}
 
 
 @pytest.mark.lengthy

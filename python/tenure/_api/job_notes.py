@@ -101,6 +101,7 @@ class SaveRequests:
     """
 
     def __init__(self, folder_of_notes: Path) -> None:
+        self.folder = folder_of_notes
         self._asked, self._answered = folder_of_notes / "asked", folder_of_notes / "answered"
 
     @classmethod

@@ -7,6 +7,7 @@ A *run* is all the *launches* of a script under one address. docs/design/saved-r
 | `launch` | This driver's launch: what `init`, `checkpoint`, `finish_run` and `shutdown` do for it |
 | `run`, `documents` | The files of a run, the claims that fence its launches, and its end |
 | `lease` | The thread that renews the launch's lease and writes its index |
+| `last_segments` | The names that a submitted script leaves for its supervisor to save |
 | `index` | Which names are saved, and where |
 | `values` | The tasks that save and load values |
 | `saver`, `loader` | What submits those tasks |

@@ -25,12 +25,18 @@ FILES, DATABASES = "files", "databases"
 ALL = frozenset({FILES, DATABASES})
 _ACTORS = "actors"
 """An actor may use any channel, but need not have done so before something has waited for it."""
+_SYSTEM = "os"
+"""That module reaches files only by `_FILE_CALLS`, some of which are also methods of strings and lists."""
+_FILE_CALLS = {name for it in (os, os.path) for name in it.__all__ if callable(getattr(it, name))} - {
+    *("basename", "cpu_count", "dirname", "fspath", "getenv", "getpid", "getppid", "getuid", "join"),
+    *("sched_getaffinity", "split", "splitext", "times", "uname", "urandom"),
+}
 _WAITING = {"as_completed", "future", "get", "wait"}
 
 _COMPUTING = (
     "QuantLib abc argparse array bisect builtins calendar cmath collections contextlib copy copyreg csv "
     "dataclasses datetime decimal enum fractions functools hashlib heapq io itertools json logging math "
-    "numba numbers numpy operator os pandas pathlib pickle polars posix posixpath pyarrow pydantic random "
+    "numba numbers numpy operator pandas pathlib pickle polars pyarrow pydantic random "
     "re scipy secrets statistics string struct sys tenure thread threading time types typing uuid "
     "warnings zoneinfo "
 )
@@ -38,6 +44,7 @@ _COMPUTING = (
 _NAMES = {
     re.compile(
         r"open|^Path$|^(read|write|scan|sink)_|^(load|save|dump)(txt|z.*)?$|^to_(csv|p)|file|memmap"
+        r"|^(Excel|FileIO$|HDF|genfromtxt$|to_(excel|feather|hdf)$)"
     ): {FILES},
     re.compile(r"sql|database"): {DATABASES},
     re.compile(r"^(get_actor|popen|system)$"): {*ALL},
@@ -57,11 +64,20 @@ class Survey(paths.Finder):
         self.channels |= _of_module(
             modules.namespace_of(definition).get("__name__") if is_module else definition.__module__
         )
+        if type(definition) is FunctionType:
+            self._note_function(definition)
         return super()._name_of(definition)
+
+    def _note_function(self, function: Any) -> None:
+        """The script may have imported it under another name."""
+        if _SYSTEM in _of_module(function.__module__) and function.__name__ in _FILE_CALLS:
+            self.channels.add(FILES)
 
     def _parts(self, value: Any) -> Iterable[object]:
         parts, module = list(super()._parts(value)), str(type(value).__module__)
         self.channels |= _of_module(value.__module__ if type(value) is type(len) else module)
+        if type(value) is type(len):
+            self._note_function(value)
         if parts and parts[0] is UNREADABLE and module.startswith("tenure"):
             self.channels.add(_ACTORS)
         elif issubclass(type(value), io.IOBase) and not value.closed and value.writable():
@@ -113,7 +129,7 @@ def paths_of(reach: Reach) -> set[str]:
     return set(filter(paths.looks_like_one, texts)).union(*(_survey(it)[0] for it in reach.readings.values()))
 
 
-def _of(functions: Iterable[FunctionType], readings: Iterable[Reading]) -> set[str]:
+def _of(functions: list[FunctionType], readings: Iterable[Reading]) -> set[str]:
     found = set[str]().union(*(_survey(it)[1] for it in readings))
     for function in functions:
         imported = uses_in(function.__code__).modules_imported_from(function.__globals__.get("__package__"))
@@ -121,7 +137,9 @@ def _of(functions: Iterable[FunctionType], readings: Iterable[Reading]) -> set[s
         found.update(
             *(it for name, it in _NAMES.items() if any(map(name.search, names_in(function.__code__))))
         )
-    return found
+    if _SYSTEM in found and any(_FILE_CALLS & names_in(it.__code__) for it in functions):
+        found.add(FILES)
+    return found - {_SYSTEM}
 
 
 def _survey(reading: Reading) -> tuple[set[str], set[str]]:
@@ -134,6 +152,8 @@ def _survey(reading: Reading) -> tuple[set[str], set[str]]:
 @functools.cache
 def _of_module(name: object) -> frozenset[str]:
     package = str(name).partition(".")[0].lstrip("_")
+    if package in ("os", "posix", "posixpath"):
+        return frozenset({_SYSTEM})
     if name is None or package in _COMPUTING.split() or package.startswith("swig_") or is_own(name):
         return frozenset()
     return frozenset({DATABASES}) if package == "sqlite3" else ALL

@@ -67,8 +67,6 @@ class Checkpoints:
         self.reads = Reads(index, loader)
         self.puts = set[int]()
         self._tallies, self._overlaps = tallies, overlaps.Overlaps()
-        self._changing_nothing = set[frozenset[object]]()
-        """The code of the calls of format 1 that have been made once to find that out."""
         self._repeated = Reasons("has its function called again")
         self._unsaved = Reasons("will be computed again by a later launch")
         self._outdated = Reasons("is computed again")
@@ -171,10 +169,8 @@ class Checkpoints:
         entry = saved[0].entry
         if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
             return self._complete(request, saved, reach, entry.items[2], agreed)
-        if saved[0].stamp.is_format_1:
-            code = frozenset(it.__code__ for it in reach.variables.in_the_driver)
-            if code not in self._changing_nothing and not format_1.is_seen_to_change_nothing(entry, reach):
-                return self._try_out(request, saved, reach, agreed, code)
+        if saved[0].stamp.is_format_1 and not format_1.is_seen_to_change_nothing(entry, reach):
+            return self._try_out(request, saved, reach, agreed)
         added = self._tallies.read_among(entry.tallies, reach)
         lost = added if added and not tallies.can_add(entry, added, reach) else []
         if missing := lost or self._restore(request, entry, reach, states):
@@ -230,16 +226,16 @@ class Checkpoints:
             return self._load(saved, reach, agreed, is_called=True)
         return self._keep(request.name, called, sets_aside=True)
 
-    def _try_out(
-        self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement, code: frozenset[object]
-    ) -> Handle:
+    def _try_out(self, request: _Request, saved: list[Found], reach: Reach, agreed: Agreement) -> Handle:
         """Format 1 has no record of what a call changes, so only a call can show that."""
         self._repeated.warn(request.name, "the release that saved it has no record of what its call changed")
         called = self._call(request.holding_back(), reach)
-        if not called.changes and (called.draws or {}).keys() <= (saved[0].entry.draws or {}).keys():
-            self._changing_nothing.update([] if format_1.assigns_attributes(reach) else [code])
-            if not any(map(self._loader.has_paths, saved)):
-                return self._load(saved, reach, agreed, is_called=True)
+        if (
+            not called.changes
+            and (called.draws or {}).keys() <= (saved[0].entry.draws or {}).keys()
+            and not any(map(self._loader.has_paths, saved))
+        ):
+            return self._load(saved, reach, agreed, is_called=True)
         return self._keep(request.name, called, sets_aside=True)
 
     def _load(self, saved: list[Found], reach: Reach, agreed: Agreement, is_called: bool = False) -> Handle:

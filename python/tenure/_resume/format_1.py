@@ -57,12 +57,6 @@ def is_seen_to_change_nothing(entry: Entry, reach: Reach) -> bool:
     return True
 
 
-def assigns_attributes(reach: Reach) -> bool:
-    """Then one call that has changed nothing says little of the next."""
-    codes = (code for it in _mentioned(reach) for code in with_inner(it.__code__))
-    return any(it.opname == "STORE_ATTR" for code in codes for it in steps_of(code))
-
-
 def _mentioned(reach: Reach) -> list[FunctionType]:
     """The driver's functions, without the methods whose names none of them has."""
     functions = reach.variables.in_the_driver

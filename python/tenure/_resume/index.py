@@ -128,6 +128,9 @@ class Segment:
     """Whether the launch has turned out to differ from its run."""
     read_tallies: list[str] = dataclasses.field(default_factory=list)
 
+    def count(self) -> int:
+        return sum(len(it.entries) for it in self.files)
+
     def extend(self, later: "Segment") -> None:
         self.files += later.files
         self.common_inputs |= later.common_inputs

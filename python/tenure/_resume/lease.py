@@ -4,13 +4,14 @@ Storage may hang for good. No other thread waits for this one, except for a shor
 """
 
 import math
+import os
 import queue
 import threading
 import time
 from collections.abc import Callable
 
 from tenure._api.job_notes import SaveRequests
-from tenure._resume import documents
+from tenure._resume import documents, last_segments
 from tenure._resume.documents import DamagedError
 from tenure._resume.index import Segment, copy_path, segment_path
 from tenure._resume.lease_helper import LeaseHelper
@@ -30,7 +31,7 @@ class LeaseKeeper:
         self._written, self._checkpoints = 0, checkpoints
         self._requests, self._request = SaveRequests.of_this_script(), 0
         self._wake = threading.Event()
-        self._is_leaving = self._deletes_values = False
+        self._is_leaving = self._deletes_values = self._has_handed_over = False
         self._gives_up_at = self._warns_at = math.inf
         self._helper = LeaseHelper(run.storage.address, claim.folder, checkpoints)
         self._thread = threading.Thread(target=self._keep, name="tenure-lease", daemon=True)
@@ -110,6 +111,8 @@ class LeaseKeeper:
     def _confirm(self) -> None:
         if self._requests and not self._requests.is_answered(self._request, _RENEWAL_S / 2):
             self._wake.set()  # It renews the lease, and then waits again.
+            if self._is_leaving and not self._deletes_values and not self._has_handed_over:
+                self._hand_over(self._requests)
             if self._requests.is_being_served() and not self._deletes_values:
                 self._gives_up_at = max(self._gives_up_at, time.monotonic() + _QUIET_WAIT_S)
             if time.monotonic() > self._warns_at:
@@ -122,5 +125,17 @@ class LeaseKeeper:
                 documents.write(
                     self._run.storage, path(self._claim.folder, self._written), vars(self._unconfirmed)
                 )
-            self._checkpoints += sum(len(it.entries) for it in self._unconfirmed.files)
+            self._checkpoints += self._unconfirmed.count()
             self._unconfirmed, self._written = None, self._written + 1
+            if self._requests and self._has_handed_over:
+                last_segments.withdraw(self._requests.folder, self._claim.folder)
+
+    def _hand_over(self, requests: SaveRequests) -> None:
+        """No write of the segment that waits has begun, so all later ones can join it."""
+        if (segment := self._unconfirmed) is not None:
+            while not self._waiting.empty():
+                segment.extend(self._waiting.get())
+            self._request, self._has_handed_over = requests.ask(), True
+            place = self._run.storage.address, self._claim.folder, self._written
+            count = self._checkpoints + segment.count()
+            last_segments.LastSegment(*place, vars(segment), os.getpid(), count).leave_in(requests.folder)

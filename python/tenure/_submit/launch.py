@@ -18,7 +18,7 @@ from pathlib import Path
 from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
-from tenure._resume import mounts
+from tenure._resume import last_segments, mounts
 from tenure._resume.run import LEASE_S, Claim
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
@@ -144,6 +144,8 @@ class Launch:
         note, notes_of_runs = driver.note(status), driver.notes_of_runs()
         is_whole = files.is_in_place()  # A node that stops moves it away before it removes any file.
         failures = self._save_for_good(files)
+        if is_whole and not failures:
+            self._save_last_names()
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
@@ -212,6 +214,15 @@ class Launch:
             self._output.say(f"The files that the script wrote in its folder ({count}) are in {address}.")
         self._keeps_folder = bool(failures)
         return len(failures)
+
+    def _save_last_names(self) -> None:
+        """Those that had waited for the script's files. Any that are not saved are computed again."""
+        for segment in last_segments.left_in(self._scratch):
+            despite_outages(self._job.id, self._keep_lease)  # It saves the notes, which come first too.
+            try:
+                segment.write()
+            except Exception as error:
+                self._output.say(f"The last names of the run at {segment.address} are not saved: {error}")
 
     def _success(self, notes: bytes) -> Outcome:
         """A run that stayed open after a success would give its values to the next job at that address."""
