@@ -1,6 +1,6 @@
 # handover-3: A report that is printed to a file lacks the skipped calls' rows
 
-A tester of the fixes to saved runs found it. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too.
+A tester of the fixes to saved runs found it, and a tester of the operator's tools found it again as nightshift-6. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too.
 
 **How it showed.** Calls appended rows to a list, and `print(..., file=report)` wrote only those of the last launch.
 

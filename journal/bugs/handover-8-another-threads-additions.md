@@ -8,9 +8,10 @@ wrong total.
 **The cause.** All new items counted as the call's, unless the other thread was in a checkpoint too.
 
 **The fix.** `overlaps.py` looks at the other threads as a call starts and ends. If one is in the job's code, or has ended meanwhile, the call's
-changes are not saved, and a later launch makes the call again. A thread does not count if it has spent the time in one call of a library, or if its
-code has no way to change a variable. Any other counts even if it has touched nothing, which costs the saved values of the names that add to a list or
-a number.
+changes are not saved, and a later launch makes the call again. A thread does not count if it has spent the time in one call of a library, or if
+nothing that its frames can reach has or assigns a variable that the call changed. One that has a queue or a module of the job's can reach anything.
+
+**A failed try.** At first any thread with an argument counted, so a job with a heartbeat lost every name that added to a total.
 
 **What is left.** A thread is missed if it is outside the job's code at both moments, as an idle one of a pool is. So is tenure's own thread for the
 callbacks of futures.

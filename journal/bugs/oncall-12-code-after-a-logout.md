@@ -6,6 +6,8 @@ A tester of the operator's tools found it at e592424b. It is a regression. Its k
 
 **The cause.** The place is chosen once. The node's `--dir` is below a shared folder, where another user could plant code.
 
-**A fix.** None was tried. The node has no other private place, so it can at best stop, and say why.
+**Why there is no fix.** `XDG_RUNTIME_DIR` is taken only if the user has no cache folder that suits. Once it has gone, only root can make it again, and
+every folder that is left to that user is below a shared one. Using one of those would bring back [R5](R5-a-folder-that-a-cleaner-removed.md), in which
+another user's code runs. Refusing `XDG_RUNTIME_DIR` from the start would stop the nodes whose user stays logged in, which work today.
 
 **The test.** Run `pytest tests -k has_logged_out`.

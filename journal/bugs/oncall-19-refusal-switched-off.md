@@ -11,6 +11,7 @@ the old one.
 refused. It costs a task for each of the first 100 names that a launch computes again.
 
 **What is left.** If the value does differ, or its call writes files, and the script has read it, nothing shows whether a later argument was made from
-it. The later name is computed again, as one that stems from it must be.
+it. The later name is computed again, as one that stems from it must be. The earlier names have been handed to the script by then, so they cannot
+be computed again too. A refusal would stop, in every launch, the sound scripts whose argument does come from that value.
 
 **The test.** Run `pytest tests/resuming/test_restarts_after_midnight.py -k another_date`. The case `read_and_different` is expected to fail.

@@ -233,8 +233,12 @@ def test_what_another_thread_appends_during_a_call_is_not_added_again(night, thr
 
 @pytest.mark.parametrize(
     "start",
-    ["threading.Thread(target=report, daemon=True).start(); main()", "in_a_thread()"],
-    ids=["reports", "waits"],
+    [
+        "threading.Thread(target=report, daemon=True).start(); main()",
+        "Heartbeat(daemon=True).start(); main()",
+        "in_a_thread()",
+    ],
+    ids=["reports", "beats", "waits"],
 )
 def test_a_thread_that_adds_nothing_costs_no_saved_name(night, trace, start):
     night.write(f"""
@@ -245,6 +249,12 @@ def test_a_thread_that_adds_nothing_costs_no_saved_name(night, trace, start):
             while True:
                 time.sleep(0.01)
                 print(len(rows), file=sys.stderr) if len(rows) > 1 else None
+        class Heartbeat(threading.Thread):
+            beats = 0
+            def run(self):
+                while True:
+                    time.sleep(0.01)
+                    self.beats += 1
         def stage():
             time.sleep(0.1)
             rows.append(100)
@@ -265,6 +275,54 @@ def test_a_thread_that_adds_nothing_costs_no_saved_name(night, trace, start):
         print(sum(rows))
     """)
     assert (night.succeed(), night.succeed(), trace.count("square")) == ("100", "100", 1)
+
+
+LOADERS = {
+    "function": ("", "note()"),
+    "argument": ("rows", "given[0].append(5)"),
+    "method": ("Book()", "given[0].note()"),
+    "number": ("", "count()"),
+}
+
+
+@pytest.mark.parametrize("case", LOADERS)
+def test_what_a_lasting_thread_adds_indirectly_is_not_added_again(night, case):
+    night.write(f"""
+        import threading
+        rows, total = [], 0
+        def mark(step):
+            return pathlib.Path(f"{{RUN}}.{{step}}.{{os.getpid()}}")
+        def note():
+            rows.append(5)
+        def count():
+            global total
+            total += 5
+        class Book:
+            def note(self):
+                note()
+        def load(*given):
+            mark("started").touch()
+            while not mark("asked").exists(): time.sleep(0.01)
+            {LOADERS[case][1]}
+            mark("loaded").touch()
+            time.sleep(600)
+        def wait_for_it():
+            mark("asked").touch()
+            while not mark("loaded").exists(): time.sleep(0.01)
+        def stage():
+            global total
+            wait_for_it()
+            rows.append(100)
+            total += 100
+            return square.remote(2)
+        init()
+        threading.Thread(target=load, args=[{LOADERS[case][0]}], daemon=True).start()
+        while not mark("started").exists(): time.sleep(0.01)
+        tenure.get(tenure.checkpoint("rates", stage))
+        wait_for_it()
+        print(sum(rows) + total)
+    """)
+    assert [night.succeed(), night.succeed()] == ["205", "205"]
 
 
 def test_an_imported_list_that_only_its_module_reads_has_every_row(night):

@@ -28,7 +28,7 @@ class _Request(NamedTuple):
     call: Callable[[], object]
     read: Callable[[], Reach]
     threads: set[int]
-    """Those that have been at work meanwhile. With two, nothing shows which has changed what."""
+    """Those that have been in a checkpoint meanwhile. With two, nothing shows which has changed what."""
 
     def holding_back(self) -> "_Request":
         return self._replace(call=functools.partial(completing.call_holding_back, self.call))
@@ -293,7 +293,7 @@ class Checkpoints:
                 added = tallies.additions_since(sizes, grown, reach)
         finally:
             completing.on_map.reset(token)
-        request.threads.update(overlaps.at_work_since(threads))
+        at_work = overlaps.at_work_since(threads)
         if later := self._tallies.read_among(tallies.left_to_callbacks(sizes, reach), reach):
             grown, added = [*dict.fromkeys(grown + later)], {}
         if not isinstance(result, ObjectRef | Batch):
@@ -314,7 +314,9 @@ class Checkpoints:
                 self._reader.note_call(changed=changed.variables)
                 self._tallies.check_changes(request.name, changed)
                 afterwards = changes.mark_of(changed, after, result)
-                changed = changed if len(request.threads) == 1 else changed._replace(patch=None)
+        touched = [*self._tallies.read_among(added, reach), *(changed.variables if changed else ())]
+        is_alone = len(request.threads) == 1 and not overlaps.able_to_change(at_work, touched, reach)
+        changed = changed._replace(patch=None) if changed and not is_alone else changed
         if imports:  # Nothing shows what the call has added to the variables of those.
             grown += (
                 after.variables.tallies.keys()
@@ -322,11 +324,7 @@ class Checkpoints:
                 - after.variables.only_in_workers
             )
         self._tallies.note_call(grown, reach, is_skipped=False)
-        needed = (
-            {it: added[it] for it in self._tallies.read_among(added, reach)}
-            if len(request.threads) == 1
-            else {}
-        )
+        needed = {it: added[it] for it in self._tallies.read_among(added, reach)} if is_alone else {}
         additions = changes.dump(needed, reach, after if changed else None, result) if needed else None
         for it in self._tallies.read_among(grown, reach) if additions is None else ():
             self._unsaved.warn(request.name, f"what it adds to {it} cannot be saved. {remedy(it)}")

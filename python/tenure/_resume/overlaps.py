@@ -5,16 +5,24 @@ What they did would be taken for the call's doing, and a launch that skips the c
 
 import contextlib
 import gc
-import inspect
 import sys
 import threading
 import traceback
 from collections.abc import Iterator, Mapping
-from types import BuiltinFunctionType, FrameType, ModuleType
+from types import FrameType, FunctionType, ModuleType
+from typing import Any
 
-from tenure._inspection import reach
-from tenure._resume.digests import is_own
+from tenure._inspection import modules
+from tenure._inspection.reach import package_of
+from tenure._resume.digests import is_own, is_own_function
+from tenure._resume.inputs import Reach
 from tenure._resume.uses import Use, uses_in
+
+AtWork = dict[int, list[FrameType] | None]
+"""Each thread's frames in the job's code. One that has ended has none, and may have run anything."""
+
+_MOST_OBJECTS = 2000
+"""A thread that has more is taken to have any."""
 
 
 class Overlaps:
@@ -50,35 +58,62 @@ def other_threads() -> dict[int, FrameType]:
         return {ident: it for ident, it in sys._current_frames().items() if ident in others}
 
 
-def at_work_since(before: Mapping[int, FrameType]) -> set[int]:
+def at_work_since(before: Mapping[int, FrameType]) -> AtWork:
     """Those that were or are in the job's code, unless they have spent the time in one call of a library."""
-    now = other_threads()
-    ended = before.keys() - now.keys()  # One of these may have run anything, as a timer does.
-    return ended | {
-        ident
-        for ident, top in (*before.items(), *now.items())
-        if (before.get(ident) is not now.get(ident) or _is_the_jobs(top))
-        and any(_is_the_jobs(it) and not _only_reports(it) for it, _ in traceback.walk_stack(top))
-    }
+    now, found = other_threads(), AtWork()
+    for ident, top in (*before.items(), *now.items()):
+        if before.get(ident) is not now.get(ident) or _is_the_jobs(top):
+            frames = (it for it, _ in traceback.walk_stack(top))
+            found[ident] = [*(found.get(ident) or ()), *filter(_is_the_jobs, frames)]
+    return found | dict.fromkeys(before.keys() - now.keys())
+
+
+def able_to_change(threads: AtWork, variables: list[str], reach: Reach) -> set[int]:
+    if not (threads and variables):
+        return set()
+    readings, tallies = reach.readings, reach.variables.tallies
+    added_to = [tallies[it].read() for it in variables if it in tallies]
+    objects = {id(it) for it in added_to if type(it) in (list, set)}
+    objects.update(*(readings[it].mutable_objects() for it in variables if it in readings))
+    words = {it.rpartition(".")[2] for it in variables}
+    return {ident for ident, it in threads.items() if it is None or _may_reach(it, words, objects)}
 
 
 def _is_the_jobs(frame: FrameType) -> bool:
     return is_own(frame.f_globals.get("__name__"))
 
 
-def _only_reports(frame: FrameType) -> bool:
-    """Whether it has no way to change the job's variables, as a loop that prints the progress has none."""
-    code, uses = frame.f_code, uses_in(frame.f_code)
-    is_given_any = any(inspect.getargs(code)) or code.co_freevars or code.co_cellvars
-    return not (is_given_any or any(map(is_own, uses.imported))) and all(
-        use is Use.LOOK_UP or (use is Use.READ and _is_inert(frame.f_globals.get(name)))
-        for name, use in uses.of.items()
-    )
+def _may_reach(frames: list[FrameType], words: set[str], objects: set[int]) -> bool:
+    """Whether their code can come to assign one of those names, or to have one of those objects."""
+    codes = [(it.f_code, it.f_globals) for it in frames]
+    values = [value for it in frames if it.f_locals is not it.f_globals for value in [*it.f_locals.values()]]
+    seen: dict[int, object] = {}
+    while codes or values:
+        if codes:
+            code, namespace = codes.pop()
+            if words.intersection((uses := uses_in(code)).assigned) or any(map(is_own, uses.imported)):
+                return True
+            values += (namespace.get(it) for it in uses.read_globals if uses.of.get(it) is not Use.LOOK_UP)
+        elif id(value := values.pop()) not in seen:
+            seen[id(value)] = value
+            if id(value) in objects or len(seen) > _MOST_OBJECTS or _may_bring_anything(value):
+                return True
+            if type(value) is FunctionType and is_own_function(value):
+                codes.append((value.__code__, value.__globals__))
+            values += _parts_of(value)
+    return False
 
 
-def _is_inert(value: object) -> bool:
-    owner = value.__self__ if type(value) is BuiltinFunctionType else value
-    if type(owner) is ModuleType:
-        return not is_own(owner.__name__)
-    is_basic = any(type(owner) is it for it in (type(None), bool, float, int, str, threading.Event))
-    return is_basic or reach.package_of(type(owner)) in ("logging", "pathlib")
+def _may_bring_anything(value: object) -> bool:
+    if issubclass(type(value), ModuleType):
+        return is_own(modules.namespace_of(value).get("__name__"))
+    return package_of(type(value)) in ("queue", "_queue")
+
+
+def _parts_of(value: Any) -> list[object]:
+    if (kind := type(value)) is FunctionType:
+        return [value.__closure__, value.__defaults__, value.__kwdefaults__]
+    is_a_librarys_class = issubclass(kind, type) and not is_own(getattr(value, "__module__", None))
+    if is_a_librarys_class or issubclass(kind, ModuleType) or package_of(kind) == "logging":
+        return []
+    return gc.get_referents(value)

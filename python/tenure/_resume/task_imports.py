@@ -13,7 +13,7 @@ from importlib.machinery import PathFinder
 
 from tenure._code import local, questions
 from tenure._code.sender import Sender
-from tenure._native import checksum
+from tenure._native import checksum, file_checksum
 
 LATE_FILE = "late_file"
 """The kind of one that was written after `init`, as a generated module is."""
@@ -56,6 +56,8 @@ class TaskImports:
         path, then = os.path.join(self._root, name), old[key]
         if kind == LATE_FILE:  # Until this launch writes it, it is what some other launch has left.
             return (_checksum(path) if self.is_new(name) else None) or then
+        if kind == "file" and file_checksum(path) == then:  # The first runs of version 2 have these.
+            return then
         if kind == "file":  # Another machine may lack one that is outside the script's folder.
             return _checksum(path) or (then if os.path.isabs(name) else None)
         if kind == "folder":
