@@ -10,6 +10,7 @@ A tester of the clients found it. Its kind is "wrong answer" (model-labelled).
 
 **The cost.** At the first read of any global by an argument's code, the actor takes the digest of each global that both have.
 
-**What is left.** Nothing is shared if the caller has changed one of those globals, if the argument's code assigns a global or changes one that the actor lacks, or if the argument has a second reference to one. A class attribute or a default such as `fx=FX` is a copy, since calls of actors have no anchors. No fix for these has been tried.
+**What is left.** A global that the actor's own code does not visibly change is no longer shared, since that caused [traders-4](traders-4-callers-reset-is-missed.md). So an argument's write to it is lost to the actor, as in 0.2.0.
+Nothing is shared if the caller has changed one of those globals, if the argument's code assigns a global or changes one that the actor lacks, or if the argument has a second reference to one. A class attribute or a default such as `fx=FX` is a copy, since calls of actors have no anchors. No fix for these has been tried.
 
 **The test.** See `test_a_trade_that_an_actor_keeps_follows_its_market` in `tests/ray_core/test_what_actors_keep.py`. The cases of `UNSHARED` are the sound programs that sharing must not break.

@@ -6,7 +6,7 @@ A tester of the fixes to values, generators and exit handlers found it at 9b41c7
 
 **The cause.** A shared variable was copied only from the task to the result. Python tells a dict of no assignment to a global, so nothing went the other way.
 
-**The fix.** Where a result's code assigns a global that other code in the task mentions, its entry holds a box (`assignments.py`). An assignment frees the box, and a callback passes the value on at once. If the two copies were unequal, the task raises `StateError`.
+**The fix.** Where a result's code assigns a global that other code in the task mentions, its entry holds a box (`_values/assignments.py`). An assignment frees the box, and a callback passes the value on at once. If the two copies were unequal, the task raises `StateError`.
 A comparison at the task's end was rejected on paper, since it would miss a `with` block that sets the rate back.
 
 **The cost.** Such a result's reads of globals go through a Python method. What it assigns stays for the function's later tasks in that worker, as an argument's assignment does. Nothing was timed.

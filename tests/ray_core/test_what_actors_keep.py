@@ -122,6 +122,13 @@ def test_an_arguments_write_reaches_the_actor(script):
     script(START + BOOK.format(trade="def value(self): FX['EUR'] += 1") + calls).succeed()
 
 
+@pytest.mark.xfail(strict=True, reason="quants-20")
+def test_an_arguments_write_reaches_an_actor_that_only_reads(script):
+    book = BOOK.format(trade="def value(self): FX['EUR'] += 1").replace('FX["EUR"] = rate', "pass")
+    calls = "book.add.remote(Trade()), book.value.remote(); assert tenure.get(book.rate.remote()) == 2"
+    script(START + book + calls).succeed()
+
+
 UNSHARED = {
     "a memo of a setting that the caller has changed": """
 def value(_): return MEMO.setdefault(0, SCALE)
@@ -157,6 +164,64 @@ def test_an_argument_keeps_its_own_globals_where_the_actors_would_mislead_it(scr
     script(START + BOOK.format(trade="pass") + ask + UNSHARED[case] + "assert ask(value) == 2").succeed()
 
 
+RESETS = """
+import random
+RATE, CURVE, MEMO, rng = 1, [1], {}, random.Random(1)
+FIRST = random.Random(1).random()
+
+@functools.cache
+def quote(): return float(open("quote").read())
+
+class Model:
+    bump = 0
+
+@tenure.remote
+class Engine:
+    def __init__(self, model=None): pass
+    def read(self): return RATE, CURVE, MEMO, rng.random(), quote()
+    def move(self):
+        global RATE
+        RATE, CURVE[0] = 5, 5
+    def run(self, function): return function()
+
+def bumped():
+    CURVE[0] += 1
+    return CURVE[0]
+
+def bumped_class(cls):
+    cls.bump += 1
+    return cls.bump
+
+def quoted(text):
+    with open("quote", "w") as file: file.write(text)
+
+def run(function): return tenure.get(engine.run.remote(function))
+quoted("1")
+engine = Engine.remote(Model())
+tenure.get([engine.read.remote(), engine.move.remote()])
+for n in 2, 3, 4:
+    """
+RESET = {
+    "a new generator": "rng = random.Random(1); assert run(lambda: rng.random()) == FIRST",
+    "a new table": "CURVE = [1]; assert run(bumped) == 2",
+    "a cleared memo": "MEMO.clear(); assert run(lambda: MEMO.setdefault(0, n)) == n",
+    "a cleared cache": "quoted(str(n)); quote.cache_clear(); assert run(lambda: quote()) == n",
+}
+SAME_OBJECT = [
+    known("RATE = 1; assert run(lambda: RATE) == 1", bug="traders-4"),
+    known("Model.bump = 0; assert run(lambda: bumped_class(Model)) == 1", bug="traders-4"),
+]
+
+
+@pytest.mark.parametrize("reset", [*RESET.values(), *SAME_OBJECT], ids=[*RESET, "a number", "a class"])
+def test_an_argument_has_the_global_that_its_caller_has_set_back(script, tmp_path, reset):
+    script(START + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + reset).succeed()
+
+
+def test_an_actors_move_after_the_callers_assignment_reaches_a_kept_trade(script):
+    script(START + BOOK.format(trade="def value(self): return FX['EUR']") + "FX = FX.copy()" + MOVE).succeed()
+
+
 CONSUMER = """
 from tenure.util.queue import Queue
 
@@ -177,7 +242,8 @@ for BUMP in 1, 2, 3:
 """
 CONSUMERS = [
     ("SEEN.append(0) or len(SEEN)", "trades.get().price()"),
-    known("SEEN.append(0) or BUMP", "trades.get().price()", bug="docket-9"),
+    ("SEEN.append(0) or BUMP", "trades.get().price()"),
+    ("SEEN.append(0) or min(BUMP, len(SEEN))", "trades.get().price()"),
     known("BUMP", "Trade.price(trades.get())", bug="docket-9"),
 ]
 

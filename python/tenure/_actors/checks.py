@@ -19,7 +19,8 @@ def begin_building() -> None:
     task = classes.running
     assert task is not None
     task.of_the_function = task.origins | task.of_the_function
-    own_globals.note_creation(namespaces.of_the_running_task)
+    functions = [*loaded.functions_of_running_task(), *task.functions.values()]
+    own_globals.note_creation(namespaces.of_the_running_task, {it.__code__ for it in functions})
     own_classes.note_creation(list(task.of_the_function))
 
 

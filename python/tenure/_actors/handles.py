@@ -4,7 +4,7 @@ from collections import deque
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from tenure import _native
-from tenure._actors import table_keys
+from tenure._actors import new_globals, table_keys
 from tenure._actors.interface import Method, MethodOptions, interface_of
 from tenure._api import session
 from tenure._api.options import STREAMING
@@ -77,6 +77,8 @@ class ActorMethod:
             table_keys.check(self._handle._tenure_life, tables or {}, [*args, *kwargs.values()])
         if (code := sender.current) is not None:
             code.note_call()
+        if new_globals.ids:
+            args, kwargs = new_globals.with_notice(self._handle._tenure_life, args, kwargs)
         return template.submit(self._handle._tenure_life, args, kwargs)
 
     def _define(self) -> MethodTemplate:

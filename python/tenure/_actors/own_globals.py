@@ -1,9 +1,9 @@
 """The script's variables that both an actor and its argument's code have, where one process would have one.
 
 Such a variable has three values: that of the actor's creation, the actor's own, and the caller's.
-**If the caller has changed none of them, the argument's code has the actor's very objects.** Otherwise it
-reads whichever value has changed, and raises if both have. It is all or none, since one may be a cache of
-what was computed from another.
+**If the caller has changed none of them, the argument's code has the very objects that the actor's code
+changes.** A change by the caller rules out all, since one may be a cache of what was computed from another.
+Of any other variable it reads whichever value has changed, and raises if both have.
 """
 
 import builtins
@@ -16,7 +16,7 @@ from typing import Any
 
 from tenure._actors import uses
 from tenure._inspection import declarations, digests, modules, reach
-from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by
+from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by, names_in
 from tenure._script_globals.namespaces import Namespace
 from tenure._values.watch import Watch
 
@@ -30,6 +30,8 @@ class Variable:
         self._namespace, self._name = namespace, name
         self.at_creation = digest_of(namespace.get(name, modules.ABSENT))
         self.definitions = _definitions_in(namespace.get(name))
+        self.at_assignment: int | None = None
+        """The actor's digest when the caller last assigned it, which undid the actor's changes until then."""
         self._known: tuple[Watch, int] | None = None
 
     def digest(self) -> int:
@@ -50,14 +52,28 @@ class Variable:
 _own: Namespace = {}
 _variables: dict[tuple[int, str], Variable] = {}
 """By namespace and name. A constructor's argument that is a task's result has a namespace of its own."""
+_changed_by_the_actor = set[str]()
+"""Only these are shared. A caller's `MEMO.clear()` cannot be seen, and must undo what arguments add."""
 
 
-def note_creation(namespace: Namespace) -> None:
+def note_creation(namespace: Namespace, code: set[CodeType]) -> None:
     global _own
     _own = namespace
+    _changed_by_the_actor.update(*map(globals_changed_by, code))
+    if any("cache_clear" in names_in(it) for it in code):
+        _changed_by_the_actor.update(
+            name for name, it in namespace.copy().items() if type(it) is reach.Cached
+        )
     for name in namespace.copy():
         if name[:2] != "__" and not is_exempt(name):
             variable(namespace, name)
+
+
+def note_assigned(names: list[str], argument: object) -> object:
+    """A step in the pickle of a call's argument. See `new_globals`."""
+    for each in filter(None, map(_own_variable, names)):
+        each.at_assignment = each.digest()
+    return argument
 
 
 def variable(namespace: Namespace, name: str) -> Variable:
@@ -163,7 +179,8 @@ class _Globals(dict[str, Any]):
             return set()
         if reach.held_elsewhere(list(map(sent, common))):  # The argument has another way to reach its copy.
             return set()
-        return {name for name in common if _has_state(sent(name))}
+        unassigned = (name for name, it in common.items() if it.at_assignment is None)
+        return {name for name in unassigned if name in _changed_by_the_actor and _has_state(sent(name))}
 
     def _latest(self, name: str, sent: object, variable: Variable) -> object:
         if (own := variable.digest()) == (first := variable.at_creation):
@@ -176,7 +193,7 @@ class _Globals(dict[str, Any]):
                 "read it. Pass the value in the call, or keep it in the object.",
                 f"__main__.{name}",
             )
-        return _own[name] if self._as_sent[name] == first else sent
+        return _own[name] if self._as_sent[name] == first and own != variable.at_assignment else sent
 
 
 def _run_text(

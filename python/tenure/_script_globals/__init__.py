@@ -6,7 +6,7 @@
 - `puts` and `versions`: a `put` value whose code mentions a variable that the script has changed since.
 - `holders`: a `put` value that holds a global which its code mentions.
 - `left_out`: a global that such code needs, and that can no longer be pickled.
-- `result_globals` and `assignments`: the code in another task's result, which has that task's globals.
+- `result_globals`: the code in another task's result, which has that task's globals.
 - `keys`: an argument that is also a key of a global, and would not be found there.
 
 In an error, and in `tenure.local`, the script's variable `RATE` is called `__main__.RATE`.

@@ -20,9 +20,9 @@ from cloudpickle import cloudpickle
 from tenure._inspection import declarations, reach, refusal
 from tenure._inspection.modules import ABSENT
 from tenure._interpreter.bytecode import globals_assigned_by, globals_changed_by, names_in
-from tenure._script_globals import assignments, namespaces
+from tenure._script_globals import namespaces
 from tenure._script_globals.namespaces import Namespace, fingerprint_of, is_code
-from tenure._values import classes
+from tenure._values import assignments, classes
 from tenure._values.watch import Watch
 from tenure.exceptions import StateError
 

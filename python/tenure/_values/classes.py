@@ -4,7 +4,7 @@ A process has one copy of each, which cloudpickle finds by an id, and every pick
 attributes along. A task starts with those that were sent with its own arguments, or else the newest of those
 in its function and its inputs. An input does not count if it stems from other settings than the function has.
 Those classes keep their attributes, whatever is read, and a task sees nothing that another left in one.
-A class that it first meets later, as in a queue's items, follows the driver until the task itself changes it.
+A class that it first meets later, as in a queue's items, follows the driver (`late_classes`).
 """
 
 import abc
@@ -32,7 +32,8 @@ from cloudpickle import cloudpickle
 from tenure import _native
 from tenure._inspection.reach import is_job_module
 from tenure._interpreter import lazy_annotations
-from tenure._values import class_digests, early_keys, hooks
+from tenure._values import early_keys, hooks
+from tenure._values.late_classes import LateClass
 
 Attributes = dict[str, Any]
 
@@ -101,8 +102,8 @@ class Task:
         """For each that it has, `settings_of` it as a caller sent it, before any task changed it."""
         self.bodies: list[tuple[type, Attributes]] = []
         """All that it has loaded before its start, whether or not their classes were given them."""
-        self.met_late: dict[type, tuple[str, str]] = {}
-        """For each that it first loaded after its start, the digests of what was sent and of the outcome."""
+        self.met_late: dict[type, LateClass] = {}
+        """Those that it first loaded after its start."""
         self.other_functions: set[str] = set()
         """The qualified names of those that do not share its function's globals."""
         self.globals_for: Callable[[dict[str, Any], CodeType], dict[str, Any]] | None = None
@@ -573,7 +574,7 @@ def set_state(cls: type, state: tuple[Any, ...], outcome: Attributes | None = No
     if task is not None:
         task.settled[cls], task.time, task.origins[cls] = time, max(task.time, time), origin
         if task.has_started and not task.is_serving:
-            task.met_late[cls] = class_digests.of(body), _present_digest(cls)
+            task.met_late[cls] = LateClass(cls, body)
     return True
 
 
@@ -676,13 +677,8 @@ def _may_replace(task: Task, cls: type, body: Attributes, time: int, origin: str
     if task.may_set is not None and cls not in task.of_the_function and settled < math.inf:
         return task.may_set(cls, body, time - settled)
     if cls in task.met_late and time // _TIME_STEP > settled // _TIME_STEP:
-        sent, as_set = task.met_late[cls]
-        return class_digests.of(body) != sent and _present_digest(cls) == as_set
+        return task.met_late[cls].gives_way_to(cls, body)
     return cls not in task.settled or (time > settled and not task.has_started)
-
-
-def _present_digest(cls: type) -> str:
-    return class_digests.of(dict(vars(cls)))
 
 
 def _delete_all_but(cls: type, sent: Attributes) -> None:
