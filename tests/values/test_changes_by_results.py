@@ -28,6 +28,9 @@ MARKET = """
             global RATE
             RATE = self.old
 
+    class Parent(Hike):
+        def read(self): return call(lambda: RATE)
+
     class Replace:
         def apply(self):
             global FX
@@ -70,6 +73,7 @@ AROUND = {
     "a result's cache reads": "call(revalue, made(Cached), made(Bump))",
     "a result and the task read": "call(lambda *it: RATE and revalue(*it), made(Trade), made(Hike))",
     "they are fetched": "call(fetch, [made(Trade), made(Hike)])",
+    "its own child reads": "call(lambda it: around(lambda: min(it.read(), RATE), it), made(Parent))",
     "a child reads": "call(lambda it: around(lambda: call(lambda: RATE), it), made(Hike))",
 }
 
@@ -130,6 +134,15 @@ SOUND = {
                 return [eval("RATE"), Inner.rate]
         report([2, 2], lambda: call(lambda it: RATE and it.value(), made(Formula)))
     """,
+    "a local connection stays the result's": """
+        import threading
+        tenure.local("__main__.lock")
+        lock = None
+        def connect():
+            global lock
+            return bool(lock := lock or threading.Lock())
+        report(True, lambda: call(lambda it: it() and call(connect), made(lambda: lambda: connect())))
+    """,
     "a scenario is not applied": """
         tenure.get(scenario := made(Bump))
         FX["EUR"] = 2
@@ -150,6 +163,10 @@ KEPT = {
                 global RATE
                 RATE = eval("2")
         report(2, lambda: call(lambda it: it.apply() or RATE, made(Formula)))
+    """,
+    "in a pool": """
+        def hiked(handles): return tenure.get(handles[0]).__enter__() or RATE
+        report(2, lambda: tenure.Executor(1).submit(hiked, [made(Hike)]).result())
     """,
     "loaded before": """
         loaded = None
@@ -177,6 +194,7 @@ def test_a_change_that_a_result_keeps_is_seen_or_refused(check, case):
 
 
 OPEN_CASES = {
+    "test_a_change_that_a_result_keeps_is_seen_or_refused[in a pool]": "shocks-6",
     "test_a_change_that_a_result_keeps_is_seen_or_refused[beside eval]": "shocks-6",
     "test_a_change_that_a_result_keeps_is_seen_or_refused[loaded before]": "quants-21",
     "test_a_change_that_a_result_keeps_is_seen_or_refused[through a local name]": "quants-25",

@@ -676,7 +676,8 @@ def _may_replace(task: Task, cls: type, body: Attributes, time: int, origin: str
     settled = task.settled.get(cls, -1)
     if task.may_set is not None and cls not in task.of_the_function and settled < math.inf:
         return task.may_set(cls, body, time - settled)
-    if cls in task.met_late and time // _TIME_STEP > settled // _TIME_STEP:
+    # A pool clears `settled` between the calls of one task, since each brings its own globals.
+    if cls in task.met_late and cls in task.settled and time // _TIME_STEP > settled // _TIME_STEP:
         return task.met_late[cls].gives_way_to(cls, body)
     return cls not in task.settled or (time > settled and not task.has_started)
 
