@@ -75,8 +75,8 @@ No rule was changed for them. **Most have only a pinned seed, and still no scrip
 
 | Mend | From reading |
 |---|---|
-| 1fe717d9 | Order is kept, and f9f804cb now answers pings meanwhile. Requests for leases still wait until the verdict has been gone through. |
-| 538e6337 | It is still incomplete. A node that has passed its trial is excluded again after 4 s without another success. `stays_lent_while_nothing_fails` shows that, and no fix was tried. |
+| 1fe717d9 | Order is kept. Pings and requests for leases wait until the verdict has been gone through. |
+| 538e6337 | It was incomplete, and [has been mended](bugs/known-82-passed-trial-is-forgotten.md). |
 | 93e46356 | No defect was found, with several requests out too: an answer restores the cover only if all later requests ask for it. No test was added. |
 
 ## The fuzzers (known-83)

@@ -64,6 +64,8 @@ struct Finding {
     lasts: Duration,
     stage: Stage,
     trial: Trial,
+    /// It has passed a trial, and no task has failed there since. Another trial may be due all the same.
+    has_passed: bool,
     /// When the next trial is due, unless it is already.
     next_trial: Time,
     /// What users are told, if anything.
@@ -201,9 +203,7 @@ impl Health {
     /// again. Otherwise the job's other submitters, which send no trials, would wait beside it until the exclusion ended.
     pub fn exclusions(&self, now: Time) -> impl Iterator<Item = (&Exclusion, Duration)> {
         self.0.iter().filter_map(move |it| match it.stage {
-            Stage::InForce if it.trial != Trial::Passed => {
-                Some((it.exclusion.as_deref()?, it.due().max(now) - now))
-            }
+            Stage::InForce if !it.has_passed => Some((it.exclusion.as_deref()?, it.due().max(now) - now)),
             Stage::InForce | Stage::OnProbation => Some((it.exclusion.as_deref()?, Duration::ZERO)),
             Stage::Recovered => None,
         })
@@ -222,6 +222,7 @@ impl Health {
                 }
                 (finding.observed, finding.trial, finding.next_trial) =
                     (now, Trial::TooSoon, now + TRIAL_EVERY);
+                finding.has_passed = false;
             }
             None => self.0.push(Finding {
                 reason,
@@ -229,6 +230,7 @@ impl Health {
                 lasts: first,
                 stage: Stage::InForce,
                 trial: Trial::TooSoon,
+                has_passed: false,
                 next_trial: now + TRIAL_EVERY,
                 exclusion: None,
                 raised_by: None,
@@ -258,7 +260,8 @@ impl Health {
         for finding in
             self.0.iter_mut().filter(|it| it.reason.job() == Some(job) && it.trial != Trial::TooSoon)
         {
-            (finding.trial, finding.next_trial) = (Trial::Passed, now + TRIAL_EVERY);
+            (finding.trial, finding.next_trial, finding.has_passed) =
+                (Trial::Passed, now + TRIAL_EVERY, true);
         }
     }
 
@@ -329,9 +332,7 @@ mod tests {
         assert_eq!([health.trial(&raised), health.trial(&other)], [Some(Trial::Due), None]);
     }
 
-    /// Open: known-82.
     #[test]
-    #[should_panic(expected = "it is excluded again")]
     fn a_node_that_has_passed_its_trial_stays_lent_while_nothing_fails() {
         let template = template(1, 1, Resources::cpus(1));
         let (job, task, passed) = (template.job.id, template.name.clone(), at_ms(0) + TRIAL_EVERY);
@@ -344,6 +345,8 @@ mod tests {
         assert!(is_lent(&health, passed));
         health.expire(passed + TRIAL_EVERY);
         assert!(is_lent(&health, passed + TRIAL_EVERY), "it is excluded again");
+        health.observe(Reason::FailsTasks(job), passed + TRIAL_EVERY);
+        assert!(!is_lent(&health, passed + TRIAL_EVERY), "a failure ends that");
     }
 
     #[test]
