@@ -8,11 +8,7 @@ import tenure
 from support.actors import Log, start
 from support.tasks import echo, gated, get
 
-OPEN_CASES = {
-    "test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting[new worker]": "turns-4",
-    "test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting[child]": "turns-4",
-    "test_an_actor_answers_others_while_a_calls_argument_is_queued[12]": "turns-2",
-}
+OPEN_CASES = {"test_an_actor_answers_others_while_a_calls_argument_is_queued[12-2]": "turns-2"}
 
 LICENSED = {"resources": {"licence": 1}}
 
@@ -41,9 +37,9 @@ def test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting(cluster, tr
     assert get(result) in (1, 2)
 
 
-@pytest.mark.parametrize("queued_s", [12, 0])
-def test_an_actor_answers_others_while_a_calls_argument_is_queued(cluster, trace, queued_s):
-    cluster.start(cpus=4, resources={"licence": 2})
+@pytest.mark.parametrize(("queued_s", "nodes"), [(12, 1), (12, 2), (0, 1)])
+def test_an_actor_answers_others_while_a_calls_argument_is_queued(cluster, trace, queued_s, nodes):
+    cluster.start(nodes, cpus=4, resources={"licence": 2 // nodes})
     model, client = start(Log, **LICENSED), start(Log)
     get([model.pid.remote(), client.pid.remote()])
     long_task = gated.options(**LICENSED)
@@ -56,3 +52,15 @@ def test_an_actor_answers_others_while_a_calls_argument_is_queued(cluster, trace
     trace.open("queued")
     get([running, waiting])
     assert ready
+
+
+def test_an_actor_lends_to_an_argument_that_needs_more_than_tasks_give_back(cluster, trace):
+    cluster.start(cpus=4, resources={"licence": 2})
+    model = start(Log, **LICENSED)
+    get(model.pid.remote())
+    running = gated.options(**LICENSED).remote(trace, "running")
+    trace.wait_for("running")
+    waiting = model.add.remote(echo.options(resources={"licence": 2}).remote(5))
+    trace.open("running")
+    get(running)
+    assert get(waiting) == 1

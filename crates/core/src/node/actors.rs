@@ -136,6 +136,11 @@ impl Node {
                     owner.withdraw_left_calls(calls, services);
                 }
             }
+            ActorMessage::HurryLeft(calls, rank) => {
+                if let Some(owner) = self.owners.get(calls.caller) {
+                    owner.hurry_left_calls(calls, rank, &mut services.cx);
+                }
+            }
             ActorMessage::AskIfSent { calls, asker, address: ActorAddress { host, epoch, .. } } => {
                 if let Some(may_resend) =
                     self.owners.get(calls.caller).map_or(Some(false), |it| it.has_sent(calls))

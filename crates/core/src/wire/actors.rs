@@ -73,6 +73,8 @@ pub enum ActorMessage {
     LeftByChild(TaskId, Vec<LeftCalls>),
     /// To their caller: an ancestor of the attempt that made them is lost.
     Withdraw(LeftCalls),
+    /// To their caller: a blocked holder of named resources waits for a call that must follow these.
+    HurryLeft(LeftCalls, Rank),
     /// From a later attempt to their caller, which passes it on if it has sent them all.
     AskIfSent {
         calls: LeftCalls,

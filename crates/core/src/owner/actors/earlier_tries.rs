@@ -44,6 +44,11 @@ impl EarlierTries {
         self.0.iter().any(|wait| wait.later.contains(&call))
     }
 
+    /// What the calls up to this one are waiting for.
+    pub fn awaited_until(&self, last: TaskSeq) -> impl Iterator<Item = LeftCalls> {
+        self.0.iter().filter(move |wait| *wait.later.start() <= last).map(|wait| wait.earlier)
+    }
+
     /// Returns the first call of each attempt that has waited for these.
     pub fn on_started(&mut self, calls: LeftCalls) -> Vec<TaskSeq> {
         self.0.extract_if(.., |wait| wait.earlier == calls).map(|wait| *wait.later.start()).collect()

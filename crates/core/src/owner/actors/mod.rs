@@ -140,6 +140,12 @@ impl Owner {
         }
     }
 
+    pub fn hurry_left_calls(&self, calls: LeftCalls, rank: Rank, cx: &mut Context) {
+        if let Some(line) = self.state.actors.lines.get(&calls.actor) {
+            hurrying::hurry_inputs(line, ..=calls.last, &self.state.tasks, rank, cx);
+        }
+    }
+
     pub fn is_any_held_up(&self, calls: LeftCalls) -> bool {
         !held_up(&self.state.actors.lines[&calls.actor], &self.state.tasks).is_empty()
     }
