@@ -44,6 +44,7 @@ impl Misses {
 
     /// An owner that has had its verdict may be a driver that returns. Only the node knows.
     pub fn on_failed(&self, asked: impl Iterator<Item = ResultId>, failure: &Arc<Failure>) {
+        own_calls::on_failure_read(failure);
         if let Some(task) = &mut *self.of_task.lock()
             && !failure.is_provisional
         {
@@ -75,8 +76,8 @@ impl Misses {
     /// Raises if the task may have made a fallback for a call. It is not run again, which would repeat the calls that did run.
     pub fn confirm_calls(&self, py: Python<'_>) -> PyResult<()> {
         const NOTE: &str = "The task caught this error and went on. What it made does not count, because a fault would then have \
-                            decided it. Make the call again until it is answered, give it max_task_retries, or make a fallback \
-                            in the driver instead.";
+                            decided it. Make the call again, with the same arguments, until it is answered. Or give it \
+                            max_task_retries, or make a fallback in the driver instead.";
         let unanswered = || self.of_task.lock().as_ref()?.calls.last().cloned();
         let Some(failure) = self.has_any.load(Ordering::Relaxed).then(unanswered).flatten() else {
             return Ok(());

@@ -268,7 +268,7 @@ impl Template {
             Ok(if is_outdated { None } else { activity.next_child() })
         };
         let arguments::Encoded { args, mut inputs, mut carried, recipes, handles } =
-            arguments::encode(session, &self.name, args, kwargs, lineage)?;
+            arguments::encode(session, &self.name, args, kwargs, lineage, None)?;
         if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
         }
