@@ -11,6 +11,6 @@ The call shows its error after 135 s, and its caller's later calls wait behind i
 
 **The fix.** A call waits only for a driver, and only for its grace period. Any other owner's loss fails it as soon as a read would fail.
 
-The wait for a driver stays, in a method's read too. A call's failure is final, so it cannot both come within 10 s and spare a driver that stalls for 15 s.
+**What is left.** The wait for a driver stays, in a method's read too. A call's failure is final, so it cannot both come within 10 s and spare a driver that stalls for 15 s. `test_an_actor_hears_of_a_silent_driver_in_time` is expected to fail.
 
 **The test.** See `test_a_dead_owners_argument_is_reported_in_time_with_no_head` in `tests/ray_core/test_calls_that_lack_an_input.py`.

@@ -9,7 +9,7 @@ import time
 import pytest
 
 import tenure
-from support import PATIENCE_S
+from support import OWNER_LOST_LIMIT_S, PATIENCE_S
 from support.actors import Log, start
 from support.tasks import get
 from support.trace import eventually
@@ -261,4 +261,23 @@ def test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run(cluster, trace, s
     assert written
 
 
-OPEN_CASES = {"test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9"}
+# tally-15
+
+
+def test_an_actor_hears_of_a_silent_driver_in_time(cluster, script):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    actor = start(Log)
+    get(actor.add.remote([five]))
+    os.kill(lender, signal.SIGSTOP)
+    try:
+        with pytest.raises(OwnerLostError):
+            tenure.get(actor.call.remote(lambda: tenure.get(five)), timeout=OWNER_LOST_LIMIT_S)
+    finally:
+        os.kill(lender, signal.SIGCONT)
+
+
+OPEN_CASES = {
+    "test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9",
+    "test_an_actor_hears_of_a_silent_driver_in_time": "tally-15",
+}
