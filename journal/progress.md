@@ -6,7 +6,7 @@ The stage's only full run failed, and its mends came too late for a second. The 
 
 ## What to do first
 
-1. Run `git revert e24be7a4`, or apply [the same changes as a patch](patches/third-stage.patch). Start a full run at once, on an idle machine.
+1. Run `git revert e24be7a4`, or apply the same changes as a patch. Start a full run at once, on an idle machine.
 2. Mend or undo the held changes' own regressions, in the table below.
 3. Rewrite the README's lines of known issues, and its count under "The five promises". Only its table is current at 45d01765. Remove its paragraph that points here.
 4. Bring some records up to date. The rows and pages of known-47 and known-60 still describe fixes that were undone. generators-2 is probably the endless loop that is mended. The drain's bug below has no page, nor have docs-1, docs-2 and known-115. Promise 4 lacks a row for an actor's read of another job's silent driver, which now fails after 19 to 27 s.
@@ -14,9 +14,9 @@ The stage's only full run failed, and its mends came too late for a second. The 
 | Open regression of the held changes | State |
 |---|---|
 | shocks-8: a value loses its link to a global, and misses a shock. shocks-5: each worker writes a finalizer's trailer. shocks-9: a daemon keeps retired workers for 60 s. | All are silent. Each has a test and a row at 45d01765. |
-| shocks-2: a shock misses a cached function. shocks-10: a fresh import has the first task's scenario. | Both are silent. [An unfinished patch](patches/third-stage-shocks.patch) has no recorded test run. |
-| handover-1 and 8: a resumed run counts additions twice. handover-2: an unseeded run never resumes. | [A patch](patches/third-stage-handover.patch) also covers handover-3, 4 and 7. It passed 447 tests of saved runs, and reopens a rare wrong answer after 15 million draws. |
-| turns-1: a task skips an actor's failed call, and returns 101 for 111. Any later call to that actor counts as the repeat (400dcd9a). | It is silent and likely. Only the same method and arguments should count. [The tests](patches/third-stage-turns.patch) have no rows or pages. |
+| shocks-2: a shock misses a cached function. shocks-10: a fresh import has the first task's scenario. | Both are silent. An unfinished patch has no recorded test run. |
+| handover-1 and 8: a resumed run counts additions twice. handover-2: an unseeded run never resumes. | A patch also covers handover-3, 4 and 7. It passed 447 tests of saved runs, and reopens a rare wrong answer after 15 million draws. |
+| turns-1: a task skips an actor's failed call, and returns 101 for 111. Any later call to that actor counts as the repeat (400dcd9a). | It is silent and likely. Only the same method and arguments should count. The tests have no rows or pages. |
 | turns-2: an idle actor lends its licence, and its callers wait (400dcd9a). turns-3: four resumed tasks run under a cap of two (ddad305e). | Their tests are in the same patch. |
 | handover-5: no name is saved while a submitted job's storage is away. | It has a test and a row. The driver warns. |
 

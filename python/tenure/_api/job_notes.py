@@ -9,6 +9,7 @@ import json
 import os
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -152,14 +153,28 @@ class SaveRequests:
 def runs_to_close(notes: bytes) -> dict[str, str]:
     """By each run's address, the folder of the script's last launch there."""
     runs: dict[str, str] = {}
+    for address, folder, is_to_be_closed in _read(notes):
+        if is_to_be_closed:
+            runs[address] = folder
+        elif runs.get(address) == folder:
+            del runs[address]
+    return runs
+
+
+def moved(notes: bytes, old: str, new: str) -> bytes:
+    """The same notes, with `new` for `old` in each address that is at or below that."""
+    lines = ""
+    for address, folder, is_to_be_closed in _read(notes):
+        is_inside = f"{address}/".startswith(f"{old}/")
+        lines += _line((new + address[len(old) :] if is_inside else address, folder), is_to_be_closed)
+    return lines.encode()
+
+
+def _read(notes: bytes) -> Iterator[tuple[str, str, bool]]:
     for line in notes.splitlines():
         with contextlib.suppress(ValueError):  # A full disk has cut it short, and its writer has raised.
             address, folder, is_to_be_closed = json.loads(line)
-            if is_to_be_closed:
-                runs[address] = folder
-            elif runs.get(address) == folder:
-                del runs[address]
-    return runs
+            yield address, folder, is_to_be_closed
 
 
 def _append(launch: tuple[str, str], is_to_be_closed: bool) -> None:

@@ -120,6 +120,8 @@ class Agent:
     def read(self, address: str, id: str, position: Position | None) -> object:
         """As `Submission.read`, but it waits some seconds for news, and until the last launch is over."""
         submission, deadline = Submission(address, id), time.monotonic() + _LONGEST_READ_S
+        is_watched = _key(address, id) in self._supervisors
+        first_lease = None if is_watched else submission.last_lease()
         while True:
             supervisor = self._supervisors.get(_key(address, id))
             is_done = supervisor is not None and supervisor.is_done
@@ -134,8 +136,11 @@ class Agent:
             output, position, outcome = submission.read(position)
             if outcome and not is_done:
                 self.stand_by(address, id)
-                outcome = None
-            if output or outcome or time.monotonic() > deadline:
+                is_watched, outcome = True, None
+            is_late = time.monotonic() > deadline
+            if is_late and not (output or is_watched) and submission.last_lease() == first_lease:
+                raise RuntimeError("no node is running it; `tenure wait` would have one take it up")
+            if output or outcome or is_late:
                 return base64.b64encode(output).decode(), position, outcome
             time.sleep(_POLL_S)
 

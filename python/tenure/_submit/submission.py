@@ -9,9 +9,10 @@ import signal
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from tenure._api import job_notes
 from tenure._resume import documents, mounts
 from tenure._resume.documents import DamagedError
-from tenure._resume.run import SUBMISSION_PREFIX, Claim, Run
+from tenure._resume.run import SUBMISSION_PREFIX, Claim, Lease, Run
 from tenure._storage import open_address
 
 _ANSWER_BYTES = 4 << 20
@@ -105,18 +106,22 @@ class Submission:
         last = self.launches.last_claim()
         return Outcome.of(last) if last and last.number == launch.number + 1 else None
 
+    def last_lease(self) -> Lease | None:
+        return self.launches.lease(last) if (last := self.launches.last_claim()) else None
+
     def write_output(self, launch: Claim, piece: int, data: bytes) -> None:
         self.storage.write(f"{launch.folder}/output/{piece}", data)
 
     def write_notes(self, launch: Claim, notes: bytes) -> None:
-        self.storage.write(f"{launch.folder}/runs", notes)
+        """Their addresses start from the job's run, so that a backup of it names its own copies."""
+        self.storage.write(f"{launch.folder}/runs", job_notes.moved(notes, self.run.storage.address, "."))
 
     def notes_before(self, launch: Claim) -> bytes:
         notes = b""
         for number in range(1, launch.number):
             with contextlib.suppress(FileNotFoundError, DamagedError):
                 notes += self.storage.read(f"{self.launches.claim(number).folder}/runs")
-        return notes
+        return job_notes.moved(notes, ".", self.run.storage.address)
 
     def read(self, position: Position | None) -> tuple[bytes, Position | None, Outcome | None]:
         """Some output from a position on, the next position, and the outcome if no more is to come."""
