@@ -41,6 +41,50 @@ def test_a_handler_saves_the_tasks_rows_however_it_reaches_them(script, tmp_path
     assert sorted(rows) == ["a", "b"]  # Each may be in a worker of its own.
 
 
+@pytest.mark.parametrize("look", [1, 2, 3, 4])
+def test_a_handler_appends_to_a_file_that_another_worker_has_just_made(script, tmp_path, look):
+    """The file appears between two of the looks that a worker takes before it lets the handler open it."""
+    module = f"""
+import os
+def save():
+    looks, real = [], (os.stat, os.lstat)
+    def racing(stat):
+        def stat_and_make(path, **options):
+            try:
+                return stat(path, **options)
+            except FileNotFoundError:
+                looks.append(path)
+                if looks.count(rows.PATH) == {look} and path == rows.PATH:
+                    os.mknod(path)
+                raise
+        return stat_and_make
+    os.stat, os.lstat = map(racing, real)
+    rows.save()
+    os.stat, os.lstat = real
+atexit.register(save)
+def note(row): row == "b" and rows.ROWS.append(row)
+"""
+    assert lines_after(script, tmp_path, module) == ["b"]
+
+
+def test_a_jobs_end_waits_for_an_idle_worker_that_is_slow_to_begin_its_handlers(script, tmp_path):
+    source = f"""
+        import atexit, os, pathlib, signal, threading, tenure
+
+        def leave():
+            atexit.register(pathlib.Path("{tmp_path}/saved").touch)
+            return os.getpid()
+
+        tenure.init(num_cpus=1)
+        os.kill(worker := tenure.get(tenure.remote(leave).remote()), signal.SIGSTOP)
+        (later := threading.Timer(8, os.kill, [worker, signal.SIGCONT])).start()
+        tenure.shutdown()
+        later.cancel()
+    """
+    script(source).succeed()
+    assert (tmp_path / "saved").exists()
+
+
 @pytest.mark.parametrize("closing", ["None", "DATABASE.close()", "LOG.close()"])
 def test_a_jobs_last_line_is_written_once(script, tmp_path, closing):
     module = [

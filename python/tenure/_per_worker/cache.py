@@ -310,7 +310,8 @@ def _begun_files() -> collections.Counter[str]:
     counts = collections.Counter[str]()
 
     def note(path: str, event: str) -> None:
-        if event == "open" and classes.running is not None and classes.running.listeners:
+        is_begun = event == "open" or (event == "update" and not os.path.exists(path))
+        if is_begun and classes.running is not None and classes.running.listeners:
             counts[path] += "/__pycache__/" not in path and not path.startswith(code_cache.roots())
 
     writes.watch_all(note, tells_appends=True)

@@ -11,7 +11,7 @@ use super::repeats::is_in_reach;
 use crate::context::Context;
 use crate::{ExitWork, JobId, Message, NodeId, ProcessId, Reply, RequestId, Time};
 
-/// A worker whose task is in native code does not see the order.
+/// A worker whose task is in native code does not see the order. One with no task will, however slow its machine is.
 const BEGUN_WITHIN: Duration = Duration::from_secs(5);
 /// A worker waits a minute at most for its threads, but a handler may hang.
 const DONE_WITHIN: Duration = Duration::from_secs(90);
@@ -67,8 +67,10 @@ impl Node {
         self.winding_up.awaited.retain(|&driver, (told, workers)| {
             workers.retain(|&process| match self.runner.exit_work(process) {
                 ExitWork::None => false,
-                ExitWork::Pending => cx.now - *told < BEGUN_WITHIN,
-                ExitWork::UnderWay => cx.now - *told < DONE_WITHIN,
+                ExitWork::Pending if self.runner.running_attempt(process).is_some() => {
+                    cx.now - *told < BEGUN_WITHIN
+                }
+                ExitWork::Pending | ExitWork::UnderWay => cx.now - *told < DONE_WITHIN,
             });
             if workers.is_empty() {
                 cx.send(driver, Message::WoundUp);
