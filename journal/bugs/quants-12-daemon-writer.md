@@ -6,8 +6,8 @@
 
 **Cause.** A worker whose task has changed a module ends at once, and waited for no daemon.
 
-**Fix.** A worker that retires waits for each daemon thread that is in the job's code, unless that is blocked with no timeout on a `queue.Queue`, an event or a condition. The limits are those for other threads, so [leads-9](leads-9-thread-of-a-finished-task.md) has what is left.
+**Fix.** A worker that retires waits for each daemon thread that is in the job's code, unless that is blocked with no timeout on a `queue.Queue`, an event or a condition. [shocks-9](shocks-9-heartbeat-keeps-a-retired-worker.md) has the limits of that wait.
 
-**Cost.** With a daemon of the job's that polls, each such worker stays for 10 s more, or 60 s if it keeps writing.
+**Cost.** With a daemon of the job's that polls, each such worker stays for 5 s more.
 
 **Test.** `test_a_daemon_thread_writes_a_finished_tasks_rows`.

@@ -236,7 +236,6 @@ def test_a_log_file_for_each_task_costs_no_search_of_the_heap(script, tmp_path):
 
 
 OPEN_CASES = {
-    "test_a_log_file_for_each_task_costs_no_search_of_the_heap": "quants-17",
     "test_two_long_streams_in_one_file_can_be_read": "remains-2",
     "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job[task]": "user-3",
     "test_a_thread_outlasts_the_crash_of_a_later_task": "leads-9",

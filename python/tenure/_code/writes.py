@@ -58,7 +58,9 @@ def watch_all(before_change: Callable[[str, str], None], *, tells_appends: bool 
         for path, dir_fd in _CHANGED_PATHS[event] if event != "open" or args[2] & _WRITING_FLAGS else ():
             if real := _real_path(args[path], None if dir_fd is None else args[dir_fd], event):
                 is_update = event == "open" and not args[2] & not_updating
-                before_change(real, "update" if is_update and (tells_appends or os.path.exists(real)) else event)
+                before_change(
+                    real, "update" if is_update and (tells_appends or os.path.exists(real)) else event
+                )
 
     add_audit_hook(list(_CHANGED_PATHS), on_audit_event)
 

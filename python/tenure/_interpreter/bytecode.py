@@ -5,6 +5,7 @@ It relies only on instructions that every supported Python has.
 
 import dis
 import functools
+import itertools
 from collections.abc import Container, Iterator
 from types import CodeType
 
@@ -72,6 +73,21 @@ def attributes_handed_on_by(code: CodeType) -> frozenset[str]:
             ):
                 found.add(step.argval)
     return frozenset(found)
+
+
+def attributes_of_self(code: CodeType) -> set[str] | None:
+    """Those that a method uses. `None` if it may use its object in any other way, as by passing it on."""
+    if not code.co_argcount or code.co_varnames[0] in code.co_cellvars or "super" in code.co_names:
+        return None
+    own, found = code.co_varnames[0], set[str]()
+    for step, following in itertools.pairwise(dis.get_instructions(code)):
+        # From Python 3.13, one instruction may name two variables.
+        *others, last = step.argval if "FAST" in step.opname and type(step.argval) is tuple else [step.argval]
+        if "FAST" in step.opname and own in (*others, last):
+            if own in others or following.opname not in ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR"):
+                return None
+            found.add(following.argval)
+    return found
 
 
 def _start_of(instruction: dis.Instruction) -> object:

@@ -21,7 +21,7 @@ from tenure._inspection.digests.scope import peek
 from tenure._native import Exiting, Worker
 from tenure._state.surroundings import file_guard
 from tenure._worker import early_removals, threads
-from tenure._worker.handler_state import is_installed, state_of
+from tenure._worker.handler_state import is_installed, state_of, used_by
 
 
 @dataclasses.dataclass(eq=False)
@@ -32,8 +32,14 @@ class _Handler:
     """The job's module whose import or set-up registered it."""
     first_state: bytes | None = None
 
+    def state(self) -> bytes | None:
+        if self.call.func is _finalize:
+            function, reference = self.call.args
+            return state_of(functools.partial(function, used_by(function, reference())))
+        return state_of(self.call)
+
     def is_due(self) -> bool:
-        return self.first_state is None or self.first_state != state_of(self.call)
+        return self.first_state is None or self.first_state != self.state()
 
 
 class _Repeat(threading.local):
@@ -91,7 +97,7 @@ def repeating(module: str | None) -> Iterator[None]:
         if module:
             _note_finalizers(module)
         for handler in [it for it in handlers if it.module and it not in earlier]:
-            handler.first_state = state_of(handler.call)
+            handler.first_state = handler.state()
             unused.append(handler)
 
 
@@ -129,7 +135,7 @@ def _finalize(function: Any, reference: weakref.ref[object]) -> None:
 def note_start_of_task() -> None:
     """The caller's values have been put in place since the imports, and are no work of a task's."""
     for handler in set(unused):
-        handler.first_state = state_of(handler.call)
+        handler.first_state = handler.state()
 
 
 def run(*, of_libraries: bool) -> None:

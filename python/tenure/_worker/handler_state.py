@@ -9,6 +9,7 @@ import datetime
 import functools
 import gc
 import hashlib
+import inspect
 import io
 import logging
 import numbers
@@ -23,6 +24,7 @@ from collections.abc import Iterator
 from types import CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
+from tenure._interpreter import bytecode
 from tenure._worker.unclosed import is_appending
 
 _WITHOUT_DATA = ("_thread", "_abc", "_struct", "socket", "ssl", "select", "weakref")
@@ -56,6 +58,22 @@ def state_of(call: functools.partial[object]) -> bytes | None:
     owner = getattr(call.func, "__self__", None)
     is_a_librarys = not isinstance(owner, ModuleType | None) and not _is_of_job(type(owner))
     return None if is_a_librarys and pickler.has_met_hidden_state else digest.digest()
+
+
+def used_by(method: FunctionType, value: object) -> list[object]:
+    """The attributes that it and the methods which it calls use, or the whole object if that is unclear."""
+    methods, found = [method], list[object]()
+    for each in methods:
+        if (names := bytecode.attributes_of_self(each.__code__)) is None:
+            return [value]
+        for name in sorted(names):
+            attribute = inspect.getattr_static(value, name, value)
+            if isinstance(attribute, FunctionType):
+                methods += [] if attribute in methods else [attribute]
+            elif hasattr(type(attribute), "__get__"):
+                return [value]
+            found.append(attribute)
+    return found
 
 
 def _is_of_job(holder: object) -> bool:

@@ -89,7 +89,7 @@ def run(newborn: Newborn) -> NoReturn:
             worker_exit.finish_threads()
             worker_exit.finish()
         else:
-            threads.note_daemons()
+            threads.await_daemons()
         code = LEAVES_COMMANDS if pool_worker.has_this_worker() and _hand_over_commands() else 0
         exit_work.wind_up(code)
     except SystemExit as request:

@@ -46,6 +46,9 @@ _known: set[tuple[int, int]] = set()
 """The descriptors that were open for writing at the last look, each with its inode."""
 
 _to_flush: list[weakref.ref[Any]] = []
+_logs: list[weakref.ref[Any]] = []
+"""The plain files of logging's handlers. They take no search, and are in neither of the above."""
+
 _failing: weakref.WeakSet[Any] = weakref.WeakSet()
 
 archives: list[Archive] = []
@@ -99,7 +102,7 @@ def _flush_all() -> None:
         _find_files()
         _names_opened.clear()
         _made.clear()
-    for file in _alive(_to_flush) if _to_flush else ():
+    for file in _alive(_to_flush + _logs) if _to_flush or _logs else ():
         try:
             file.flush()
             _failing.discard(file)
@@ -131,7 +134,7 @@ def _note_repeat(opened: set[int], repeated: list[int]) -> None:
     for unclosed in (*archives, *native):
         if unclosed.descriptor in opened:
             unclosed.note_opened_by_repeat()
-    for file in _alive(_to_flush):
+    for file in _alive(_to_flush + _logs):
         with contextlib.suppress(OSError, ValueError):
             if file.fileno() in repeated:
                 _flush_to_nowhere(file)
@@ -183,11 +186,20 @@ def _written_descriptors() -> Iterator[tuple[int, int]]:
                     yield descriptor, status.st_ino
 
 
+def _plain_logs() -> Iterator[tuple[int, object]]:
+    for handler in _alive(vars(logging)["_handlerList"]):
+        with contextlib.suppress(AttributeError, ValueError):  # It is closed, or not open yet.
+            if type(handler) is logging.FileHandler and type(file := handler.stream) is io.TextIOWrapper:
+                yield from [(file.fileno(), file)] if type(file.buffer) is io.BufferedWriter else ()
+
+
 def _find_files() -> None:
     """Python keeps no list of its files. The search for them is slow, so it waits until one is left open."""
     global _has_opened, _known
     _has_opened = False
-    before, _known = _known, set(_written_descriptors())
+    written, logs = set(_written_descriptors()), dict(_plain_logs())
+    _logs[:] = [weakref.ref(logs[it]) for it, _ in written if it in logs]
+    before, _known = _known, {it for it in written if it[0] not in logs}
     inner = {getattr(sys.modules.get(module), name, None): it for (module, name), it in _ARCHIVES.items()}
     inner = {kind: it for kind, it in inner.items() if isinstance(kind, type)}
     compressors: tuple[Any, ...] = tuple(inner)

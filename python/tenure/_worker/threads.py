@@ -1,6 +1,8 @@
 """Which task each thread works for, and the work that finished tasks have left to threads."""
 
+import contextlib
 import functools
+import queue
 import sys
 import threading
 import time
@@ -12,12 +14,13 @@ from types import FrameType
 from typing import Any
 
 from tenure._connectors import worker_exit
-from tenure._native import Worker
+from tenure._native import Exiting, Worker
 from tenure._state import turns
 from tenure._worker.handler_state import is_installed
 
 _POLL_S = 0.02
 _IDLE_PATIENCE_S = 10
+_DAEMON_PATIENCE_S = 5
 _PATIENCE_S = 60
 _BUSY_CPU_S = 0.5
 """A process that uses less CPU than this in `_IDLE_PATIENCE_S` is only polling."""
@@ -151,9 +154,41 @@ def note_end_of_task() -> None:
         _forget_finished()
 
 
-def note_daemons() -> None:
-    """The worker is ending before its job, and in one process these would have until the job's end."""
-    left.update(it for it in threading.enumerate() if it.daemon and _is_at_work(it))
+def await_daemons() -> None:
+    """The worker is ending before its job, and in one process these would have until the job's end.
+
+    One may be an endless heartbeat, so its writes earn it no more time. Only a queue that shrinks does.
+    """
+    if not _daemons_at_work():
+        return
+    queues = Worker.objects_of({*map(id, [queue.SimpleQueue, queue.Queue, *queue.Queue.__subclasses__()])})
+    began = advanced = time.monotonic()
+    backlog = _backlog(queues)
+    while (daemons := _daemons_at_work()) and not Exiting.must_wind_up():
+        if (waiting := _backlog(queues)) < backlog:
+            advanced, backlog = time.monotonic(), waiting
+        if time.monotonic() >= min(began + _PATIENCE_S, advanced + _DAEMON_PATIENCE_S):
+            names = ", ".join(sorted(it.name for it in daemons))
+            print(
+                f"tenure: warning: a worker is ending before its job, with its daemon threads ({names}). "
+                "If one must finish, do not make it a daemon.",
+                file=sys.stderr,
+            )
+            break
+        time.sleep(_POLL_S)
+    note_end_of_task()  # For what they have started.
+
+
+def _backlog(queues: list[Any]) -> int:
+    count = 0
+    for each in queues:
+        with contextlib.suppress(Exception):  # It is still being made.
+            count += each.qsize()
+    return count
+
+
+def _daemons_at_work() -> list[threading.Thread]:
+    return [it for it in threading.enumerate() if it.daemon and _is_at_work(it)]
 
 
 def _is_at_work(daemon: threading.Thread) -> bool:
@@ -174,8 +209,6 @@ def _forget_finished() -> None:
 def _is_unfinished(work: _Work) -> bool:
     if isinstance(work, _Call):
         return not work.is_finished
-    if work.daemon:
-        return _is_at_work(work)
     return (work in _starting or work.is_alive()) and not worker_exit._is_an_executors(work)
 
 
@@ -188,11 +221,11 @@ def await_left() -> None:
             active, cpu_s, written = time.monotonic(), time.process_time(), _bytes_written()
         if time.monotonic() >= min(began + _PATIENCE_S, active + _IDLE_PATIENCE_S):
             names = ", ".join(sorted({getattr(it, "name", "a thread pool") for it in left.copy()}))
-            message = (
+            print(
                 f"tenure: warning: a worker is ending while threads of finished tasks still run ({names}). "
+                "Join them in their tasks, or make them daemons.",
+                file=sys.stderr,
             )
-            if not all(getattr(it, "daemon", False) for it in left.copy()):
-                print(message + "Join them in their tasks, or make them daemons.", file=sys.stderr)
             return
         time.sleep(_POLL_S)
         _forget_finished()
