@@ -13,6 +13,6 @@ In [an earlier try](../patches/leads-9-no-task-beside-a-left-thread.patch), such
 
 **Cost.** A retry, a forced cancel or an eviction waits up to 20 s for such a worker. A thread that is no daemon and never ends delays its job's end by 10 s, or by 60 s if it keeps working.
 
-**What is left.** A thread may be endless, so the wait has a limit. A later task that crashes the process still takes the thread with it.
+**What is left.** A thread may be endless, so the wait has a limit. A later task that crashes the process still takes the thread with it, which only the earlier try prevented. A library's daemon thread may poll for ever, and is not waited for. No wait for those was tried.
 
 **Test.** `test_a_finished_tasks_thread_finishes_its_file` and `test_what_a_task_has_left_is_finished`.

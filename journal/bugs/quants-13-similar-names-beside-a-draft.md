@@ -8,6 +8,6 @@
 
 **Fix.** A name that the block gives to `with_name`, `joinpath` or `/` is of a file in its own right, unless the block has asked for the draft's name or stem. So is the target of a nested output. A database with a log raises `OSError`. No cost was measured.
 
-**What is left.** Once the block has that name, a similar one may be made from it. In 0.2.0 such a file was hidden, and must not replace the user's ([remains-4](remains-4-scratch-file-is-published.md)). And two blocks that make the same new file with the same bytes leave one copy, though each may have meant to append.
+**What is left.** Once the block has that name, a similar one may be made from it. In 0.2.0 such a file was hidden, and must not replace the user's ([remains-4](remains-4-scratch-file-is-published.md)). And two blocks that make the same new file with the same bytes leave one copy, though each may have meant to append. For these two cases no fix was built, and none is shown to be impossible.
 
 **Test.** `tests/attempts/test_files_beside_a_draft.py`.

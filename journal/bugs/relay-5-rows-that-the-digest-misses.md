@@ -16,4 +16,4 @@ A tester of the core's changes found it. Its kind is "lost data" (model-labelled
 
 **The second fix.** The digest also follows inherited methods, a logger's handlers whose classes are the job's, and the lists and queues that a library's functions name. `test_a_modules_handler_saves_rows_by_any_route` has those.
 
-**What is left.** A library's dictionaries and objects are mostly caches, which any task changes. To count them would repeat the last line of every handler that calls a library. [desk-31](desk-31-trailer-for-each-worker.md) shows that no rule is right for both.
+**What is left.** A library's dictionaries and objects are mostly caches, which any task changes. To count them would repeat the last line of every handler that calls a library. [desk-31](desk-31-trailer-for-each-worker.md) shows that no rule is right for both. That is an argument: a digest of libraries' dictionaries was never built.

@@ -17,10 +17,10 @@ A plain exit of the interpreter would harm sound programs, since each worker rep
 - An import's handler runs only if a digest of the data that it refers to has changed or cannot be taken. It runs under the import's guard of files.
 
 **Cost.** It was not timed. Each task makes one more Python call and two system calls. One that has opened a file for writing also lists its descriptors, and one that leaves a new file open searches the heap once.
-A job's end waits up to 5 s for such a worker that is in native code, and up to 90 s for a handler that hangs.
+A job's end waits up to 5 s for such a worker whose task is in native code, and up to 90 s for a handler that hangs.
 
 The `__del__` of an object that an import has put in a variable of the job's module counts as such a handler.
 
-**What is left.** A crash loses an open archive, whose bytes are only in that process. Workers run no handler of an installed package's import, and no `__del__` of an object that was made after the import. That may be a copy of the driver's object, whose rows would be written twice.
+**What is left.** A crash loses an open archive, whose bytes are only in that process. Workers run no handler of an installed package's import, and no `__del__` of an object that was made after the import. That may be a copy of the driver's object, whose rows would be written twice. For those two cases no fix was built, and none is shown to be impossible.
 
 **Test.** `tests/state/test_logs_of_tasks.py` and `tests/attempts/test_exit_work.py`.
