@@ -88,12 +88,157 @@ SEQUENCES = {
             rng = rng or np.random.RandomState(42)
             return rng.random(100 + at)[0]
         """,
+    "uneven draws of Python's": """
+        import random
+        @functools.cache
+        def rng(): return random.Random(42)
+        def draw(at): return [rng().random() for _ in range(1 + 10_000 * at)][0]
+        """,
+    "uneven draws of a Philox": """
+        STATE = {}
+        def draw(at):
+            if "rng" not in STATE:
+                STATE["rng"] = np.random.Generator(np.random.Philox(42))
+            return STATE["rng"].random(100 + at)[0]
+        """,
+    "made by a helper": """
+        rng = None
+        def start():
+            global rng
+            rng = np.random.default_rng(42)
+        def draw(_):
+            if rng is None:
+                start()
+            return rng.random()
+        """,
+    "a number that counts": """
+        runs = 0
+        def draw(_):
+            global runs
+            runs += 1
+            return np.random.RandomState(1000 + runs).random()
+        """,
+    "an object that counts": """
+        class Source:
+            def __init__(self): self.last = 0
+            def take(self):
+                self.last += 1
+                return self.last
+        SOURCE = Source()
+        def draw(_):
+            number = SOURCE.take()
+            return np.random.default_rng(seed=number).random()
+        """,
+    "seeded once by a helper": """
+        import random
+        SEED, STATE = 42, {"is_ready": False}
+        def prepare():
+            if STATE["is_ready"]:
+                return
+            random.seed(SEED)
+            STATE["is_ready"] = True
+        def draw(at): return prepare() or [random.random() for _ in range(1 + 10_000 * at)][0]
+        """,
 }
 
 
 @pytest.mark.parametrize("case", SEQUENCES)
 def test_a_modules_sequence_does_not_start_again_for_each_task(run, case):
     run("import model; differ_or_raise(lambda: in_turn(model.draw))", model=SEQUENCES[case])
+
+
+COUNTER = """
+    runs = 0
+    def draw():
+        global runs
+        runs += 1
+        return np.random.default_rng(runs).random()
+    """
+FLAG = """
+    is_ready = False
+    def prepare():
+        global is_ready
+        if not is_ready:
+            np.random.seed(42)
+            is_ready = True
+    """
+FIRST_USE = """
+    rng = None
+    def start():
+        global rng
+        rng = np.random.RandomState(7)
+    def draw(at):
+        if rng is None:
+            start()
+        return rng.random(1 + at)[0]
+    """
+SOUND = {
+    "a counter that the task sets": (COUNTER, "setattr(model, 'runs', 0) or (model.runs, model.draw())"),
+    "a counter that its module sets back": (
+        COUNTER + "def reset():\n        global runs; runs = 0",
+        "model.reset() or model.draw()",
+    ),
+    "a counter for each desk": (
+        """
+        RUNS = dict.fromkeys(range(3), 0)
+        def draw(desk):
+            RUNS[desk] += 1
+            return np.random.default_rng(RUNS[desk]).random()
+        """,
+        "model.draw(at)",
+    ),
+    "a counter of calls beside a seed": (
+        """
+        calls = 0
+        def draw(seed):
+            global calls
+            calls += 1
+            return np.random.default_rng(seed).random()
+        """,
+        "model.draw(7)",
+    ),
+    "a flag and then the task's seed": (FLAG, "model.prepare() or np.random.seed(7) or np.random.random()"),
+    "a flag and no draw": (FLAG, "model.prepare()"),
+    "a cache of seeded paths": (
+        """
+        PATHS = None
+        def paths():
+            global PATHS
+            if PATHS is None:
+                np.random.seed(42)
+                PATHS = np.random.random(3)
+            return PATHS
+        """,
+        "model.paths()[at]",
+    ),
+    "a helper that each task calls": (FIRST_USE, "model.start() or model.draw(at)"),
+    "a generator for each desk": (
+        "@functools.cache\ndef rng(desk): return np.random.RandomState(7)",
+        "model.rng(at).random(1 + at)[0]",
+    ),
+    "the script's generator for each desk": ("", "of_desk(at).random()"),
+    "the script's generator that each task seeds": ("", "of_desk(0).seed(7) or of_desk(0).random()"),
+    "the script's calibration": ("", "calibrated().level"),
+}
+
+
+@pytest.mark.parametrize("case", SOUND)
+def test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again(run, case):
+    model, step = SOUND[case]
+    source = f"""
+        import model
+        of_desk = functools.cache(lambda desk: np.random.RandomState(7))
+
+        class Calibration:
+            def __init__(self):
+                self.rng = np.random.default_rng(7)
+                self.level = self.rng.random()
+
+        calibrated = functools.cache(lambda: Calibration())
+        step = lambda at: {step}
+        assert afresh(step) == [*map(step, range(3))]
+        """
+    run(source, model=model)
 
 
 @pytest.mark.parametrize("first", ["model.draw", "abs"], ids=["control", "after another task"])
@@ -113,6 +258,10 @@ def test_a_cached_generator_is_not_drawn_from_in_two_workers(run, first):
 
 COPIES = {
     "control": "rng = np.random.default_rng(); differ_or_raise(lambda: afresh(lambda _: rng.random()))",
+    "the driver's own": """
+        rng = np.random.default_rng()
+        differ_or_raise(lambda: [tenure.get(tenure.remote(lambda: rng.random()).remote()), rng.random()])
+        """,
     "sent": "import model; tenure.send('model.rng'); differ_or_raise(lambda: in_turn(model.draw))",
     "an argument's class": """
         class Trade:
@@ -129,6 +278,20 @@ COPIES = {
     "a builder's seed": """
         model = tenure.per_worker(lambda: np.random.seed(1))
         differ_or_raise(lambda: afresh(lambda *_: np.random.random(), model))
+        """,
+    "a global that is made on first use": """
+        rng = None
+        def draw(at):
+            global rng
+            if rng is None:
+                rng = np.random.RandomState(1)
+            return rng.random(1 + at)[0]
+        differ_or_raise(lambda: afresh(draw))
+        """,
+    "inside an object that is made on first use": """
+        engine = functools.cache(lambda: {"rng": np.random.default_rng(1)})
+        task = tenure.remote(max_calls=2)(lambda: engine()["rng"].random())
+        differ_or_raise(lambda: [tenure.get(task.remote()) for _ in range(4)])
         """,
     "made on first use": """
         rng = functools.cache(lambda: np.random.default_rng(1))
@@ -264,10 +427,6 @@ EXPECTED_ERRORS = {
 OPEN_CASES = {
     "test_one_workers_tasks_may_draw_from_a_modules_generator[the module's own]": "quants-15",
     "test_common_random_numbers_are_not_refused[each task seeds one in a dict]": "quants-8",
-    "test_a_modules_sequence_does_not_start_again_for_each_task[counter of seeds]": "quants-1",
-    "test_a_modules_sequence_does_not_start_again_for_each_task[seeded once]": "quants-1",
-    "test_a_modules_sequence_does_not_start_again_for_each_task[uneven draws]": "quants-2",
     "test_tasks_do_not_repeat_each_others_draws[sent]": "quants-3",
-    "test_tasks_do_not_repeat_each_others_draws[an argument's class]": "quants-4",
-    "test_tasks_do_not_repeat_each_others_draws[made on first use]": "quants-4",
+    "test_tasks_do_not_repeat_each_others_draws[the driver's own]": "values-26",
 }

@@ -21,7 +21,7 @@ from tenure._inspection import refusal
 from tenure._native import Signs
 from tenure._script_globals import anchors, arguments, puts
 from tenure._script_globals import namespaces as _namespaces
-from tenure._state import copied_parts, held_functions, parts, surroundings
+from tenure._state import copied_parts, held_functions, parts, restarts, surroundings
 from tenure._state.surroundings import Surroundings, leftovers
 from tenure._values import classes, torch_generator
 from tenure.exceptions import RuntimeEnvSetupError
@@ -69,6 +69,7 @@ class Loaded:
         self._script = arguments.Script.of(functions) if functions or self._received else None
         self._anchors = anchors.of_the_running_task
         self._functions, copied_parts.loading = functions, []
+        self._restarts = restarts.Check(functions)
         self._held, _loading_held[:] = _loading_held.copy(), []
         parts.finish_loading()
 
@@ -141,7 +142,7 @@ class Loaded:
         if self._script is not None:
             self._script.for_results.leave()
         _give_back_held()
-        leftovers.confirm()
+        self._restarts.confirm(leftovers.confirm())
 
     def confirm_so_far(self) -> None:
         """The same for a generator's item, after which its task goes on."""

@@ -54,7 +54,7 @@ class _Pickler(ValuePickler):
         if (reduced := packed_classes.reduce(self, cls, may_have_globals=not is_stored)) is None:
             if cls.__module__ == "__main__":
                 self.kept[cls] = reach.kept_by(cls)
-            return super().reduce_class(cls)
+            return copied_generators.with_origins_of_attributes(super().reduce_class(cls))
         self.kept[cls] = []
         if written is not None and self.packs is not None:
             for function in self.packs[cls].contents.functions:

@@ -57,10 +57,20 @@ def with_origins_of_globals(slots: Any, make: Any, arguments: Any, state: Any, s
     return make, arguments, state, None, None, set_state
 
 
-def _set_state(function: object, parts: Any) -> None:
+def _set_state(definition: object, parts: Any) -> None:
     set_state, state, copies = parts
-    set_state(function, state)
+    set_state(definition, state)
     receive(copies)
+
+
+def with_origins_of_attributes(reduced: Any) -> Any:
+    """Completes the pickle of an argument's class, whose attributes all its instances share."""
+    if type(reduced) is not tuple or reduced[-1] is not classes.set_state:
+        return reduced
+    make, arguments, state, *_, set_state = reduced
+    if copies := [(it, origin_of(it)) for it in among(reach.objects_in(state[1].values()).values())]:
+        return make, arguments, (set_state, state, copies), None, None, _set_state
+    return reduced
 
 
 def origin_of(generator: object) -> str:

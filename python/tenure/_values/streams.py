@@ -8,10 +8,11 @@ import functools
 import operator
 import pickle
 import random
+import re
 import sys
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from types import FunctionType
 from typing import Any, Generic, TypeVar
 
@@ -35,6 +36,9 @@ _SEEDING_METHODS = random.Random.seed, random.Random.setstate
 _QUICKEST_DRAW_NS = 2
 _MOST_DRAWS = 1 << 29
 _DRAWS_AT_ONCE = 1 << 16
+_DRAWS_AHEAD = 1 << 24
+_LANDMARK = re.compile(rb"\0\0[\0-\7](.{12})", re.DOTALL)
+"""About 32 of these are among the bytes of `_DRAWS_AHEAD` draws."""
 
 
 def kinds() -> tuple[Any, ...]:
@@ -194,6 +198,46 @@ def trace_of_seed(generator: object) -> str:
     """Equal for two that had one seed. All but a PCG must also have been drawn from equally often."""
     bits = bits_of(generator)
     return str((bits and bits.state["state"].get("inc")) or state_of(generator))
+
+
+def traces_of_seed(generator: Any) -> list[str]:
+    """Two that had one seed share one of these, however often each has been drawn from.
+
+    A plain Mersenne Twister forgets its seed. Two are known by the numbers that lie ahead of both, so they
+    are missed if one has made about `_DRAWS_AHEAD` more draws.
+    """
+    bits = bits_of(generator)
+    if bits is not None and not has_been_seeded(bits):
+        return [f"{type(bits).__name__} {bits.seed_seq.pool.tolist()}"]
+    if not is_twister(generator):
+        return [trace_of_seed(generator)]
+    return [it.hex() for piece in _bytes_ahead(generator, _DRAWS_AHEAD) for it in _LANDMARK.findall(piece)]
+
+
+def is_twister(generator: object) -> bool:
+    return isinstance(generator, random.Random) or type(bits_of(generator)).__name__ == "MT19937"
+
+
+def has_drawn_since(twister: object, seed: int) -> bool:
+    """Whether draws lead from that seed to its state. It repeats as many as there has been time for."""
+    start = random.Random(seed) if isinstance(twister, random.Random) else numpy_random().RandomState(seed)
+    mark, count = next(_bytes_ahead(twister, 1))[:16], time.process_time_ns() // _QUICKEST_DRAW_NS
+    if next(_bytes_ahead(start, 1)).startswith(mark):
+        return False
+    return any(mark in it for it in _bytes_ahead(start, min(count, _MOST_DRAWS)))
+
+
+def _bytes_ahead(twister: Any, count: int) -> Iterator[bytes]:
+    """Those of at least so many draws from a copy, in pieces that overlap."""
+    if isinstance(twister, random.Random):
+        state = random.Random.getstate(twister)[1]
+    else:
+        inner = bits_of(twister).state["state"]
+        state = (*inner["key"].tolist(), int(inner["pos"]))
+    (copy := random.Random()).setstate((random.Random.VERSION, state, None))
+    piece = b""
+    for _ in range(0, count, _DRAWS_AT_ONCE):
+        yield (piece := piece[-16:] + copy.randbytes(4 * _DRAWS_AT_ONCE))
 
 
 def _checksum_of(state: Any) -> str:

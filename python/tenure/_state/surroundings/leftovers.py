@@ -15,7 +15,7 @@ from tenure._code import questions
 from tenure._code.unsent import places
 from tenure._inspection import declarations, digests, modules, refusal
 from tenure._native import Parts, Signs, has_cut_code_short
-from tenure._state.surroundings import inherited, moment, options, quantlib, seeds, variables
+from tenure._state.surroundings import inherited, moment, options, quantlib, variables
 
 _WARNING_COUNT = 32
 
@@ -90,7 +90,9 @@ def _settings() -> Iterator[tuple[str, object]]:
 
 _lock = threading.RLock()
 _baseline: _Baseline | None = None
-_is_loading = _has_confirmed = False
+_is_loading = False
+_unconfirmed: list[str] = []
+"""What the running task has changed."""
 _is_over = False
 """Whether no other task will get this worker, or every one is meant to see what the last has left."""
 _accepted: list[str] | None = None
@@ -157,17 +159,18 @@ def check() -> list[str]:
         if _accepted is not None:
             _accepted.extend(found)
         elif found:
+            _unconfirmed[:] = found
             _spoil()
     return found
 
 
-def confirm() -> None:
-    """A task has returned."""
-    global _has_confirmed
+def confirm() -> list[str]:
+    """A task has returned. Returns the names of what it has left changed."""
+    global _unconfirmed
     if found := check():
         report(found[0], found[0])
-    is_first, _has_confirmed = not _has_confirmed, True
-    seeds.confirm_made(may_have_changed=is_first or bool(found))
+    changed, _unconfirmed = _unconfirmed, []
+    return changed
 
 
 def report(what: str, name: str) -> None:

@@ -6,13 +6,12 @@ first. The same goes for the copies of a function's generator. The driver decide
 
 import collections
 import contextlib
-import dis
 import functools
 import random
 import sys
 import threading
-from collections.abc import Iterator
-from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, SimpleNamespace
+from collections.abc import Iterable, Iterator
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from tenure._code import questions
@@ -24,6 +23,9 @@ from tenure._inspection.digests.scope import module_of
 from tenure._interpreter.main_module import script_globals
 from tenure._values import classes, copied_generators, streams
 from tenure._values.streams import Stream, global_generators
+
+MADE_LATE = "late "
+"""It comes before the variable's name in the origin of a generator that a task has made for the script."""
 
 _CONTAINERS = (
     dict,
@@ -101,7 +103,7 @@ _of_tasks = set[str]()
 """Those that a task has seeded, or that differ between workers."""
 _of_imports = reach.Objects()
 """The modules' generators that no task has made, and those that this worker was the first to make."""
-_empty_caches: list[Any] = []
+_empty_caches: dict[str, Any] = {}
 """The modules' cached functions that have yet to be called. One may make a generator."""
 _drawn_copies = set[tuple[str, str]]()
 """The origins and first states of the copies that the running task has drawn from."""
@@ -140,13 +142,13 @@ def _in_modules() -> Iterator[tuple[str, Any]]:
     seen, is_open = reach.Objects(), _Holders()
     seen |= {id(it): it for it in global_generators().values()}
     variables = {name: _data_of(value) for name, value in _variables()}
-    for name in sorted(variables, key=_is_declared, reverse=True):  # A declaration covers its other names.
+    for name in sorted(variables, key=is_declared, reverse=True):  # A declaration covers its other names.
         objects = reach.Objects()
         with contextlib.suppress(TypeError):  # One of its classes cannot be hashed.
             objects = reach.objects_in([variables[name]], seen, is_open)
         objects = {key: it for key, it in objects.items() if key not in seen}
         seen |= objects
-        for number, it in enumerate(() if _is_declared(name) else copied_generators.among(objects.values())):
+        for number, it in enumerate(() if is_declared(name) else copied_generators.among(objects.values())):
             yield f"{name} {number}", it
 
 
@@ -155,7 +157,7 @@ def _variables() -> Iterator[tuple[str, Any]]:
         yield from ((f"{name}.{path}", value) for path, value in modules.variables_of(module))
 
 
-def _is_declared(name: str) -> bool:
+def is_declared(name: str) -> bool:
     return declarations.is_local(name) or not declarations.in_force.send.isdisjoint(modules.prefixes(name))
 
 
@@ -174,7 +176,7 @@ def after_loading() -> None:
     if _is_loading and not is_only_worker:
         for name, it in global_generators().items():
             is_seeded = _is_seeded_since(_global_streams.get(name), it)
-            if (is_seeded or name in watched or name in _set_ups.keys() - _of_tasks) and not _is_declared(
+            if (is_seeded or name in watched or name in _set_ups.keys() - _of_tasks) and not is_declared(
                 name
             ):
                 _watch(name, it)
@@ -256,7 +258,7 @@ def building(recipe: int) -> Iterator[None]:
     _note_those_of_imports()
     _drawn_copies.clear()
     for name, it in global_generators().items():
-        if name not in before and _is_seeded_since(others.get(name), it) and not _is_declared(name):
+        if name not in before and _is_seeded_since(others.get(name), it) and not is_declared(name):
             _watch(name, it)
 
 
@@ -278,12 +280,16 @@ def confirm(recipe: int | None = None) -> None:
     task = recipe or classes.running.lineage
     for origin, stream in copied_generators.newly_drawn():
         kind = f"{type(stream.generator).__module__}.{type(stream.generator).__name__}"
+        if is_late := origin.startswith(MADE_LATE):
+            kind = origin.split()[1]
         # One task may have two copies, or an actor a new one with each call. The second counts as another's.
         drawer = -task if (origin, stream.state) in _drawn_copies else task
         _drawn_copies.add((origin, stream.state))
         if name := questions.ask(
             places.driver, "copied_draw", origin, kind, drawer, stream.state, stream.state_now()
         ):
+            if is_late:  # A fresh worker would make it again, and its first task would pass.
+                refusal.report_here()
             _refuse(f"copies of {name}", name)
     _note_draws(goes_on=is_actor)
     while _drawn:
@@ -300,42 +306,35 @@ def confirm(recipe: int | None = None) -> None:
             _refuse(f"{variable}, which an import or a set-up has seeded", variable)
 
 
-def confirm_made(may_have_changed: bool) -> None:
-    """A module may make its generator on first use, which one process does once and each worker again."""
-    if _empty_caches and any(it.cache_info().currsize for it in _empty_caches):
-        _empty_caches[:] = [it for it in _empty_caches if not it.cache_info().currsize]
-    elif not may_have_changed:
-        return
-    if classes.running is None or places.driver is None or is_only_worker or has_initializer:
-        return
+def newly_filled_caches() -> list[str]:
+    names = [name for name, it in _empty_caches.items() if it.cache_info().currsize]
+    for name in names:
+        del _empty_caches[name]
+    return names
+
+
+def made_by_tasks() -> Iterator[tuple[str, Any]]:
+    """The modules' generators that are new, by their places. None is given twice."""
     for place, generator in _in_modules():
-        name = place.partition(" ")[0]
-        if id(generator) in _of_imports or is_watched(generator) or _is_made_at_each_call(name):
-            continue
-        if getattr(generator, "n_children_spawned", None) == 0:
-            continue
-        _of_imports[id(generator)] = generator
-        origin = f"{place} {streams.trace_of_seed(generator)}"
-        if questions.ask(places.driver, "copied_draw", origin, name, classes.running.lineage, "", "used"):
-            _refuse(f"{name}, which is seeded as it is first used", name)
+        is_known = id(generator) in _of_imports or is_watched(generator)
+        if not is_known and getattr(generator, "n_children_spawned", None) != 0:
+            _of_imports[id(generator)] = generator
+            yield place, generator
+
+
+def use_once(origins: Iterable[str], what: str, variable: str) -> None:
+    """Raises if another task has used one of them."""
+    if (task := classes.running) is not None and places.driver is not None:
+        for origin in origins:
+            if questions.ask(places.driver, "copied_draw", origin, variable, task.lineage, "", "used"):
+                _refuse(what, variable)
 
 
 def _note_those_of_imports() -> None:
     _of_imports.update({id(it): it for _, it in _in_modules()})
-    caches = (it for _, it in _variables() if type(it) is reach.Cached)
-    _empty_caches[:] = [it for it in caches if not it.cache_info().currsize]
-
-
-def _is_made_at_each_call(name: str) -> bool:
-    """Such a function seeds the generator at each call, in one process too."""
-    module, _, variable = name.rpartition(".")
-    functions = (it for at, it in _variables() if type(it) is FunctionType and at.startswith(f"{module}."))
-    return any(_assigns_before_reading(it.__code__, variable) for it in functions)
-
-
-def _assigns_before_reading(code: CodeType, name: str) -> bool:
-    uses = (it.opname for it in dis.get_instructions(code) if it.argval == name)
-    return name in code.co_names and next(uses, "") == "STORE_GLOBAL"
+    _empty_caches.clear()
+    caches = ((name, it) for name, it in _variables() if type(it) is reach.Cached)
+    _empty_caches.update((name, it) for name, it in caches if not it.cache_info().currsize)
 
 
 def _refuse(what: str, variable: str) -> None:
@@ -363,10 +362,10 @@ def end_task() -> None:
 def _forget_seeds() -> None:
     """If tasks on two workers have set the same seed, the tasks after those would draw the same numbers."""
     if streams.is_global_seeded:
-        if "random" not in watched and not _is_declared("random"):
+        if "random" not in watched and not is_declared("random"):
             random.seed()
         streams.is_global_seeded = False
     numpy = sys.modules.get("numpy.random.mtrand")
     is_seeded = numpy is not None and getattr(numpy._rand._bit_generator, "seed_seq", numpy) is None
-    if numpy and is_seeded and "numpy.random" not in watched and not _is_declared("numpy.random"):
+    if numpy and is_seeded and "numpy.random" not in watched and not is_declared("numpy.random"):
         numpy.set_bit_generator(sys.modules["numpy.random"].MT19937())
