@@ -1,5 +1,7 @@
 """Programs whose state changes between two of the runtime's looks. Each must be right, or raise."""
 
+import pytest
+
 from support.scenes.one_process_values import check as check
 
 INIT = "num_cpus=1"
@@ -100,10 +102,59 @@ def test_a_bump_to_a_cached_property_reaches_no_later_task(check):
     """)
 
 
+CURVES = """
+    import functools, os
+
+    class Curve:
+        def __init__(self, previous=None):
+            self.previous = previous
+
+        @functools.cached_property
+        def rate(self):
+            self.spread = 5
+            return self.previous.rate + 1 if self.previous else 100
+
+        spread = functools.cached_property(lambda self: 5)
+
+    CURVE = Curve()
+
+    def run(statement, curve=CURVE):
+        before = curve.rate
+        exec(statement)
+        return before, os.getpid()
+"""
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("curve", ["", "built"], ids=["a module's", "per worker"])
+def test_only_an_assignment_to_a_cached_property_costs_a_fresh_start(check, curve):
+    source = f"""
+        import market, os
+        built = tenure.per_worker(lambda: [market.Curve(), os.urandom(4).hex()])
+        task = tenure.remote(lambda it, built=(market.CURVE, 0): [*market.run(it, built[0]), built[1]])
+        call = lambda it: tenure.get(task.remote(it, {curve}))
+        first = call("")
+        for harmless in "curve.rate += 1000; curve.rate -= 1000", "del curve.rate", "curve.rate * curve.spread":
+            report([first] * 3, lambda: [call(harmless) for _ in range(3)])
+        report([100] * 3, lambda: [call("curve.rate += 1")[0] for _ in range(3)])
+    """
+    check(source, market=CURVES, may_refuse=False)
+
+
+def test_a_task_may_follow_as_long_a_chain_of_cached_properties_as_one_process(check):
+    source = """
+        import market
+        def last_rate():
+            return __import__("functools").reduce(lambda it, _: market.Curve(it), range(400), market.CURVE).rate
+        found = tenure.get(tenure.remote(last_rate).remote())
+        report(last_rate(), lambda: found)
+    """
+    check(source, market=CURVES, may_refuse=False)
+
+
 OPEN_CASES = {
     "test_every_worker_has_the_same_cached_result_after_a_task_has_changed_it": "known-25",
     "test_a_task_with_no_per_worker_object_sees_no_builders_change_to_a_cached_result": "desk-2",
     "test_a_shared_set_that_items_return_has_one_order_whatever_the_parts": "callers-12",
     "test_an_operand_of_reduce_is_the_object_that_its_class_knows": "callers-12",
-    "test_a_bump_to_a_cached_property_reaches_no_later_task": "quants-6",
 }

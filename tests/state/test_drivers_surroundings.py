@@ -190,6 +190,28 @@ PROGRAMS = {
         """,
         [[["n0", "up"], "n0"], [["n0", "up"], "n0"]],
     ),
+    "a node's value does not stand for each of several scenarios": (
+        """
+        import subprocess
+        def others(): return [read(), len(os.environ.copy()) > 0, subprocess.call("true")]
+        for value in "up", "down":
+            os.environ["ACCEPTANCE_NODE"] = value
+            seen.append(call(others))
+        seen.append(refusal(read, "ACCEPTANCE_NODE"))
+        tenure.send("os.environ.ACCEPTANCE_NODE")
+        seen.append(call(read, "ACCEPTANCE_NODE"))
+        """,
+        [["base", True, 0], ["base", True, 0], ["os.environ.ACCEPTANCE_NODE"], "down"],
+    ),
+    "a node's value stands for several scenarios if it is local": (
+        """
+        tenure.local("os.environ.ACCEPTANCE_NODE")
+        for value in "up", "down":
+            os.environ["ACCEPTANCE_NODE"] = value
+            seen.append(call(read, "ACCEPTANCE_NODE"))
+        """,
+        ["n0", "n0"],
+    ),
     "so does env_vars": (
         """
         os.environ["SCENARIO"] = "up"
@@ -734,6 +756,15 @@ def test_tasks_follow_the_driver(site, name):
     program, expected = PROGRAMS[name]
     driver = site.start(START + textwrap.dedent(program) + "\nreport(seen)")
     assert driver.read() == expected, driver.output()
+
+
+@pytest.mark.xfail(strict=True, reason="docs-2")
+def test_a_task_has_the_one_value_that_the_program_has_set_and_not_its_nodes(site):
+    site.add_nodes()
+    driver = site.start(
+        f"{START}os.environ['ACCEPTANCE_NODE'] = 'up'\nreport(refusal(read, 'ACCEPTANCE_NODE'))"
+    )
+    assert driver.read() in ("up", ["os.environ.ACCEPTANCE_NODE"])
 
 
 def test_a_local_cluster_follows_variables_that_it_has_inherited(script):

@@ -159,6 +159,25 @@ def test_a_tasks_filter_does_not_disarm_the_callers_for_later_tasks(script):
     script(FILTERS).succeed()
 
 
+def test_a_tasks_umask_reaches_no_later_task(script):
+    script("""
+        import os, tenure
+        tenure.init(num_cpus=1)
+
+        @tenure.remote
+        def run(mask, is_undone=False):
+            found = os.umask(0o777)
+            os.umask(found if is_undone else mask)
+            return found, os.getpid()
+
+        first = tenure.get(run.remote(0, True))
+        assert {tenure.get(run.remote(0, True)) for _ in range(5)} == {first}
+        assert [tenure.get(run.remote(0o707))[0] for _ in range(3)] == [first[0]] * 3
+        tenure.local("os.umask")
+        assert len({tenure.get(run.remote(0o707))[1] for _ in range(3)}) == 1
+        """).succeed()
+
+
 OPEN = pytest.mark.xfail(strict=True, reason="quants-14")
 USED = """
 import collections, datetime, decimal, os, numpy as np, pandas as pd
@@ -247,4 +266,32 @@ def test_an_undone_bump_costs_no_digest_of_all_the_objects(script, tmp_path, bum
         counts = [tenure.get(price.remote(at, built))[1] for at in range(20)]
         assert counts[3] == counts[-1], counts
         assert [tenure.get(price.remote(0, built, 0))[0] for _ in range(2)] == [1, 1]
+        """).succeed()
+
+
+@pytest.mark.xfail(strict=True, reason="quants-16")
+def test_an_actors_small_change_costs_no_digest_of_a_whole_global(script):
+    script("""
+        import tenure
+        tenure.init(num_cpus=1)
+        MARKET = {"rate": 0, "curves": [[1.0] for _ in range(20)]}
+
+        class Trade:
+            def value(self):
+                return MARKET["rate"]
+
+        @tenure.remote
+        class Desk:
+            def __init__(self):
+                from tenure._actors import own_globals
+                self.passes, digest_of = [], own_globals.digest_of
+                own_globals.digest_of = lambda it: (it is MARKET and self.passes.append(0)) or digest_of(it)
+
+            def price(self, trade):
+                MARKET["rate"] += 1
+                return trade.value(), len(self.passes)
+
+        desk = Desk.remote()
+        counts = [tenure.get(desk.price.remote(Trade()))[1] for _ in range(6)]
+        assert counts[2] == counts[-1], counts
         """).succeed()

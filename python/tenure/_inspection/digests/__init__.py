@@ -10,6 +10,7 @@ only make two equal values look different.
 - `reader`: a digest for each variable, from that graph.
 - `slow_checks`: the warning that names a variable which slows every call.
 - `comparison` and `descriptions`: which variables differ between two processes, and how.
+- `properties`: assignments to the cached properties, which the digests leave out.
 - `caches` and `results`: the caches of `functools`, which may differ in their keys but not in their results.
 """
 

@@ -14,6 +14,7 @@ from tenure._inspection.digests.contents import Contents, Hold
 from tenure._inspection.digests.descriptions import Outline, outline_of
 from tenure._inspection.digests.libraries import Memory, is_read_only
 from tenure._inspection.digests.objects import Node, Objects
+from tenure._inspection.digests.properties import Assignments
 from tenure._inspection.digests.results import CacheCheck, keys_in, results_in
 from tenure._inspection.digests.scope import Scope, namespace_of, peek, resolve
 from tenure._native import Parts, Signs
@@ -82,6 +83,9 @@ class Reader:
             signs.include(native)
         else:
             signs.add_call(False, self.has_changed)
+
+    def watch_properties(self) -> Assignments:
+        return Assignments(self._objects)
 
     def variable_with_key(self, key: object, other_than: Container[int]) -> str | None:
         """One that leads to a table with this key. `other_than` has the `id`s of tables that do not count."""
@@ -330,7 +334,7 @@ class WatchedValue:
 
     def __init__(self, value: object, scope: Scope) -> None:
         self._value, self._objects = value, Objects(Contents(scope), watches=True)
-        self._digest = self._read()
+        self._digest, self._assignments = self._read(), Assignments(self._objects)
 
     def _read(self) -> int:
         [found] = self._objects.digests_of([self._value], roots := list[Node]())
@@ -338,6 +342,8 @@ class WatchedValue:
         return found.digest
 
     def has_changed(self) -> bool:
+        if self._assignments.found():
+            return True
         return self._objects.has_changed() and self._objects.read_changed() and self._read() != self._digest
 
 

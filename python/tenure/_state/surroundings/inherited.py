@@ -67,6 +67,11 @@ def _write_sys(_: Any, limits: tuple[int, int]) -> None:
     sys.set_int_max_str_digits(limits[1])
 
 
+def umask() -> Any:
+    """`None` where there is no `/proc`."""
+    return _read_all(["os"]).get("os", (None,))[0]
+
+
 def _read_umask(_: Any) -> tuple[object, bool]:
     """`os.umask` cannot read it without setting it, which another thread might notice."""
     with open("/proc/self/status") as status:

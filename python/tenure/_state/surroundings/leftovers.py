@@ -46,7 +46,8 @@ class _Baseline:
         self._scope = declarations.scope(declared, ())._replace(is_for_calls=False)
         self._signs: Signs | None = None
         self._check_count = 0
-        self.values = self._read()
+        self.values, self._umask = self._read(), inherited.umask()
+        self._assignments = reader.watch_properties()
 
     def _read(self) -> dict[str, object]:
         if self.reader.has_changed() or not self._check_count:
@@ -62,13 +63,23 @@ class _Baseline:
 
     def changes(self) -> list[str]:
         self._signs, self._check_count = None, self._check_count + 1
-        if not (found := self._differences(self._read())) and digests.are_signs_due(self._check_count):
+        found = self._differences(self._read()) + self._assignments.found()
+        found += ["os.umask"] * (self._has_other_umask() and not declarations.is_local("os.umask"))
+        if not found and digests.are_signs_due(self._check_count):
             self.reader.note_signs(signs := Signs())
             moment.note_signs(signs)
             signs.add_variables(vars(quantlib), "version")
             signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
+            signs.add_call(False, self._has_other_umask)
             self._signs = signs
         return found
+
+    def _has_other_umask(self) -> bool:
+        """Only setting it is quick. To set the expected one changes nothing for another thread."""
+        if self._umask is None or (now := os.umask(self._umask)) == self._umask:
+            return False
+        os.umask(now)
+        return True
 
     def _differences(self, now: dict[str, object]) -> list[str]:
         if now == (then := self.values):

@@ -17,7 +17,7 @@ from collections.abc import Container, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
-from tenure._inspection import declarations, modules
+from tenure._inspection import declarations, modules, refusal
 from tenure._interpreter import worker_environment
 from tenure._native import checksum
 
@@ -56,6 +56,8 @@ class Origins(NamedTuple):
     """For imports that came before the change. A local cluster may have inherited the changed value."""
     version: int
     """A task's own value lasts in its worker until the driver makes another change."""
+    varied: tuple[bytes, ...] = ()
+    """Those to which the driver has given different values for different calls."""
 
 
 _data: dict[bytes, bytes] = vars(os.environ)["_data"]
@@ -67,6 +69,9 @@ _of_libraries: set[bytes] = set()
 """Those that an installed package has set as it was imported. They may describe this machine."""
 _last_set: dict[bytes, tuple[bytes, bool, Setter | None]] = {}
 _setters: dict[bytes, Setter] = {}
+_env_vars: Container[str] = ()
+_of_calls: dict[bytes, set[bytes]] = {}
+"""Up to two of the values that the program has chosen for this job's calls."""
 version = 0
 
 _is_worker = False
@@ -82,6 +87,8 @@ _set_here: Values = {}
 _before_assignment: Values = {}
 """For each that code in this worker has assigned outside an import, the value that it had until then."""
 _verified: set[bytes] = set()
+_overruled: set[bytes] = set()
+"""Those that the caller varies from call to call, and of which this node has its own value."""
 
 
 # Recording
@@ -208,7 +215,9 @@ def _remember(name: bytes, value: bytes | None) -> None:
 
 
 def note_start_of_driver(env_vars: Container[str]) -> None:
-    global version
+    global _env_vars, version
+    _env_vars = env_vars
+    _of_calls.clear()
     _at_init.clear()
     _at_init.update(_data)
     for name in list(_changed):
@@ -257,7 +266,7 @@ def origins(names: list[bytes], *, to_a_pool: bool) -> Origins:
     if _is_worker:
         unchanged = [it for it in _received.replaceable if _changed.get(it) == _expected.get(it)]
         replaceable = {} if to_a_pool else {it: _received.replaceable[it] for it in unchanged}
-        return Origins(setters, replaceable, _received.originals, _received.version)
+        return Origins(setters, replaceable, _received.originals, _received.version, _received.varied)
     known = {
         name: tuple(checksum(it[name]) for it in (_base, _at_init) if name in it)
         for name in names
@@ -265,7 +274,12 @@ def origins(names: list[bytes], *, to_a_pool: bool) -> Origins:
     }
     # An inherited value is sent only where it is needed. One that the program has deleted may be a secret.
     originals = {it: _base.get(it) for it in names if _at_init.get(it, _base.get(it)) != _base.get(it)}
-    return Origins(setters, known, originals, version if names else 0)
+    for name in known.keys() & _changed.keys():
+        value, values = _data.get(name), _of_calls.setdefault(name, set())
+        if value is not None and value != _base.get(name) and len(values) < 2:
+            values.add(value)
+    varied = tuple(it for it in known if len(_of_calls.get(it, ())) > 1 and os.fsdecode(it) not in _env_vars)
+    return Origins(setters, known, originals, version if names else 0, varied)
 
 
 # The worker's side
@@ -288,6 +302,11 @@ def adopt(values: Values, sent: Origins, *, is_first: bool) -> None:
     for name, checksums in sent.replaceable.items():
         if name in _base and checksum(_base[name]) not in checksums:
             _kept.add(name)
+    _overruled.clear()
+    for name in _kept.intersection(sent.varied) - _of_the_task:
+        if name in _base and values.get(name) not in (None, _base[name]):
+            _overruled.add(name)
+            _watch_reads()
     if is_first or is_newer:
         _expected.clear()
         _expected.update(values)
@@ -401,6 +420,8 @@ def _watch_reads() -> None:
     look_up = kind.__getitem__
 
     def look_up_for_this_thread(environment: Any, name: Any) -> Any:
+        if _overruled and (key := environment.encodekey(name)) in _overruled:
+            _refuse_if_named(key, sys._getframe(1))
         if not _thread.overlay and not _thread.reads:
             return look_up(environment, name)
         value = _data.get(key := environment.encodekey(name))
@@ -413,6 +434,20 @@ def _watch_reads() -> None:
         return environment.decodevalue(value)
 
     kind.__getitem__ = look_up_for_this_thread  # type: ignore[method-assign]
+
+
+def _refuse_if_named(name: bytes, reader: FrameType) -> None:
+    """Every scenario would have the same value. To copy the whole environment is not to read one."""
+    package = _module_of(reader).partition(".")[0]
+    is_copy = package == "tenure" or (package in ("collections", "os") and reader.f_code.co_name != "get")
+    if not is_copy and name in _kept and _data.get(name) == _base[name]:
+        dotted = _dotted(name)
+        refusal.refuse(
+            f"The program gives {dotted} different values for different calls, but this node was started "
+            f'with a value of its own. To use the caller\'s, add tenure.send("{dotted}"). '
+            f'To use the node\'s, add tenure.local("{dotted}").',
+            [dotted],
+        )
 
 
 @contextlib.contextmanager
