@@ -90,9 +90,11 @@ SEQUENCES = {
         """,
     "uneven draws of Python's": """
         import random
-        @functools.cache
-        def rng(): return random.Random(42)
-        def draw(at): return [rng().random() for _ in range(1 + 10_000 * at)][0]
+        rng = None
+        def draw(at):
+            global rng
+            rng = rng or random.Random(42)
+            return [rng.random() for _ in range(1 + 10_000 * at)][0]
         """,
     "uneven draws of a Philox": """
         STATE = {}

@@ -270,7 +270,7 @@ def test_an_undone_bump_costs_no_digest_of_all_the_objects(script, tmp_path, bum
 
 
 @pytest.mark.xfail(strict=True, reason="quants-16")
-def test_an_actors_small_change_costs_no_digest_of_a_whole_global(script):
+def test_an_actors_call_costs_no_digest_of_a_global_that_its_argument_reads(script):
     script("""
         import tenure
         tenure.init(num_cpus=1)
@@ -285,7 +285,7 @@ def test_an_actors_small_change_costs_no_digest_of_a_whole_global(script):
             def __init__(self):
                 from tenure._actors import own_globals
                 self.passes, digest_of = [], own_globals.digest_of
-                own_globals.digest_of = lambda it: (it is MARKET and self.passes.append(0)) or digest_of(it)
+                own_globals.digest_of = lambda it: (type(it) is dict and self.passes.append(0)) or digest_of(it)
 
             def price(self, trade):
                 MARKET["rate"] += 1
