@@ -174,7 +174,20 @@ FIRST_USE = """
             start()
         return rng.random(1 + at)[0]
     """
+ENGINE = """
+    class Engine:
+        def __init__(self):
+            self.rng = np.random.default_rng(7)
+            self._simulate()
+        def _simulate(self): self.paths = self.rng.random(3)
+    engine = functools.cache(Engine)
+    """
 SOUND = {
+    "an engine that draws as it is made": (ENGINE, "model.engine().paths[at]"),
+    "cached draws": (
+        "rng = np.random.default_rng(1)\n@functools.cache\ndef paths(): return rng.random(3)",
+        "model.paths()[at]",
+    ),
     "a counter that the task sets": (COUNTER, "setattr(model, 'runs', 0) or (model.runs, model.draw())"),
     "a counter that its module sets back": (
         COUNTER + "def reset():\n        global runs; runs = 0",
@@ -241,6 +254,23 @@ def test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again(r
         assert afresh(step) == [*map(step, range(3))]
         """
     run(source, model=model)
+
+
+LATER_DRAWS = {
+    "the script": ("", "model.engine().rng.random()"),
+    "the script, through a method": ("", "model.engine()._simulate() or model.engine().paths[0]"),
+    "its module": ("def draw(): return engine().rng.random()", "model.draw()"),
+    "another constructor": (
+        "class Path:\n        def __init__(self): self.value = engine().rng.random()",
+        "model.Path().value",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", LATER_DRAWS)
+def test_tasks_do_not_repeat_the_draws_that_follow_a_constructors(run, case):
+    more, step = LATER_DRAWS[case]
+    run(f"import model; differ_or_raise(lambda: afresh(lambda _: {step}))", model=ENGINE + more)
 
 
 @pytest.mark.parametrize("first", ["model.draw", "abs"], ids=["control", "after another task"])
@@ -423,10 +453,12 @@ def test_tasks_may_go_to_their_own_places_in_a_sobol_sequence(run):
 
 
 EXPECTED_ERRORS = {
+    "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again": "StateError",
     "test_one_workers_tasks_may_draw_from_a_modules_generator": "StateError",
     "test_common_random_numbers_are_not_refused": "StateError",
 }
 OPEN_CASES = {
+    "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again[cached draws]": "traders-5",
     "test_one_workers_tasks_may_draw_from_a_modules_generator[the module's own]": "quants-15",
     "test_common_random_numbers_are_not_refused[each task seeds one in a dict]": "quants-8",
     "test_tasks_do_not_repeat_each_others_draws[sent]": "quants-3",

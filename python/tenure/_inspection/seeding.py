@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 _TAKES_A_SEED = re.compile(r"(manual_)?seed|default_rng|Random(State)?|SeedSequence|PCG64\w*|MT19937|Philox")
 _REFILLS = "append", "clear", "extend", "update"
+_CONSTRUCTORS = {"__init__", "__post_init__"}
 _ANY_ITEM = "[?]"
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef
 
@@ -55,6 +56,31 @@ def borrowed_by(file: str) -> set[str]:
     nodes = [*ast.walk(_parse(file))]
     attributes = {it.attr for it in nodes if type(it) is ast.Attribute and dotted(it.value) != "self"}
     return attributes | {it.name for it in nodes if type(it) is ast.alias}
+
+
+def names_for_constructors(attribute: str, files: Iterable[str]) -> set[str] | None:
+    """It and the methods that use it, unless these modules use any of them on a finished object."""
+    trees = [*map(_parse, files)]
+    methods = [it.node for tree in trees for it in _functions_in(tree) if it.owner and it.node.args.args]
+    own = {use: method.name for method in methods for use in _attributes_of_self(method)}
+    names, pending = set[str](), [attribute]
+    while pending:
+        names.add(name := pending.pop())
+        nodes = (it for tree in trees for it in ast.walk(tree))
+        uses = [it for it in nodes if name in (getattr(it, "attr", None), type(it) is ast.Constant and it.value)]
+        if not uses or not all(it in own for it in uses):
+            return None
+        pending += {own[it] for it in uses} - names - _CONSTRUCTORS
+    return names
+
+
+def _attributes_of_self(method: _Definition) -> Iterator[ast.AST]:
+    """None if it makes a function or a generator, which may run later."""
+    nodes = [it for statement in method.body for it in ast.walk(statement)]
+    if not any(isinstance(it, _Definition | ast.Lambda | ast.GeneratorExp | ast.Yield) for it in nodes):
+        yield from (
+            it for it in nodes if type(it) is ast.Attribute and dotted(it.value) == method.args.args[0].arg
+        )
 
 
 class Variable:

@@ -13,11 +13,11 @@ from typing import Any
 
 from tenure._inspection import declarations, modules, reach, seeding
 from tenure._inspection.digests.caches import Cache
-from tenure._inspection.digests.scope import module_of, peek
+from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._interpreter import bytecode
 from tenure._state.proof import worker
 from tenure._state.surroundings import seeds
-from tenure._values import copied_generators, streams
+from tenure._values import classes, copied_generators, streams
 
 _WAYS_TO_START_AGAIN = {"advance", "cache_clear", "reset", "seed", "set_state", "setstate", "state"}
 
@@ -54,6 +54,8 @@ class Check:
                 self._confirm_global(name)
 
     def _confirm_made(self, place: str, generator: object) -> None:
+        if self._has_only_served_a_constructor(generator):
+            return _watch_later_draws(place, generator)
         variable = _Variable.named(name := place.partition(" ")[0], self._codes)
         is_made_once = variable is not None and any(variable.guards()) and not variable.may_be_seeded_again()
         if is_made_once or variable is None or not variable.is_made_at_each_call():
@@ -62,6 +64,25 @@ class Check:
                 *(streams.traces_of_seed(generator) if is_made_once else ()),
             ]
             _use_made(place, traces, name)
+
+    def _has_only_served_a_constructor(self, generator: object) -> bool:
+        """Then every process has made the same object, and no task has drawn for itself."""
+        values = [it for _, it in seeds.data_of_modules()]
+        objects = reach.with_closures(values)
+        holders = [it for it in objects.values() if any(part is generator for part in reach.parts_of(it))]
+        owners = [it for it in objects.values() if _attributes_with(generator, it)]
+        if len(owners) != 1 or any(it is generator for it in values):
+            return False
+        [owner], files = (
+            owners,
+            [str(modules.namespace_of(it).get("__file__")) for it in modules.job_modules().values()],
+        )
+        if any(it is not owner and it is not vars(owner) for it in holders):
+            return False
+        of_arguments = classes.running.functions.values() if classes.running else ()
+        script = _names_in([*self._codes, *(it.__code__ for it in of_arguments)])
+        found = [seeding.names_for_constructors(it, files) for it in _attributes_with(generator, owner)]
+        return all(it is not None and script.isdisjoint(it) for it in found)
 
     def _confirm_global(self, name: str) -> None:
         """A generator inside another object may have served only to build that, so only later draws count."""
@@ -79,7 +100,18 @@ class Check:
                     place = f"{variable} {key!r} {number}"
                     if is_made_once and it is made and getattr(it, "n_children_spawned", None) != 0:
                         _use_made(place, streams.traces_of_seed(it), variable)
-                    copied_generators.receive([(it, f"{seeds.MADE_LATE}{place} {streams.state_of(it)}")])
+                    _watch_later_draws(place, it)
+
+
+def _attributes_with(generator: object, owner: object) -> list[str]:
+    """It passes over an object that a library's method could draw for."""
+    bases = peek(type(owner), "__mro__")[:-1]
+    is_plain = bool(bases) and all(modules.is_job(module_of(it)) for it in bases)
+    return [name for name, it in dict(namespace_of(owner)).items() if it is generator] if is_plain else []
+
+
+def _watch_later_draws(place: str, generator: object) -> None:
+    copied_generators.receive([(generator, f"{seeds.MADE_LATE}{place} {streams.state_of(generator)}")])
 
 
 def _use_made(place: str, traces: list[str], name: str) -> None:

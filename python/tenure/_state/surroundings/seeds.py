@@ -25,7 +25,7 @@ from tenure._values import classes, copied_generators, streams
 from tenure._values.streams import Stream, global_generators
 
 MADE_LATE = "late "
-"""It comes before the variable's name in the origin of a generator that a task has made for the script."""
+"""It comes before the variable's name in the origin of a generator that a task has made."""
 
 _CONTAINERS = (
     dict,
@@ -141,7 +141,7 @@ def _data_of(value: Any) -> object:
 def _in_modules() -> Iterator[tuple[str, Any]]:
     seen, is_open = reach.Objects(), _Holders()
     seen |= {id(it): it for it in global_generators().values()}
-    variables = {name: _data_of(value) for name, value in _variables()}
+    variables = dict(data_of_modules())
     for name in sorted(variables, key=is_declared, reverse=True):  # A declaration covers its other names.
         objects = reach.Objects()
         with contextlib.suppress(TypeError):  # One of its classes cannot be hashed.
@@ -150,6 +150,10 @@ def _in_modules() -> Iterator[tuple[str, Any]]:
         seen |= objects
         for number, it in enumerate(() if is_declared(name) else copied_generators.among(objects.values())):
             yield f"{name} {number}", it
+
+
+def data_of_modules() -> Iterator[tuple[str, object]]:
+    return ((name, _data_of(value)) for name, value in _variables())
 
 
 def _variables() -> Iterator[tuple[str, Any]]:

@@ -1,0 +1,26 @@
+"""Signs that a builder has done more than make its object, so that it must not run twice in one process.
+
+A second run would empty a file that has the process's id in its name, add a log's handler again, or start the
+same random numbers again.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+
+from tenure._native import open_files
+from tenure._values import streams
+
+
+def signs() -> set[object]:
+    """A builder has had such an effect if there are new ones after it."""
+    found: set[object] = {*map(id, vars(logging)["_handlerList"])}
+    for number, *_ in open_files():
+        with contextlib.suppress(OSError):  # It has been closed.
+            if fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
+                found.add((number, os.fstat(number).st_ino))
+    for name, it in streams.global_generators().items():
+        if streams.is_global_seeded if name == "random" else streams.has_been_seeded(streams.bits_of(it)):
+            found.add(streams.state_of(it))
+    return found
