@@ -180,7 +180,8 @@ ENGINE = """
             self.rng = np.random.default_rng(7)
             self._simulate()
         def _simulate(self): self.paths = self.rng.random(3)
-    engine = functools.cache(Engine)
+    @functools.cache
+    def engine(): return Engine()
     """
 SOUND = {
     "an engine that draws as it is made": (ENGINE, "model.engine().paths[at]"),

@@ -67,7 +67,9 @@ def names_for_constructors(attribute: str, files: Iterable[str]) -> set[str] | N
     while pending:
         names.add(name := pending.pop())
         nodes = (it for tree in trees for it in ast.walk(tree))
-        uses = [it for it in nodes if name in (getattr(it, "attr", None), type(it) is ast.Constant and it.value)]
+        uses = [
+            it for it in nodes if name in (getattr(it, "attr", None), type(it) is ast.Constant and it.value)
+        ]
         if not uses or not all(it in own for it in uses):
             return None
         pending += {own[it] for it in uses} - names - _CONSTRUCTORS

@@ -15,11 +15,13 @@ from tenure._values import streams
 
 def signs() -> set[object]:
     """A builder has had such an effect if there are new ones after it."""
-    found: set[object] = {*map(id, vars(logging)["_handlerList"])}
+    handlers = (it() for it in vars(logging)["_handlerList"].copy())
+    found: set[object] = {id(it) for it in handlers if it is not None and type(it) is not logging.NullHandler}
     for number, *_ in open_files():
         with contextlib.suppress(OSError):  # It has been closed.
-            if fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY:
-                found.add((number, os.fstat(number).st_ino))
+            is_written = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+            if is_written and (status := os.fstat(number)).st_nlink:
+                found.add((number, status.st_ino))
     for name, it in streams.global_generators().items():
         if streams.is_global_seeded if name == "random" else streams.has_been_seeded(streams.bits_of(it)):
             found.add(streams.state_of(it))
