@@ -26,5 +26,5 @@ The first fix ([known-24](bugs/known-24-seeded-generators.md)) watched only the 
 - A generator in an argument or a `put` value is a copy, as the manual says.
 - The driver's own later draws repeat those of a task.
 - A caller that makes over 131,072 draws from NumPy's generator between two calls is taken to have seeded it.
-- A generator that a module makes on first use is found as those of its import are. Unless it is a PCG, two tasks are found out only if they end in the same state.
+- A generator that a module makes on first use is found as those of its import are. [quants-1](bugs/quants-1-sequences-start-again.md), [quants-2](bugs/quants-2-made-on-first-use.md) and [quants-4](bugs/quants-4-more-copies-of-generators.md) say which such sequences are missed.
 - An initializer may give every worker one seed, as in a standard pool.

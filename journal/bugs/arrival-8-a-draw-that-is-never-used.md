@@ -6,6 +6,6 @@ Found by a tester of the fixes to callers' values. Its kind is other promise (mo
 
 **Cause.** `seeds.confirm` cannot know whether a draw matters, and `SVC.fit` always draws one seed.
 
-**Proposed fix.** Tasks that follow each other in one worker are no longer refused. No exact fix is known for a second worker: see [repeated draws](../repeated-draws.md). Record the cost in the release's notes.
+**Proposed fix.** Tasks that follow each other in one worker are no longer refused. No exact fix is known for a second worker: see [repeated draws](../repeated-draws.md). Nothing was built, since whether a draw matters shows only in the result.
 
 **Test.** `test_tasks_may_fit_a_model_that_draws_a_seed_and_never_uses_it`.

@@ -9,3 +9,5 @@ Found by an earlier review.
 **Fix.** The earlier date is now set only when the import first calls QuantLib, which a profile function shows. Such a late import runs more slowly. An import that does use QuantLib needs the earlier date, and a process has only one.
 
 **Test.** `notify_its_quantlib_curves`.
+
+**What is left.** No fix was tried for an import that does use QuantLib. Under the task's date it would compute other values than the caller's, and QuantLib tells its observers of every move.

@@ -13,3 +13,5 @@ Found by an earlier review.
 **Second pass.** Arrow's unions now compare nanoseconds. A thread that changes a global and sets it back during a pickle did not reproduce. A disk that changes a job's file with no write was not examined.
 
 **Its test.** `differ_by_a_nanosecond` and `a_thread_takes_back_during_a_pickle`.
+
+**What is left.** A worker checks each file's contents as it starts, and later looks only at the kernel's notices and the file's times. Nothing was tried for damage that comes in between.

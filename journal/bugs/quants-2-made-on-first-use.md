@@ -6,6 +6,10 @@ A tester of clients and connectors found it at e592424b. It is in part a regress
 
 **The cause.** These had a shallow search of their own, which ran only after a worker's first task or a change.
 
-**The fix.** One search serves all of a module's generators. It also runs when a cached function is first called. A generator that is no PCG keeps no trace of its seed, so tasks that draw unequal amounts from one are still missed.
+**The fix.** One search serves all of a module's generators. It also runs when a cached function is first called. If the source shows that a generator is made only once, two copies are now compared by their seed sequences. A plain Mersenne Twister has none, so two are compared by the numbers that lie ahead of both. A helper that makes the generator no longer hides it, if only the guard calls that helper.
 
-**The test.** Run `pytest tests -k a_modules_sequence_does_not_start_again`.
+**The cost.** A worker that makes such a Twister draws 2**24 numbers from a copy, and asks the driver about 32 questions.
+
+**What is left.** Two Twisters are missed if their tasks' draws differ by about 2**24 or more. Tasks that draw unequal amounts are also missed if the module or the script seeds any generator again, since that may be this one.
+
+**The test.** Run `pytest tests -k a_modules_sequence_does_not_start_again`. The case that is left is `very uneven draws`.

@@ -6,6 +6,6 @@ Found by a tester of the clients.
 
 **Cause.** The check for a task's change reads every object whose memory it cannot watch.
 
-**Fix.** None has landed. Arrow's data need not be read, since Arrow cannot change it. Polars and scikit-learn change theirs in place, so to skip those would lose a check.
+**Fix.** None was tried. Polars and scikit-learn change their data in place, so to skip those would lose a check. An Arrow table may lie in the memory of a writable NumPy array, so it cannot simply be skipped either.
 
 **Test.** `a_table_is_not_read_again`.

@@ -8,4 +8,6 @@ Found by the developer of the checks of values.
 
 **Fix.** A draw from a second copy raises. See [repeated draws](../repeated-draws.md).
 
-**Test.** `test_copied_generators.py`.
+**What is left.** The driver's own later draws repeat a task's. No fix exists that keeps sound programs right: a driver that checks a task's numbers by drawing them again makes the same calls, as `test_programs_that_have_the_numbers_of_one_process_are_not_refused` does. Nothing was tried for a caller that makes over 131,072 draws between two calls.
+
+**Test.** `test_copied_generators.py`, and the case `the driver's own` of `tasks_do_not_repeat_each_others_draws`.

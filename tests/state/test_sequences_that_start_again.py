@@ -103,6 +103,13 @@ SEQUENCES = {
                 STATE["rng"] = np.random.Generator(np.random.Philox(42))
             return STATE["rng"].random(100 + at)[0]
         """,
+    "very uneven draws": """
+        rng = None
+        def draw(at):
+            global rng
+            rng = rng or np.random.RandomState(42)
+            return [rng.random(100_000)[0] for _ in range(1 + 100 * at)][0]
+        """,
     "made by a helper": """
         rng = None
         def start():
@@ -291,6 +298,18 @@ def test_a_cached_generator_is_not_drawn_from_in_two_workers(run, first):
 
 COPIES = {
     "control": "rng = np.random.default_rng(); differ_or_raise(lambda: afresh(lambda _: rng.random()))",
+    "the script's counter": """
+        runs = 0
+        def draw(_):
+            global runs
+            runs += 1
+            return np.random.default_rng(runs).random()
+        differ_or_raise(lambda: afresh(draw))
+        """,
+    "inside an object, in each worker's first task": """
+        engine = functools.cache(lambda: {"rng": np.random.default_rng(1)})
+        differ_or_raise(lambda: afresh(lambda _: engine()["rng"].random()))
+        """,
     "the driver's own": """
         rng = np.random.default_rng()
         differ_or_raise(lambda: [tenure.get(tenure.remote(lambda: rng.random()).remote()), rng.random()])
@@ -459,6 +478,9 @@ EXPECTED_ERRORS = {
     "test_common_random_numbers_are_not_refused": "StateError",
 }
 OPEN_CASES = {
+    "test_tasks_do_not_repeat_each_others_draws[the script's counter]": "quants-1",
+    "test_a_modules_sequence_does_not_start_again_for_each_task[very uneven draws]": "quants-2",
+    "test_tasks_do_not_repeat_each_others_draws[inside an object, in each worker's first task]": "quants-4",
     "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again[cached draws]": "traders-5",
     "test_one_workers_tasks_may_draw_from_a_modules_generator[the module's own]": "quants-15",
     "test_common_random_numbers_are_not_refused[each task seeds one in a dict]": "quants-8",
