@@ -6,6 +6,6 @@ Found by a tester of the clients.
 
 **Cause.** A changed object was built again in the same process.
 
-**Fix.** If Python code in its builder has begun a file, a fresh worker takes the next task. So each change to such an object costs a worker. An actor keeps the object.
+**Fix.** A fresh worker takes the next task, and an actor keeps the object. [traders-1](traders-1-second-build-empties-a-file.md) widened that to every changed object.
 
 **Test.** `a_per_worker_writer_that_counts_its_rows`.

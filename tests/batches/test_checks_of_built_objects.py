@@ -1,5 +1,8 @@
 """The check of a per-worker object after each task loses no rows, and does not read what cannot change."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
 from tenure._inspection import digests
@@ -26,6 +29,76 @@ def test_a_per_worker_writer_that_counts_its_rows_keeps_them(script, tmp_path):
     assert sorted(row for it in tmp_path.glob("pnl-*") for row in it.read_text().split()) == ["0", "1", "2"]
 
 
+BUILDERS = {
+    "a database": """
+        database = sqlite3.connect(f"pnl-{os.getpid()}.db", isolation_level=None)
+        database.executescript("drop table if exists pnl; create table pnl (row)")
+        write = lambda row: database.execute("insert into pnl values (?)", [row])
+        """,
+    "a file": """
+        write = functools.partial(print, file=open(f"pnl-{os.getpid()}.txt", "w", 1))
+        """,
+    "a log": """
+        logging.getLogger("pnl").addHandler(logging.FileHandler("pnl.txt"))
+        write = lambda row: logging.getLogger("pnl").error(row)
+        """,
+    "a seed": """
+        random.seed(os.getpid())
+        write = lambda row: os.close(os.open(f"{random.random()}.draw", os.O_CREAT))
+        """,
+}
+
+
+@pytest.mark.parametrize("cause", ["a change", "another function"])
+@pytest.mark.parametrize("case", BUILDERS)
+def test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done(script, tmp_path, case, cause):
+    script(f"""
+    import functools, logging, os, random, sqlite3
+    os.chdir("{tmp_path}")
+    import tenure
+    CURVES = {{}}
+
+    def build():
+        CURVES["EUR"] = 2
+        {BUILDERS[case]}
+        return [write]
+
+    def add(row, writer):
+        writer[0](row)
+        writer += [row] * {cause == "a change"}
+
+    tenure.init(num_cpus=1)
+    writer, task = tenure.per_worker(build), tenure.remote(add)
+    for row in range(3):
+        tenure.get(task.remote(row, writer))
+        if {cause == "another function"}:
+            task = tenure.remote(lambda *args, _=row: add(*args))
+    """).succeed()
+    rows = [row for it in tmp_path.glob("pnl*.txt") for row in it.read_text().split()]
+    for path in tmp_path.glob("pnl*.db"):
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            rows += database.execute("select row from pnl")
+    rows += tmp_path.glob("*.draw")
+    assert len(rows) == len(set(rows)) == 3, rows
+
+
+def test_the_temporary_folder_of_a_changed_object_keeps_finished_tasks_files(script, tmp_path):
+    script(f"""
+        import pathlib, tempfile, tenure
+
+        @tenure.remote
+        def write(name, engine):
+            engine.append(name)
+            (path := pathlib.Path(engine[0].name, name)).touch()
+            return path
+
+        tenure.init(num_cpus=1)
+        engine = tenure.per_worker(lambda: [tempfile.TemporaryDirectory(dir="{tmp_path}")])
+        paths = [tenure.get(write.remote(it, engine)) for it in "abc"]
+        assert all(it.exists() for it in paths)
+        """).succeed()
+
+
 @pytest.mark.parametrize(("library", "make"), [("pyarrow", "table"), ("polars", "DataFrame")])
 def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     table = getattr(pytest.importorskip(library), make)({"pnl": [1.0, 2.0]})
@@ -39,6 +112,7 @@ def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
 
 
 OPEN_CASES = {
+    "test_the_temporary_folder_of_a_changed_object_keeps_finished_tasks_files": "traders-1",
     "test_a_table_is_not_read_again_after_a_task[polars-DataFrame]": "quants-9",
     "test_a_table_is_not_read_again_after_a_task[pyarrow-table]": "quants-9",
 }

@@ -22,7 +22,7 @@ from tenure._code import cache as code_cache
 from tenure._code import writes
 from tenure._functions import loaded
 from tenure._inspection import refusal
-from tenure._per_worker import process
+from tenure._per_worker import effects, process
 from tenure._per_worker.building import Built, Plan, apply, by_place
 from tenure._per_worker.definitions import Definitions, Variable
 from tenure._per_worker.recipe import Recipe
@@ -65,6 +65,10 @@ _functions = weakref.WeakKeyDictionary[object, _Function]()
 
 _writers = weakref.WeakSet[Built]()
 """Those whose builders have begun a file, which another build in this process would empty."""
+
+_only_once: set[bytes] = set()
+"""The names of those that only a fresh worker may build again. Their builders have had `effects`, or tasks
+have changed them. A changed one would be built again and again, so it counts even if no effect was seen."""
 
 _lent: set[Built] = set()
 """Those that a task may have changed."""
@@ -130,7 +134,9 @@ class _Loan:
         else:
             if self._take_back_others() or plan is None:
                 plan = self._plan(recipe)
-            built = self._find(name, plan, inner) or self._build(plan, inner)
+            if (built := self._find(name, plan, inner)) is None and _needs_a_fresh_worker(name):
+                refusal.refuse("The builder of a per-worker object must not run twice in one process.")
+            built = built or self._build(plan, inner)
             self._reserve_for(built)
             self._function.uses[place] = built, plan.definitions
         built.premises.put_back()
@@ -173,10 +179,12 @@ class _Loan:
     def _build(self, plan: Plan, inner: dict[Any, Built]) -> Built:
         latest = {it.name: it for it in _objects if it.name in self._names}
         _drop(_surplus([*latest.values(), *self._taken.values()]))
-        begun = _begun_files().copy()
+        begun, signs = _begun_files().copy(), effects.signs()
         built = plan.build(inner, self._function.script, self._own, self._process_changes)
         if any(map(os.path.isfile, _begun_files() - begun)):
             _writers.add(built)
+        if effects.signs() - signs:
+            _only_once.add(built.name)
         self.has_built = True
         built.premises.note_changes(self._changes_so_far())
         if built.ties.changes is not None:
@@ -251,8 +259,14 @@ def _is_an_actor() -> bool:
     return classes.running is not None and classes.running.is_serving
 
 
+def _needs_a_fresh_worker(name: bytes) -> bool:
+    return name in _only_once or any(it.name == name and it in _writers for it in _objects)
+
+
 def _must_not_run_again(built: Built) -> bool:
-    return _is_an_actor() and bool(built.ties.changes or built.process_changes or built in _writers)
+    return _is_an_actor() and bool(
+        built.ties.changes or built.process_changes or _needs_a_fresh_worker(built.name)
+    )
 
 
 _prepared: weakref.ref[classes.Task] | None = None
@@ -295,13 +309,12 @@ def _call_without_others_changes(
 def _drop_changed() -> None:
     changed = [it for it in _lent if it.watched and not _must_not_run_again(it) and it.watched.has_changed()]
     builders = [it.builder for it in changed]
-    has_written = bool(changed) and any(not it.with_parts().isdisjoint(changed) for it in _writers)
+    if changed and not _is_an_actor():
+        _only_once.update(it.name for it in _objects if not it.with_parts().isdisjoint(changed))
     _drop(changed)
     _lent.clear()
     for name in builders:
         leftovers.report(f"the per-worker object of {name}", name)
-    if has_written:  # A fresh worker takes the task.
-        refusal.refuse("A task has changed a per-worker object whose builder writes a file.")
 
 
 @functools.cache
