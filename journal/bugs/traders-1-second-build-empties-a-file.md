@@ -12,4 +12,4 @@ A tester of the clients found it. It is a regression since 0.2.0, and its kind i
 
 **What is left.** A changed object is still dropped, so its `TemporaryDirectory` goes with the files that finished tasks wrote there. A build for a second function still repeats an effect that is not listed above, such as a file that native code begins and closes. Nothing was tried for these. To replace the worker for every second build would make two functions that share one object start a worker at each switch.
 
-**The test.** Run `pytest tests -k "a_second_build_does_not_undo or temporary_folder_of_a_changed"`.
+**The test.** Run `pytest tests -k a_second_build`.

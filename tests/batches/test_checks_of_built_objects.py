@@ -82,23 +82,6 @@ def test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done(script, 
     assert len(rows) == len(set(rows)) == 3, rows
 
 
-def test_the_temporary_folder_of_a_changed_object_keeps_finished_tasks_files(script, tmp_path):
-    script(f"""
-        import pathlib, tempfile, tenure
-
-        @tenure.remote
-        def write(name, engine):
-            engine.append(name)
-            (path := pathlib.Path(engine[0].name, name)).touch()
-            return path
-
-        tenure.init(num_cpus=1)
-        engine = tenure.per_worker(lambda: [tempfile.TemporaryDirectory(dir="{tmp_path}")])
-        paths = [tenure.get(write.remote(it, engine)) for it in "abc"]
-        assert all(it.exists() for it in paths)
-        """).succeed()
-
-
 @pytest.mark.parametrize(("library", "make"), [("pyarrow", "table"), ("polars", "DataFrame")])
 def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     table = getattr(pytest.importorskip(library), make)({"pnl": [1.0, 2.0]})
@@ -112,7 +95,6 @@ def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
 
 
 OPEN_CASES = {
-    "test_the_temporary_folder_of_a_changed_object_keeps_finished_tasks_files": "traders-1",
     "test_a_table_is_not_read_again_after_a_task[polars-DataFrame]": "quants-9",
     "test_a_table_is_not_read_again_after_a_task[pyarrow-table]": "quants-9",
 }

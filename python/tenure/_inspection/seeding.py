@@ -36,6 +36,13 @@ class Guard(NamedTuple):
     """Those functions, after the one that has the guard."""
 
 
+def mentions(file: str, pattern: str) -> bool:
+    """It is far quicker than parsing."""
+    with contextlib.suppress(OSError):
+        return re.search(pattern.encode(), Path(file).read_bytes()) is not None
+    return False
+
+
 @functools.lru_cache(maxsize=64)
 def _parse(file: str) -> ast.AST:
     with contextlib.suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
@@ -51,21 +58,29 @@ def _functions_in(scope: ast.AST, owner: str = "") -> Iterator[_Function]:
             yield from _functions_in(node, node.name if type(node) is ast.ClassDef else owner)
 
 
-def borrowed_by(file: str) -> set[str]:
-    """The names that this module imports, or looks up in anything but `self`."""
-    nodes = [*ast.walk(_parse(file))]
-    attributes = {it.attr for it in nodes if type(it) is ast.Attribute and dotted(it.value) != "self"}
-    return attributes | {it.name for it in nodes if type(it) is ast.alias}
+def is_borrowed(name: str, files: Iterable[str]) -> bool:
+    """Whether one of these modules imports the name, or looks it up in anything but `self`."""
+    return any(
+        (type(it) is ast.Attribute and it.attr == name and dotted(it.value) != "self")
+        or (type(it) is ast.alias and it.name == name)
+        for tree in _trees_with(name, files)
+        for it in ast.walk(tree)
+    )
 
 
-def names_for_constructors(attribute: str, files: Iterable[str]) -> set[str] | None:
+def _trees_with(name: str, files: Iterable[str]) -> Iterator[ast.AST]:
+    return (_parse(it) for it in files if mentions(it, re.escape(name)))
+
+
+@functools.lru_cache(maxsize=64)
+def names_for_constructors(attribute: str, files: tuple[str, ...]) -> set[str] | None:
     """It and the methods that use it, unless these modules use any of them on a finished object."""
-    trees = [*map(_parse, files)]
-    methods = [it.node for tree in trees for it in _functions_in(tree) if it.owner and it.node.args.args]
-    own = {use: method.name for method in methods for use in _attributes_of_self(method)}
     names, pending = set[str](), [attribute]
     while pending:
         names.add(name := pending.pop())
+        trees = [*_trees_with(name, files)]
+        methods = (it.node for tree in trees for it in _functions_in(tree) if it.owner and it.node.args.args)
+        own = {use: method.name for method in methods for use in _attributes_of_self(method)}
         nodes = (it for tree in trees for it in ast.walk(tree))
         uses = [
             it for it in nodes if name in (getattr(it, "attr", None), type(it) is ast.Constant and it.value)
@@ -95,9 +110,14 @@ class Variable:
         text, (holder, _, attribute) = dotted(node), self._path.rpartition(".")
         names = [self._path, *(["self"] if owner == self._kind else [])]
         names += [f"cls.{attribute}", f"self.{attribute}"] if holder and owner == holder else []
-        return next((text[len(it) :] for it in names if re.match(rf"{re.escape(it)}($|[.[])", text)), None)
+        rests = (text[len(it) :] for it in names if text.startswith(it))
+        return next((it for it in rests if it[:1] in ".["), None)
 
-    def _assignments(self) -> Iterator[tuple[str, ast.AST]]:
+    @functools.cached_property
+    def _assignments(self) -> list[tuple[str, ast.AST]]:
+        return [*self._find_assignments()]
+
+    def _find_assignments(self) -> Iterator[tuple[str, ast.AST]]:
         """Each part that a function replaces, with the target. A constructor makes another object."""
         for function, owner in self._functions:
             for node in ast.walk(function) if function.name != "__init__" else ():
@@ -111,14 +131,14 @@ class Variable:
                     yield part, target
 
     def _is_only_set_in(self, nodes: Iterable[ast.AST]) -> bool:
-        inner, assignments = {it for node in nodes for it in ast.walk(node)}, [*self._assignments()]
+        inner, assignments = {it for node in nodes for it in ast.walk(node)}, self._assignments
         parts = {part for part, target in assignments if target in inner}
         others = (part for part, target in assignments if target not in inner)
         return not any(it.startswith(other) for other in others for it in parts)
 
     def guards(self) -> Iterator[Guard]:
         by_name = {it.node.name: it.node for it in self._functions}
-        targets = {target for part, target in self._assignments() if _ANY_ITEM not in part}
+        targets = {target for part, target in self._assignments if _ANY_ITEM not in part}
         for function, owner in self._functions:
             for test, branch in _branches(function):
                 if any(self._part(it, owner) is not None for it in ast.walk(test)):
@@ -149,12 +169,12 @@ class Variable:
                 yield Guard(function.body, [function])
 
     def is_ever_assigned(self) -> bool:
-        return any(self._assignments())
+        return bool(self._assignments)
 
     def counts_out_seeds(self) -> bool:
         steps = [(it, part) for each in self._functions for it, part in self._steps(each)]
         parts, nodes = {part for _, part in steps}, {it for step, _ in steps for it in ast.walk(step)}
-        others = (part for part, target in self._assignments() if target not in nodes)
+        others = (part for part, target in self._assignments if target not in nodes)
         if not steps or any(it.startswith(other) for other in others for it in parts):
             return False
         givers = set[str]()

@@ -7,6 +7,8 @@ replace them meanwhile. So they are noted as they arrive, and put back for each 
 import contextlib
 import weakref
 from collections.abc import Callable, Iterator
+from types import FunctionType
+from typing import Any
 
 from tenure._functions import loaded
 from tenure._native import checksum, digest_pickle, hash_pieces
@@ -99,3 +101,9 @@ def digest_of(value: object) -> object:
 
 class _UndatedPickler(pickling.ValuePickler):
     dates_classes = False
+
+    def _dynamic_function_reduce(self, function: FunctionType) -> Any:
+        """Which submodules are loaded is no part of a function, and its first call may add one."""
+        reduced = super()._dynamic_function_reduce(function)
+        reduced[2][1]["_cloudpickle_submodules"] = []
+        return reduced

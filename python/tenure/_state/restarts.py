@@ -7,7 +7,7 @@ generator on first use. Only one task may do any of these with the same seed.
 import ast
 import dis
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any
 
@@ -43,8 +43,8 @@ class Check:
         changed = changed + seeds.newly_filled_caches()
         if changed or not _has_confirmed:
             _has_confirmed = True
-            for place, generator in seeds.made_by_tasks():
-                self._confirm_made(place, generator)
+            if made := dict(seeds.made_by_tasks()):
+                self._confirm_made(made)
         for name in changed:
             if (variable := _Variable.named(name, self._codes)) is not None:
                 variable.confirm()
@@ -53,36 +53,26 @@ class Check:
             if not declarations.is_local(f"__main__.{name}"):
                 self._confirm_global(name)
 
-    def _confirm_made(self, place: str, generator: object) -> None:
-        if self._has_only_served_a_constructor(generator):
-            return _watch_later_draws(place, generator)
-        variable = _Variable.named(name := place.partition(" ")[0], self._codes)
-        is_made_once = variable is not None and any(variable.guards()) and not variable.may_be_seeded_again()
-        if is_made_once or variable is None or not variable.is_made_at_each_call():
-            traces = [
-                streams.trace_of_seed(generator),
-                *(streams.traces_of_seed(generator) if is_made_once else ()),
-            ]
-            _use_made(place, traces, name)
+    def _confirm_made(self, made: dict[str, object]) -> None:
+        """`made` has the modules' new generators by their places."""
+        attributes = _only_attributes(made.values())
+        named = functools.cache(lambda name: _Variable.named(name, self._codes))
+        for place, generator in made.items():
+            if (names := attributes.get(id(generator))) and all(map(self._is_for_constructors, names)):
+                _watch_later_draws(place, generator)
+                continue
+            variable = named(name := place.partition(" ")[0])
+            if variable is not None and variable.is_made_once:
+                _use_made(place, [streams.trace_of_seed(generator), *streams.traces_of_seed(generator)], name)
+            elif variable is None or not variable.is_made_at_each_call():
+                _use_made(place, [streams.trace_of_seed(generator)], name)
 
-    def _has_only_served_a_constructor(self, generator: object) -> bool:
+    def _is_for_constructors(self, attribute: str) -> bool:
         """Then every process has made the same object, and no task has drawn for itself."""
-        values = [it for _, it in seeds.data_of_modules()]
-        objects = reach.with_closures(values)
-        holders = [it for it in objects.values() if any(part is generator for part in reach.parts_of(it))]
-        owners = [it for it in objects.values() if _attributes_with(generator, it)]
-        if len(owners) != 1 or any(it is generator for it in values):
-            return False
-        [owner], files = (
-            owners,
-            [str(modules.namespace_of(it).get("__file__")) for it in modules.job_modules().values()],
-        )
-        if any(it is not owner and it is not vars(owner) for it in holders):
-            return False
         of_arguments = classes.running.functions.values() if classes.running else ()
         script = _names_in([*self._codes, *(it.__code__ for it in of_arguments)])
-        found = [seeding.names_for_constructors(it, files) for it in _attributes_with(generator, owner)]
-        return all(it is not None and script.isdisjoint(it) for it in found)
+        names = seeding.names_for_constructors(attribute, _files_of_modules())
+        return names is not None and script.isdisjoint(names)
 
     def _confirm_global(self, name: str) -> None:
         """A generator inside another object may have served only to build that, so only later draws count."""
@@ -103,11 +93,30 @@ class Check:
                     _watch_later_draws(place, it)
 
 
-def _attributes_with(generator: object, owner: object) -> list[str]:
-    """It passes over an object that a library's method could draw for."""
-    bases = peek(type(owner), "__mro__")[:-1]
-    is_plain = bool(bases) and all(modules.is_job(module_of(it)) for it in bases)
-    return [name for name, it in dict(namespace_of(owner)).items() if it is generator] if is_plain else []
+def _only_attributes(generators: Iterable[object]) -> dict[int, list[str]]:
+    """By their `id`s, the names of those that nothing holds but one instance of the job's own classes."""
+    values = [it for _, it in seeds.data_of_modules()]
+    wanted, holders = {*map(id, generators)} - {*map(id, values)}, dict[int, list[object]]()
+    for holder in reach.with_closures(values).values() if wanted else ():
+        own = namespace_of(holder).values() if _is_plain(type(holder)) else ()
+        for key in wanted.intersection(map(id, [*reach.parts_of(holder), *own])):
+            holders.setdefault(key, []).append(holder)
+    return {
+        key: [name for name, it in vars(owner).items() if id(it) == key]
+        for key, each in holders.items()
+        for owner in each
+        if _is_plain(type(owner)) and all(it is owner or it is vars(owner) for it in each)
+    }
+
+
+def _is_plain(kind: type) -> bool:
+    """A library's method could draw from any attribute."""
+    bases = peek(kind, "__mro__")[:-1]
+    return bool(peek(kind, "__dictoffset__")) and all(modules.is_job(module_of(it)) for it in bases)
+
+
+def _files_of_modules() -> tuple[str, ...]:
+    return tuple(str(modules.namespace_of(it).get("__file__")) for it in modules.job_modules().values())
 
 
 def _watch_later_draws(place: str, generator: object) -> None:
@@ -137,8 +146,7 @@ class _Variable:
     def __init__(self, module: str, path: str, value: object, script: list[CodeType]) -> None:
         self._module, self._path, self._value, self._script = module, path, value, script
         self._name, self._namespace = f"{module}.{path}", modules.namespace_of(modules.job_modules()[module])
-        kind = peek(type(value), "__name__") if module_of(type(value)) == module else None
-        self._source = seeding.Variable(str(self._namespace.get("__file__")), path, kind)
+        self._file = str(self._namespace.get("__file__"))
 
     @classmethod
     def named(cls, name: str, script: list[CodeType]) -> "_Variable | None":
@@ -149,29 +157,35 @@ class _Variable:
         return None
 
     @functools.cached_property
-    def _used_outside(self) -> frozenset[str]:
+    def _source(self) -> seeding.Variable:
+        kind = type(self._value)
+        name = peek(kind, "__name__") if module_of(kind) == self._module else None
+        return seeding.Variable(self._file, self._path, name)
+
+    def _is_used_outside(self, name: str) -> bool:
         """Other code that names the variable or its setter may start the sequence again for each task."""
-        others = (modules.namespace_of(it) for it in modules.job_modules().values())
-        files = (str(it.get("__file__")) for it in others if it is not self._namespace)
-        return _names_in(self._script).union(*map(seeding.borrowed_by, files))
+        others = (it for it in _files_of_modules() if it != self._file)
+        return name in _names_in(self._script) or seeding.is_borrowed(name, others)
 
     def _own_code(self) -> list[CodeType]:
         variables = modules.variables_of(modules.job_modules()[self._module])
         return [it.__code__ for _, it in variables if type(it) is FunctionType]
 
-    def may_be_seeded_again(self) -> bool:
-        return not _WAYS_TO_START_AGAIN.isdisjoint(_names_in(self._own_code() + self._script))
+    @functools.cached_property
+    def is_made_once(self) -> bool:
+        may_be_seeded = not _WAYS_TO_START_AGAIN.isdisjoint(_names_in(self._own_code() + self._script))
+        return not may_be_seeded and any(self._guards())
 
     def is_made_at_each_call(self) -> bool:
         """Such a function seeds the generator at each call, in one process too."""
         return any(_assigns_before_reading(it, self._path) for it in self._own_code())
 
-    def guards(self) -> Iterator[seeding.Guard]:
+    def _guards(self) -> Iterator[seeding.Guard]:
         if type(self._value) is reach.Cached:
-            yield from (it for it in self._source.as_cache() if "cache_clear" not in self._used_outside)
+            yield from (it for it in self._source.as_cache() if not self._is_used_outside("cache_clear"))
         for guard in self._source.guards():
             names = self._path.rpartition(".")[2], *(it.name for it in guard.callees[1:])
-            if self._used_outside.isdisjoint(names):
+            if not any(map(self._is_used_outside, names)):
                 yield guard
 
     def _counts_out_seeds(self) -> bool:
@@ -182,17 +196,19 @@ class _Variable:
                 bytecode.assigns_attribute(it, last) for it in codes
             ):
                 return True
-        return self._source.counts_out_seeds() and last not in self._used_outside
+        return self._source.counts_out_seeds() and not self._is_used_outside(last)
 
     def confirm(self) -> None:
         """A caller that assigns it, or that runs another set-up, may mean the sequence to start again."""
         snapshot, name = worker.snapshot, self._name
         if snapshot is None or seeds.is_declared(name) or (self._module, self._path) in snapshot.values:
             return
+        if not seeding.mentions(self._file, "(?i)seed|rng|random"):
+            return
         origin = f"{name} {len(snapshot.set_ups)}"
         if self._counts_out_seeds():
             seeds.use_once([origin], f"generators whose seeds {name} counts out", name)
-        given = {self._value_of(it) for guard in self.guards() for it in seeding.last_seeds(guard)}
+        given = {self._value_of(it) for guard in self._guards() for it in seeding.last_seeds(guard)}
         for seed in (it for it in given if it is not None):
             for used in _drawn_since(seed):
                 seeds.use_once([f"{origin} {used} {seed}"], f"{used}, which is seeded once for {name}", used)
