@@ -52,18 +52,13 @@ class Variable:
 _own: Namespace = {}
 _variables: dict[tuple[int, str], Variable] = {}
 """By namespace and name. A constructor's argument that is a task's result has a namespace of its own."""
-_changed_by_the_actor = set[str]()
-"""Only these are shared. A caller's `MEMO.clear()` cannot be seen, and must undo what arguments add."""
+_code = set[CodeType]()
+"""That of the actor's class, and of its constructor's arguments."""
 
 
 def note_creation(namespace: Namespace, code: set[CodeType]) -> None:
-    global _own
-    _own = namespace
-    _changed_by_the_actor.update(*map(globals_changed_by, code))
-    if any("cache_clear" in names_in(it) for it in code):
-        _changed_by_the_actor.update(
-            name for name, it in namespace.copy().items() if type(it) is reach.Cached
-        )
+    global _own, _code
+    _own, _code = namespace, code
     for name in namespace.copy():
         if name[:2] != "__" and not is_exempt(name):
             variable(namespace, name)
@@ -109,6 +104,14 @@ def _definitions_in(value: Any) -> object:
     return {it.__code__ for it in functions}, digest_of([*inner, *map(reach.kept_by, functions)])
 
 
+def _changed_apart_from(arguments_code: set[CodeType]) -> set[str]:
+    """By the actor's other code. A caller's `MEMO.clear()` cannot be seen, so no other global is shared."""
+    code = _code - arguments_code
+    clears = any("cache_clear" in names_in(it) for it in code)
+    cached = {name for name, it in _own.copy().items() if clears and type(it) is reach.Cached}
+    return cached.union(*map(globals_changed_by, code))
+
+
 def _has_state(value: object) -> bool:
     return type(value) is reach.Cached or bool(reach.mutable_among(reach.objects_in([value])))
 
@@ -118,6 +121,7 @@ class _Globals(dict[str, Any]):
 
     def __init__(self, copy: Namespace) -> None:
         super().__init__(dict.items(copy))
+        self.code = set[CodeType]()
         self.assigned_here, self.changed_here = set[str](), set[str]()
         """Unless it is shared, what the argument's code changes is its own, such as a cache."""
         self._shared: set[str] | None = None
@@ -179,8 +183,8 @@ class _Globals(dict[str, Any]):
             return set()
         if reach.held_elsewhere(list(map(sent, common))):  # The argument has another way to reach its copy.
             return set()
-        unassigned = (name for name, it in common.items() if it.at_assignment is None)
-        return {name for name in unassigned if name in _changed_by_the_actor and _has_state(sent(name))}
+        names = _changed_apart_from(self.code) & common.keys()
+        return {name for name in names if common[name].at_assignment is None and _has_state(sent(name))}
 
     def _latest(self, name: str, sent: object, variable: Variable) -> object:
         if (own := variable.digest()) == (first := variable.at_creation):
@@ -211,6 +215,7 @@ def _run_text(
 def for_an_argument(copy: Namespace, code: CodeType) -> Namespace:
     """`copy` is the dict that a pickle gives to each of its functions."""
     joined: _Globals = copy.get(_JOINED) or copy.setdefault(_JOINED, _Globals(copy))
+    joined.code.add(code)
     joined.assigned_here.update(globals_assigned_by(code))
     joined.changed_here.update(globals_changed_by(code))
     return joined

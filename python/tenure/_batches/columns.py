@@ -50,7 +50,7 @@ def read(iterables: Sequence[Iterable[Any]], snapshots: "Snapshots") -> tuple[li
     columns: list[Any] = list(iterables)
     length = min((len(it) for it in columns if type(it) in (*sliceable, *_CONTAINERS)), default=None)
     for at, column in enumerate(columns):
-        if type(column) is array and column.dtype.hasobject:  # It may have whatever a list may.
+        if is_array_of_objects(column):  # It may have whatever a list may.
             columns[at] = list(column[:length])
     others = [at for at, it in enumerate(iterables) if type(it) not in sliceable]
     if all(type(iterables[at]) in _CONTAINERS for at in others):
@@ -64,6 +64,10 @@ def read(iterables: Sequence[Iterable[Any]], snapshots: "Snapshots") -> tuple[li
         for position, at in enumerate(others):
             columns[at] = [row[position] for row in rows]
     return columns, min(map(len, columns))
+
+
+def is_array_of_objects(column: Any) -> bool:
+    return type(column) is getattr(sys.modules.get("numpy"), "ndarray", None) and column.dtype.hasobject
 
 
 class Snapshots:

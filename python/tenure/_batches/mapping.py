@@ -33,7 +33,8 @@ def submit_map(
     table = snapshots.restored(originals)
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
     lists = [it for it in originals if type(it) is list]
-    is_together = together.do_arguments_share(lists, keywords)
+    has_an_array = any(map(columns.is_array_of_objects, iterables))
+    is_together = together.do_arguments_share(lists, keywords, has_an_array)
     if together.may_return_a_member([function._function.function, *keywords.values(), *lists]):
         chunksize = 1
     # Parts take longer than single calls, and the runtime judges a task's time by that of its namesakes.

@@ -25,10 +25,10 @@ from tenure.exceptions import StateError
 _MOST_ITEMS_IN_A_PICKLE = 1024
 
 
-def do_arguments_share(lists: list[list[Any]], keywords: dict[str, Any]) -> bool:
+def do_arguments_share(lists: list[list[Any]], keywords: dict[str, Any], has_an_array: bool) -> bool:
     """Whether two of them share an array's memory, or an object through a closure.
 
-    It raises if they plainly share an object.
+    It raises if they plainly share an object, unless one came as an array, as a frame's column does.
     """
     if len(lists) + bool(keywords) < 2:
         return False
@@ -39,6 +39,8 @@ def do_arguments_share(lists: list[list[Any]], keywords: dict[str, Any]) -> bool
     pairs = [*itertools.combinations(map(_with_closures, groups), 2)]
     if all(one.keys().isdisjoint(other) for one, other in pairs):
         return any(itertools.starmap(_share_memory, pairs))
+    if has_an_array:
+        return True
     for one, other in itertools.combinations((reach.mutable_among(reach.objects_in(it)) for it in groups), 2):
         for key in filter(other.__contains__, one):
             raise StateError(

@@ -38,7 +38,7 @@ class DumpedResult(NamedTuple):
 
 def dump_result(value: object, finds_opaque_type: bool) -> DumpedResult:
     notes = _Notes()
-    pickled = slices.dump(value, functools.partial(_ResultPickler, notes), outlines.dump)
+    pickled = slices.dump(value, functools.partial(_ResultPickler, notes), outlines.dump, is_result=True)
     digest = functools.partial(_canonical_digest, pickled, notes) if notes.layout_type else None
     opaque_type = trust.untrusted_type(value) if finds_opaque_type and notes.has_objects else None
     return DumpedResult(pickled, digest, opaque_type)

@@ -17,6 +17,8 @@ _WRITEABLE = 0x400
 """To read that flag by its name warns, for a view from `broadcast_arrays`."""
 _FEW = 32
 """Among more views of one array, only neighbours are compared."""
+_SPARE_BYTES, _SPARE_FACTOR = 1 << 20, 8
+"""The memory that a result's views may bring: so much, and so many times their own."""
 
 Dump = Callable[[object, MakePickler], Pickled]
 Slices = dict[int, tuple[Any, ...]]
@@ -24,7 +26,12 @@ Slices = dict[int, tuple[Any, ...]]
 
 
 def dump(
-    value: object, make: MakePickler, dump_with: Dump, separate: Callable[[], object] | None = None
+    value: object,
+    make: MakePickler,
+    dump_with: Dump,
+    separate: Callable[[], object] | None = None,
+    *,
+    is_result: bool = False,
 ) -> Pickled:
     """A value with such arrays is pickled again, and arrives in writable memory.
 
@@ -44,7 +51,8 @@ def dump(
         if len(arrays) > 1:
             arrays[:] = {id(it): it for it in arrays}.values()
             if separate is None:
-                views |= among([value, *variables], arrays)
+                may_freeze = is_result and reach.objects_in(variables).keys().isdisjoint(map(id, arrays))
+                views |= among([value, *variables], arrays, may_freeze=may_freeze)
             else:
                 views |= among([value], arrays, is_apart=True) | among(variables, arrays)
         if views and separate is not None:
@@ -69,16 +77,19 @@ def dump_each(values: Sequence[object], make: MakePickler) -> Iterator[Pickled]:
         yield dump(value, make, pickling.dump_value) if may_share else pickled
 
 
-def among(values: Iterable[object], arrays: list[Any], *, is_apart: bool = False) -> Slices:
+def among(
+    values: Iterable[object], arrays: list[Any], *, is_apart: bool = False, may_freeze: bool = False
+) -> Slices:
     """`arrays` are all that the pickle has. Those inside a frame are its own, so only `values` count.
 
     With `is_apart`, none becomes a view of an array that only the rest of the pickle has, such as a global.
+    With `may_freeze`, views that would bring far more memory than they have become read-only copies.
     """
     if not _have_one_owner(arrays):
         return {}
     objects = reach.with_closures(reach.objects_in(values, (), _WithWrappers()).values())
     arrays = [it for it in arrays if not is_apart or id(it) in objects]
-    return _of(objects.values(), arrays, _overlap) if arrays else {}
+    return _of(objects.values(), arrays, _overlap, may_freeze) if arrays else {}
 
 
 class _WithWrappers(reach.OpenClasses):
@@ -115,7 +126,12 @@ def _masked(fill_value: object, is_hard: bool, *parts: Any) -> Any:
     return sys.modules["numpy"].ma.MaskedArray(*parts, fill_value=fill_value, hard_mask=is_hard, shrink=False)
 
 
-def _of(objects: Iterable[Any], arrays: list[Any], must_share: Callable[[list[Any]], bool]) -> Slices:
+def _of(
+    objects: Iterable[Any],
+    arrays: list[Any],
+    must_share: Callable[[list[Any]], bool],
+    may_freeze: bool = False,
+) -> Slices:
     parts = {id(it): _parts_of(it) for it in arrays}
     plain = {id(it) for it in arrays if not _is_masked(it)}
     found = [it for it in objects if id(it) in parts]
@@ -130,13 +146,28 @@ def _of(objects: Iterable[Any], arrays: list[Any], must_share: Callable[[list[An
             slices |= _over(_owner_of(views[0]), views)
         else:
             span = _span_of(views)
-            slices |= _over_a_block(views, span.nbytes // 2) or _over(span, views)
+            joined = _over_a_block(views, span.nbytes // 2) or _over(span, views)
+            is_frozen = may_freeze and plain.issuperset(map(id, views)) and _is_mostly_gaps(joined, views)
+            slices |= {id(it): _frozen(it) for it in views} if is_frozen else joined
     for it in filter(_is_masked, found):
         if type(it.data) is sys.modules["numpy"].ndarray and any(
             id(part) in slices for part in parts[id(it)]
         ):
             slices[id(it)] = _masked, (it._fill_value, it.hardmask, *parts[id(it)])
     return slices
+
+
+def _is_mostly_gaps(joined: Slices, views: list[Any]) -> bool:
+    """A row and a column share one cell, and only their whole matrix has both."""
+    _, (_, dtype, memory, *_), *_ = joined[id(views[0])]
+    return not dtype.hasobject and memory.nbytes > _SPARE_BYTES + _SPARE_FACTOR * sum(
+        it.nbytes for it in views
+    )
+
+
+def _frozen(view: Any) -> tuple[Any, ...]:
+    (copy := view.copy()).flags.writeable = False
+    return _reduce(copy, copy, 0, copy.strides)
 
 
 def _are_in_own_cells(views: list[Any]) -> bool:
