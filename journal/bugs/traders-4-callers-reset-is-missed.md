@@ -9,7 +9,7 @@ A tester of the clients found it. It came with the fixes of known-21, quants-19 
 **The fix.** It has two parts.
 
 - The driver notes which objects the actor's globals are at each call. If one is another object, the call says so, and the actor's changes until then no longer count for arguments (`_actors/new_globals.py`).
-- A part of the fix of quants-20 is undone. An argument shares only the globals that the actor's own code visibly changes, and its cached functions only if that code calls `cache_clear`.
+- A part of the fix of quants-20 is undone. An argument shares only the globals that the actor visibly changes in code that the argument lacks, and its cached functions only if such code calls `cache_clear`.
 
 **The cost.** Each call from the driver compares the `id` of each of the actor's globals. Nothing was timed. An argument's write to a table that the actor only reads is lost to the actor again, as in 0.2.0.
 

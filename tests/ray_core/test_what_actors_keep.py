@@ -172,13 +172,16 @@ FIRST = random.Random(1).random()
 @functools.cache
 def quote(): return float(open("quote").read())
 
+TABLE = {}
+def lookup(n): return TABLE.setdefault(0, n)
+
 class Model:
     bump = 0
 
 @tenure.remote
 class Engine:
     def __init__(self, model=None): pass
-    def read(self): return RATE, CURVE, MEMO, rng.random(), quote()
+    def read(self): return RATE, CURVE, MEMO, rng.random(), quote(), lookup(0)
     def move(self):
         global RATE
         RATE, CURVE[0] = 5, 5
@@ -205,6 +208,7 @@ RESET = {
     "a new generator": "rng = random.Random(1); assert run(lambda: rng.random()) == FIRST",
     "a new table": "CURVE = [1]; assert run(bumped) == 2",
     "a cleared memo": "MEMO.clear(); assert run(lambda: MEMO.setdefault(0, n)) == n",
+    "a memo of both": "TABLE.clear(); assert run(lambda: lookup(n)) == n",
     "a cleared cache": "quoted(str(n)); quote.cache_clear(); assert run(lambda: quote()) == n",
 }
 SAME_OBJECT = [
