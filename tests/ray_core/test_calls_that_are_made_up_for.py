@@ -1,0 +1,149 @@
+"""A program that makes up for a call which a fault has failed gets its answer, however it does so."""
+
+import time
+
+import pytest
+
+import tenure
+from support.actors import Log, start
+from support.clusters import ON_MODEL
+from support.tasks import echo, finish, get
+from tenure.exceptions import ActorError, ActorUnavailableError
+
+OPEN_CASES = {
+    **{
+        f"test_a_repeated_call_counts_however_its_answer_is_read[{reader}-{route}]": "annals-5"
+        for reader in ["task", "method"]
+        for route in ["another task", "another actor", "stream"]
+    },
+    "test_an_actor_that_has_repeated_a_child_answers_again[child]": "annals-6",
+    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again[no head]": "annals-6",
+    "test_an_item_whose_call_is_lost_fails_alone[node]": "annals-8",
+}
+EXPECTED_ERRORS = {
+    "test_a_repeated_call_counts_however_its_answer_is_read": "caught this error and went on",
+    "test_an_actor_that_has_repeated_a_child_answers_again": "may hold a fallback",
+    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again": "may hold a fallback",
+    "test_an_item_whose_call_is_lost_fails_alone": "It was raised by item 3",
+}
+
+
+class Curve:
+    def rate(self, trace):
+        trace.stop_at("rate")
+        return 5
+
+    def rates(self, trace):
+        trace.stop_at("rate")
+        yield from (2, 3)
+
+
+def read_rate(trace, curve):
+    return tenure.get(curve.rate.remote(trace))
+
+
+def repeat(trace, curve, route, other, pin):
+    while True:
+        try:
+            if route == "another task":
+                return tenure.get(echo.options(**pin).remote(curve.rate.remote(trace)))
+            if route == "another actor":
+                return tenure.get(other.call.remote(abs, curve.rate.remote(trace)))
+            if route == "stream":
+                return sum(map(tenure.get, curve.rates.remote(trace)))
+            if route == "child":
+                return tenure.get(tenure.remote(read_rate).options(**pin).remote(trace, curve))
+            return read_rate(trace, curve)
+        except ActorUnavailableError:
+            trace.note("failed")
+
+
+def start_curve_that_can_move(cluster):
+    """Returns the options for a node that stays, the curve's node, and the curve."""
+    (safe,) = cluster.start()
+    node = cluster.start_model()
+    return safe.pin, node, start(Curve, max_restarts=1, **ON_MODEL)
+
+
+@pytest.mark.parametrize("route", ["another task", "another actor", "stream", "control"])
+@pytest.mark.parametrize("reader", ["task", "method"])
+def test_a_repeated_call_counts_however_its_answer_is_read(cluster, trace, reader, route):
+    pin, node, curve = start_curve_that_can_move(cluster)
+    arguments = trace, curve, route, start(Log, **pin), pin
+    if reader == "task":
+        rate = tenure.remote(repeat).options(**pin).remote(*arguments)
+    else:
+        rate = start(Log, **pin).call.remote(repeat, *arguments)
+    trace.wait_for("rate")
+    cluster.replace_model(node)
+    trace.open("rate")
+    assert get(rate) == 5
+
+
+class Desk:
+    def refresh(self, *arguments):
+        self.rate = repeat(*arguments)
+
+    def read(self):
+        return self.rate
+
+
+@pytest.mark.parametrize("route", ["child", "control"])
+def test_an_actor_that_has_repeated_a_child_answers_again(cluster, trace, route):
+    safe, node = cluster.start(2)
+    curve, desk = start(Curve, **node.pin), start(Desk, **safe.pin)
+    refreshed = desk.refresh.remote(trace, curve, route, None, safe.pin)
+    trace.wait_for("rate")
+    cluster.head.kill()
+    node.pause()
+    trace.wait_for("failed")
+    node.resume()
+    cluster.head.start()
+    trace.open("rate")
+    finish(refreshed)
+    finish(desk.refresh.remote(trace, curve, "control", None, safe.pin))  # The error advises this.
+    assert get(desk.read.remote()) == 5
+
+
+class Supervisor:
+    def __init__(self, first, second):
+        self.worker, self.second = start(Log, **first), second
+
+    def run(self):
+        try:
+            return tenure.get(self.worker.call.remote(abs, 5))
+        except ActorError:
+            tenure.kill(self.worker)
+            self.worker = start(Log, **self.second)
+            return tenure.get(self.worker.call.remote(abs, 5))
+
+
+@pytest.mark.parametrize("has_head", [False, True], ids=["no head", "control"])
+def test_a_supervisor_that_has_replaced_a_dead_worker_answers_again(cluster, has_head):
+    safe, node = cluster.start(2)
+    supervisor = start(Supervisor, node.pin, safe.pin, **safe.pin)
+    get(supervisor.run.remote())
+    if not has_head:
+        cluster.head.kill()
+    node.kill()
+    finish(supervisor.run.remote())
+    if not has_head:
+        cluster.head.start()
+        cluster.wait_for_nodes()
+        time.sleep(3)  # The verdict reaches the supervisor's node.
+    assert get(supervisor.run.remote()) == 5
+
+
+@pytest.mark.parametrize("is_node_lost", [True, False], ids=["node", "control"])
+def test_an_item_whose_call_is_lost_fails_alone(cluster, trace, is_node_lost):
+    pin, node, curve = start_curve_that_can_move(cluster)
+
+    def price(index):
+        return read_rate(trace, curve) // 0 if index == 3 else index
+
+    prices = tenure.remote(price).options(**pin).map(range(6), chunksize=6)
+    trace.wait_for("rate")
+    if is_node_lost:
+        cluster.replace_model(node)
+    trace.open("rate")
+    assert get([prices[index] for index in (0, 1, 2, 4, 5)]) == [0, 1, 2, 4, 5]
