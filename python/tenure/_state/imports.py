@@ -132,9 +132,16 @@ def _load(spec: ModuleSpec) -> Any:
     was_repeated, outer = history.set_repeated(history.is_repeated() or time is not None), history.earlier()
     if time is not None and (turn := turns.own()) is not None and not turn.is_alone:
         history.set_earlier(_Earlier(turn, time))
+    package, _, attribute = name.rpartition(".")
     try:
         with surroundings.importing(spec, is_job):
             module = _load_unlocked(spec)
+            # From here on other threads skip its lock, and Python binds it only once this has returned.
+            if package in sys.modules:
+                try:  # noqa: SIM105 (a call of `suppress` would let them in)
+                    setattr(sys.modules[package], attribute, module)
+                except AttributeError:
+                    pass  # Python warns of it.
     except Exception:
         if time is not None and (unknown := worker.receiver.unknown_at(time)):
             refusal.note_import_without(name, unknown)
