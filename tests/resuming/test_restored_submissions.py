@@ -1,4 +1,4 @@
-"""A job whose nodes are all lost. If it is taken up from a backup, it depends only on that copy."""
+"""A job whose nodes are all lost, and copies of its run. A command on one run leaves the others alone."""
 
 import json
 import os
@@ -73,3 +73,23 @@ def test_following_a_job_gives_up_only_if_no_node_runs_it(desk, night, trace, tm
         assert not comes_true(lambda: follower.process.poll() is not None, 12), follower.output
         trace.open("gate")
         assert "second 81" in follower.succeed()
+
+
+@pytest.mark.parametrize("other", ["backup", "earlier_night", "control"])
+def test_a_kill_in_one_run_spares_the_job_of_another(desk, night, trace, tmp_path, other):
+    night.write("trace.stop_at('gate') if sys.argv[1:] else None")
+    desk.start()
+    night.address = str(tmp_path / "monday")
+    monday = desk.submit()
+    assert desk.status(monday) == 0
+    night.address = str(tmp_path / "tuesday")
+    tuesday = desk.submit("long")
+    trace.wait_for("gate")
+    if other == "backup":
+        backup = tmp_path / "backup"
+        shutil.copytree(night.address, backup, ignore=shutil.ignore_patterns(".*"))
+        command("kill", tuesday, f"--run={backup}")
+    else:
+        command("kill", monday if other == "control" else "night.py", f"--run={tmp_path}/monday")
+    trace.open("gate")
+    assert command("wait", tuesday, f"--run={night.address}").returncode == 0

@@ -290,7 +290,7 @@ pub(crate) struct Drain {
 pub(crate) struct Kill {
     /// Its name, or the start of its id
     pub(crate) job: String,
-    /// The --run that it was submitted with, in case no node remembers the job
+    /// The --run that it was submitted with. No job of another run is killed
     #[arg(long, value_name = "ADDRESS")]
     pub(crate) run: Option<String>,
     #[command(flatten)]

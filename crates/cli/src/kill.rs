@@ -12,7 +12,7 @@ pub(crate) fn run(Kill { job, run, target }: Kill, credentials: Credentials) -> 
         if it.contains("://") { Ok(it) } else { path::absolute(it).map(|it| it.display().to_string()) }
     };
     let run = run.map(absolute).transpose()?;
-    let job = target.cluster(credentials)?.survey()?.kill(&job, run, &this_user())?;
+    let job = target.cluster(credentials)?.survey()?.kill(&job, run.as_deref(), &this_user())?;
     eprintln!("Job {job} has been killed.");
     Ok(())
 }

@@ -49,11 +49,11 @@ impl Target<'_> {
 impl Survey {
     /// Kills the one running job that has this name, or an id that starts so, and returns its id.
     ///
-    /// `run` is where to look for a submitted job that no node knows of, if not in the history's folder.
-    pub fn kill(&mut self, text: &str, run: Option<String>, by: &str) -> Result<String, Error> {
-        let (mut submissions, deadline) = (self.running_submissions(), Instant::now() + SILENCE_PATIENCE);
+    /// With a `run`, only a submitted job of that run counts. One that no node knows of is looked for there, or else in the history's folder.
+    pub fn kill(&mut self, text: &str, run: Option<&str>, by: &str) -> Result<String, Error> {
+        let (mut submissions, deadline) = (self.running_submissions(run), Instant::now() + SILENCE_PATIENCE);
         // A node that does not answer may have another job of this name. Soon it answers, or is declared dead.
-        while !self.targets(text, &submissions).iter().any(|it| it.has_id(text))
+        while !self.targets(text, run, &submissions).iter().any(|it| it.has_id(text))
             && let Some(node) = self.silent_node()
         {
             if Instant::now() >= deadline {
@@ -61,9 +61,9 @@ impl Survey {
             }
             thread::sleep(RETRY_AFTER);
             *self = self.again()?;
-            submissions = self.running_submissions();
+            submissions = self.running_submissions(run);
         }
-        let mut targets = self.targets(text, &submissions);
+        let mut targets = self.targets(text, run, &submissions);
         if targets.len() > 1 {
             return Err(Error::SeveralRunningJobs(
                 text.into(),
@@ -74,7 +74,7 @@ impl Survey {
         let Some(Target { id, submission, mut drivers }) = targets.pop() else {
             return self.kill_stored(text, run, by)?.then(|| text.to_owned()).ok_or_else(no_such_job);
         };
-        let recorded = submission.map(|it| self.record_kill(it, by));
+        let recorded = submission.map(|it| self.record_kill(it, run, by));
         // A driver that joins after the record finds word of it, and one may have joined just before.
         if let (Some(submission), Some(Ok(true))) = (submission, &recorded)
             && let Ok(later) = self.again()
@@ -91,16 +91,18 @@ impl Survey {
     }
 
     /// Returns false unless the storage has such a job with no outcome.
-    fn kill_stored(&mut self, id: &str, run: Option<String>, by: &str) -> Result<bool, Error> {
+    fn kill_stored(&mut self, id: &str, run: Option<&str>, by: &str) -> Result<bool, Error> {
         let default = self.past(None, 0)?.history.map(|it| format!("{it}/runs/{id}"));
-        let Some(address) = run.or(default).filter(|_| is_a_submissions_id(id)) else { return Ok(false) };
+        let Some(address) = run.or(default.as_deref()).filter(|_| is_a_submissions_id(id)) else {
+            return Ok(false);
+        };
         let hosts = self.living().filter(|&node| self.profile(node).is_some_and(|it| !it.has_driver));
         let request = json!(["kill_stored", {"address": address, "id": id, "by": by}]);
         let hosts = hosts.take(NODES_ASKED).collect();
         Ok(self.call_agents(Some(hosts), &request, STORAGE_PATIENCE).into_values().any(|it| it == Ok(true)))
     }
 
-    fn targets<'a>(&self, text: &str, submissions: &'a [Submission]) -> Vec<Target<'a>> {
+    fn targets<'a>(&self, text: &str, run: Option<&str>, submissions: &'a [Submission]) -> Vec<Target<'a>> {
         let is_called =
             |id: &str, name: &str| name == text || (text.len() >= FEWEST_DIGITS && id.starts_with(text));
         let running = || self.running_drivers();
@@ -112,7 +114,8 @@ impl Survey {
         let mut targets: Vec<_> =
             submissions.iter().filter(|it| is_called(&it.id, &it.name)).map(whole).collect();
         for (job, _) in running().filter(|(job, profile)| is_called(&job.to_string(), &profile.program)) {
-            if targets.iter().all(|it| !it.drivers.contains(&job)) {
+            let is_in_run = run.is_none() || submissions.iter().any(|it| it.has(job));
+            if is_in_run && targets.iter().all(|it| !it.drivers.contains(&job)) {
                 // A script that runs several jobs at once loses only the one that was named.
                 let is_alone =
                     |it: &Target| it.drivers.iter().filter(|it| self.is_alive(it.driver())).count() <= 1;
@@ -137,11 +140,11 @@ impl Survey {
             .find(|&node| self.was_silent(node) && self.profile(node).is_some_and(|it| !it.has_driver))
     }
 
-    fn running_submissions(&mut self) -> Vec<Submission> {
+    fn running_submissions(&mut self, run: Option<&str>) -> Vec<Submission> {
         let mut found = BTreeMap::<_, BTreeSet<_>>::new();
         for (node, jobs) in self.call_agents::<BTreeMap<String, Option<String>>>(
             None,
-            &json!(["running", {}]),
+            &json!(["running", {"run": run}]),
             MEMORY_PATIENCE,
         ) {
             jobs.into_iter().flatten().for_each(|job| _ = found.entry(job).or_default().insert(node));
@@ -158,9 +161,10 @@ impl Survey {
     fn record_kill(
         &mut self,
         Submission { id, supervisors, .. }: &Submission,
+        run: Option<&str>,
         by: &str,
     ) -> Result<bool, Error> {
-        let request = json!(["kill", {"id": id, "by": by}]);
+        let request = json!(["kill", {"id": id, "run": run, "by": by}]);
         let answers = self.call_agents(Some(supervisors.clone()), &request, STORAGE_PATIENCE).into_values();
         let answer = answers.reduce(Result::or).unwrap_or_else(|| Err("its nodes have not answered".into()));
         answer.map_err(|why| Error::KillNotRecorded(id.clone(), why))

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from tenure._native import checksum, make_private_folder
 from tenure._resume import mounts
+from tenure._storage import absolute
 from tenure._submit.agents import Agents, Found
 from tenure._submit.submission import Job, Outcome, Position, Submission, killed_by
 from tenure._submit.supervisor import Supervisor
@@ -77,8 +78,13 @@ class Agent:
     def is_running(self, id: str, folder: str) -> bool:
         return any((launch := it.launch) and launch.claim.folder == folder for it in self._of(id))
 
-    def _of(self, id: str) -> list[Supervisor]:
-        return [it for it in list(self._supervisors.values()) if it.job.id == id]
+    def _of(self, id: str, run: str | None = None) -> list[Supervisor]:
+        return [it for it in self._in(run) if it.job.id == id]
+
+    def _in(self, run: str | None) -> list[Supervisor]:
+        """With no run, those of every run."""
+        known = self._supervisors.copy().items()
+        return [it for key, it in known if run is None or key == _key(absolute(run), it.job.id)]
 
     def announce(self, fields: list[object]) -> None:
         """Every agent hears of each job, so that its name leads to no earlier one if its own nodes die."""
@@ -96,11 +102,11 @@ class Agent:
             if _is_called(job, id, it.job.name if it.has_seen_it_run else None)
         ]
 
-    def running(self) -> dict[str, str | None]:
+    def running(self, run: str | None) -> dict[str, str | None]:
         """Jobs' names by their ids. One that has just ended has `None`, since standbys learn that late."""
         return {
-            id: None if it.outcome else it.job.name
-            for (id, _), it in sorted(self._supervisors.copy().items(), key=lambda it: not it[1].outcome)
+            it.job.id: None if it.outcome else it.job.name
+            for it in sorted(self._in(run), key=lambda it: not it.outcome)
             if (
                 time.monotonic() - it.ended_at < _JUST_ENDED_S
                 if it.outcome
@@ -108,8 +114,8 @@ class Agent:
             )
         }
 
-    def kill(self, id: str, by: str) -> bool:
-        unfinished = [it for it in self._of(id) if not it.outcome] or self._of(id)[-1:]
+    def kill(self, id: str, run: str | None, by: str) -> bool:
+        unfinished = [it for it in self._of(id, run) if not it.outcome] or self._of(id, run)[-1:]
         return max(it.kill(by) for it in unfinished)
 
     def kill_stored(self, address: str, id: str, by: str) -> bool:
