@@ -15,11 +15,11 @@ from typing import Any, NamedTuple, cast
 
 from tenure import _native
 from tenure._batches.parts import Part
-from tenure._resume import handles, manifest, paths
+from tenure._resume import handles, losses, manifest, paths
 from tenure._resume.digests import Digest
 from tenure._resume.run import claim_path
 from tenure._storage import Storage, open_address
-from tenure._values import references
+from tenure._values import references, slices
 from tenure.exceptions import ResumeError
 
 PATIENCE_S = 300.0
@@ -186,7 +186,11 @@ def _is_record(data: bytes) -> bool:
 def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
     pickler = Pickler(file := io.BytesIO())
     pickler.dump(value)
+    if len(pickler.arrays) > 1 and (views := slices.among([value], [*pickler.arrays.values()])):
+        (pickler := Pickler(file := io.BytesIO(), views)).dump(value)
     data = file.getvalue()
+    if loss := losses.of(data, pickler.objects, pickler.classes.values()):
+        raise pickle.PicklingError(loss)
     if not pickler.is_plain and _native.digest(_Unpickler(data, pickler.classes).load()) != _native.digest(
         value
     ):
@@ -195,14 +199,24 @@ def _dump(value: object) -> tuple[bytes, dict[str, type], bool]:
 
 
 class Pickler(pickle.Pickler):
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, views: slices.Slices | None = None) -> None:
         super().__init__(file, protocol=5)
+        self.arrays: dict[int, Any] = {}
+        self._views = views or {}
         self.classes: dict[str, type] = {}
         self.is_plain = True
         """Whether it has met only built-in data and NumPy's own arrays, which pickle is known to keep."""
 
+    def objects(self) -> list[Any]:
+        """All that it has written, but for numbers."""
+        return [it for _, it in self.memo.copy().values()]
+
     def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self._views:
+            return self._views[id(obj)]
         kind = type(obj)
+        if (kind.__module__, kind.__name__) == ("numpy", "ndarray"):
+            self.arrays[id(obj)] = obj
         is_definition = kind is FunctionType or issubclass(kind, type)
         package = str((obj if is_definition else kind).__module__).partition(".")[0]
         if package == "tenure":

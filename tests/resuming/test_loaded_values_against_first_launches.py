@@ -1,0 +1,172 @@
+"""A loaded value gives what it gave in the launch that saved it."""
+
+import pytest
+
+from support.scenes.nights import REFUSED, answer
+
+OPEN_CASES = {
+    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[class_attribute]": "nightshift-3",
+    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[global]": "nightshift-3",
+    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[bump_that_is_undone]": "nightshift-3",
+    "test_a_tasks_shock_to_a_global_reaches_the_loaded_trade_that_holds_it": "nightshift-7",
+}
+
+DESKS = """
+init()
+shared = tenure.checkpoint("shared", make)
+results = tenure.get([tenure.checkpoint(it, use.remote, shared, int(it)) for it in env("DESKS", "0123")])
+"""
+
+MODELS = {
+    "class_attribute": "make = tenure.remote(lambda: Model().calibrate(Model)).remote",
+    "global": """
+@tenure.remote
+def build():
+    MARKET["rate"] = 2
+    return Model()
+make = build.remote
+""",
+    "bump_that_is_undone": """
+def make():
+    MARKET["rate"] += 1
+    model = tenure.remote(lambda: Model()).remote()
+    MARKET["rate"] -= 1
+    return model
+""",
+    "control": """
+@tenure.remote
+def build():
+    return (model := Model()).calibrate(model)
+make = build.remote
+""",
+}
+
+
+@pytest.mark.parametrize("case", MODELS)
+def test_a_loaded_model_has_the_parameters_that_it_was_built_with(night, case):
+    night.write(f"""
+MARKET = {{"rate": 1}}
+class Model:
+    vol = 1
+    def calibrate(self, holder):
+        holder.vol = 2
+        return self
+@tenure.remote
+def use(model, desk):
+    return model.price()
+Model.price = lambda self: 100 * self.vol * MARKET["rate"]
+{MODELS[case]}
+{DESKS}
+print(results)
+""")
+    night.succeed(DESKS="01")
+    unbroken = night.succeed(RUN=f"{night.address}-unbroken")
+    assert answer(night) in (unbroken, REFUSED)
+
+
+@pytest.mark.parametrize("kind", ["set", pytest.param("sorted", id="control")])
+def test_the_shards_of_a_loaded_set_have_each_trade_once(night, kind):
+    night.write(f"""
+import random
+make = tenure.remote(lambda: {kind}(random.Random(1).sample(range(10**6), 4800))).remote
+@tenure.remote
+def use(trades, desk):
+    return list(trades)[desk::4]
+{DESKS}
+print(len(set().union(*results)))
+""")
+    night.succeed(DESKS="01")
+    unbroken = night.succeed(RUN=f"{night.address}-unbroken")
+    assert answer(night) in (unbroken, REFUSED)
+
+
+@pytest.mark.parametrize("short_end", ["self.short_end", "self.rates[:5]"], ids=["slice", "control"])
+def test_a_bump_to_a_slice_of_a_loaded_array_reaches_the_array(night, short_end):
+    night.write(f"""
+import numpy as np
+from scipy.interpolate import CubicSpline
+class Market:
+    def __init__(self):
+        self.rates, self.smile = np.ones(10), CubicSpline([0, 1, 2], [1, 2, 3])
+        self.short_end = self.rates[:5]
+    def bumped_total(self):
+        {short_end}[:] += 1
+        return float(self.rates.sum())
+make = tenure.remote(lambda: Market()).remote
+use = tenure.remote(lambda market, desk: market.bumped_total())
+{DESKS}
+print(results)
+""")
+    night.succeed(DESKS="01")
+    unbroken = night.succeed(RUN=f"{night.address}-unbroken")
+    assert answer(night) in (unbroken, REFUSED)
+
+
+TRADES = {
+    "put": ("lambda: tenure.put(Trade())", "MARKET"),
+    "result": ("tenure.remote(lambda: Trade()).remote", "MARKET"),
+    "control": ("lambda: tenure.put(Trade())", "self.market"),
+}
+
+
+@pytest.mark.parametrize("case", TRADES)
+def test_a_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night, case):
+    make, market = TRADES[case]
+    night.write(f"""
+MARKET = {{"rate": 1}}
+class Trade:
+    def __init__(self):
+        self.market = MARKET
+    def price(self):
+        return 100 * self.market["rate"]
+    def shocked_price(self):
+        {market}["rate"] += 1
+        price = self.price()
+        {market}["rate"] -= 1
+        return price
+make = {make}
+use = tenure.remote(lambda trade, desk: trade.shocked_price())
+{DESKS}
+print(results)
+""")
+    night.succeed(DESKS="01")
+    unbroken = night.succeed(RUN=f"{night.address}-unbroken")
+    assert answer(night) in (unbroken, REFUSED)
+
+
+def test_a_tasks_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night):
+    night.write(f"""
+MARKET = {{"rate": 1}}
+class Trade:
+    def __init__(self):
+        self.market = MARKET
+make = lambda: tenure.put(Trade())
+@tenure.remote
+def use(trade, desk):
+    MARKET["rate"] += 1
+    price = 100 * trade.market["rate"]
+    MARKET["rate"] -= 1
+    return price
+{DESKS}
+print(results)
+""")
+    night.succeed(DESKS="01")
+    unbroken = night.succeed(RUN=f"{night.address}-unbroken")
+    assert answer(night) in (unbroken, REFUSED)
+
+
+def test_a_value_with_an_orderly_set_or_a_global_that_it_only_reads_is_saved(night):
+    night.write("""
+        MARKET, PRICES, called = {"rate": 1}, {}, []
+        class Trade:
+            def __init__(self):
+                self.market, self.days = MARKET, set(range(500))
+            def price(self):
+                PRICES[self] = MARKET["rate"]
+        def book():
+            called.append(1)
+            return tenure.remote(lambda: Trade()).remote()
+        init()
+        print(len(tenure.get(tenure.checkpoint("trade", book)).days), called)
+    """)
+    assert [night.succeed(), night.succeed()] == ["500 [1]", "500 []"]
