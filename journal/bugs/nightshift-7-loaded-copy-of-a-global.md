@@ -9,6 +9,6 @@ A tester of the operator's tools found it at 0b8efb89. Its kind is "wrong answer
 **The fix.** A value is not saved if it has a part of a global that a method of its classes changes.
 
 **What is left.** A shock by any other code is missed. Leaving every object that holds a global unsaved would cost many sound jobs all their names. The
-test `a_tasks_shock_to_a_global` is expected to fail.
+test `a_helpers_shock_to_a_global` is expected to fail.
 
 **The test.** Run `pytest tests/resuming -k trade_that_holds_it`.

@@ -8,7 +8,7 @@ OPEN_CASES = {
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[class_attribute]": "nightshift-3",
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[global]": "nightshift-3",
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[bump_that_is_undone]": "nightshift-3",
-    "test_a_tasks_shock_to_a_global_reaches_the_loaded_trade_that_holds_it": "nightshift-7",
+    "test_a_helpers_shock_to_a_global_reaches_the_loaded_trade_that_holds_it": "nightshift-7",
 }
 
 DESKS = """
@@ -134,19 +134,21 @@ print(results)
     assert answer(night) in (unbroken, REFUSED)
 
 
-def test_a_tasks_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night):
+def test_a_helpers_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night):
     night.write(f"""
 MARKET = {{"rate": 1}}
 class Trade:
     def __init__(self):
         self.market = MARKET
+    def shocked_price(self):
+        shock(1)
+        price = 100 * self.market["rate"]
+        shock(-1)
+        return price
+def shock(size):
+    MARKET["rate"] += size
 make = lambda: tenure.put(Trade())
-@tenure.remote
-def use(trade, desk):
-    MARKET["rate"] += 1
-    price = 100 * trade.market["rate"]
-    MARKET["rate"] -= 1
-    return price
+use = tenure.remote(lambda trade, desk: trade.shocked_price())
 {DESKS}
 print(results)
 """)

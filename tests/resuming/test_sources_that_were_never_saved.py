@@ -5,7 +5,7 @@ import pytest
 from support.scenes.nights import REFUSED, answer, kill_once_saved
 
 OPEN_CASES = {
-    "test_no_run_mixes_two_downloads_of_a_call_whose_result_was_not_ready[not_ready]": "nightshift-10",
+    "test_a_reader_follows_a_writer_whose_first_result_was_not_ready[after_another_launch]": "nightshift-10",
 }
 
 
@@ -34,3 +34,41 @@ def test_no_run_mixes_two_downloads_of_a_call_whose_result_was_not_ready(night, 
     kill_once_saved(night, 1 + is_ready)
     (tmp_path / "feed").write_text("23:00")
     assert answer(night) in ("1 download", REFUSED)
+
+
+@pytest.mark.parametrize("launches", [["ab"], ["", "ab"]], ids=["at_once", "after_another_launch"])
+def test_a_reader_follows_a_writer_whose_first_result_was_not_ready(night, launches):
+    night.write("""
+        QUOTES = pathlib.Path(RUN + ".csv")
+        pause = tenure.remote(lambda seconds: time.sleep(seconds))
+        def download():
+            QUOTES.write_text(os.urandom(8).hex())
+            return pause.remote(float(os.environ["PAUSE_S"]))
+        init()
+        book = tenure.checkpoint("book", download)
+        desks = [tenure.checkpoint(it, lambda: tenure.put(QUOTES.read_text())) for it in env("DESKS")]
+        print(len(set(tenure.get(desks))))
+        tenure.get(book) if env("PAUSE_S") == "0" else None
+    """)
+    night.succeed(DESKS="a", PAUSE_S="600")
+    assert [night.succeed(DESKS=it, PAUSE_S="0") for it in launches][-1] == "1"
+
+
+def test_names_that_each_write_their_own_file_and_one_status_are_kept(night):
+    night.write("""
+        OUT, STATUS, called = pathlib.Path(RUN + "-out"), pathlib.Path(RUN + ".txt"), []
+        OUT.mkdir(exist_ok=True)
+        def stage(desk):
+            called.append(desk)
+            (OUT / desk).write_text(desk)
+            STATUS.write_text(desk)
+            return square.remote(2)
+        def report():
+            called.append("report")
+            return tenure.put((OUT / "b").read_text())
+        init()
+        tenure.get([tenure.checkpoint(it, stage, it) for it in env("DESKS")])
+        tenure.get(tenure.checkpoint("report", report))
+        print(*called)
+    """)
+    assert [night.succeed(DESKS=it) for it in ("bc", "abc")] == ["b c report", "a"]

@@ -8,15 +8,18 @@ affects the later names with which it shares one of `channels`.
 """
 
 import functools
+import os
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from types import CodeType
 from typing import NamedTuple
 
 from tenure._batches import completing
 from tenure._interpreter.bytecode import names_in
 from tenure._native import ObjectRef
-from tenure._resume import channels
+from tenure._resume import channels, paths
 from tenure._resume.digests import Digest, Handle
 from tenure._resume.handles import NAMES_A_FILE
 from tenure._resume.index import Found, Index, Stamp
@@ -25,6 +28,8 @@ from tenure._resume.loader import Loader
 
 _THE_SCRIPT = "the script"
 """A channel that every call has."""
+_TICK_S = 0.02
+"""The clock that stamps files lags by less."""
 
 
 class _Rerun(NamedTuple):
@@ -46,6 +51,9 @@ class Reads:
         """Each with its number, its channels, and whether its value may name something."""
         self._earliest: dict[tuple[str | None, str], _Rerun] = {}
         """Of those that may have been read, by launch and channel."""
+        self._rewritten: dict[str, tuple[str, set[CodeType]]] = {}
+        """By its real path, each file that the call of an unsaved name has written, with that and its code."""
+        self._last_name_at = time.time()
         self._lock = threading.RLock()
 
     def note_name(self, name: str, result: Handle, reach: Reach, is_called: bool, sets_aside: bool) -> None:
@@ -69,6 +77,23 @@ class Reads:
                     self._note_rerun(_Rerun(name, stamp, by), reach, lambda: True)
                 elif channels.may_write(reach):
                     self._note_rerun(_Rerun(name, stamp, by), reach, bool)
+            if is_called and not saved and reach.variables.in_the_driver and channels.may_write(reach):
+                self._note_written_files(name, reach)
+            self._last_name_at = time.time()
+
+    def _note_written_files(self, name: str, reach: Reach) -> None:
+        """An earlier launch may have made this call too, and died before its result was ready."""
+        for it in filter(os.path.isfile, channels.paths_of(reach)):
+            if paths.was_written_since(self._last_name_at - _TICK_S, it):
+                self._rewritten[os.path.realpath(it)] = name, _code_of(reach)
+
+    def _writer_of_a_file(self, reach: Reach) -> str | None:
+        """A call with the writer's own code does not count, since all of those may write one log."""
+        for it in filter(os.path.isfile, channels.paths_of(reach) if self._rewritten else ()):
+            name, code = self._rewritten.get(os.path.realpath(it), (None, set()))
+            if name is not None and code.isdisjoint(_code_of(reach)):
+                return name
+        return None
 
     def _note_rerun(self, rerun: _Rerun, reach: Reach, may_name_something: Callable[[], bool]) -> None:
         self._unread.append((self._count, rerun, channels.of(reach), may_name_something))
@@ -99,7 +124,7 @@ class Reads:
         for (by, channel), rerun in self._earliest.copy().items():
             if rerun.stamp <= stamp and (by is None or stamp.is_before(by)) and self._has(reach, channel):
                 return rerun.name
-        return None
+        return self._writer_of_a_file(reach)
 
     def _note_read(self, rerun: _Rerun, ways: Iterable[str]) -> None:
         for it in ways:
@@ -129,3 +154,7 @@ class Reads:
             or any(it.entry.has_paths for it in sources)
             or channels.paths_of(reach)
         )
+
+
+def _code_of(reach: Reach) -> set[CodeType]:
+    return {it.__code__ for it in reach.variables.in_the_driver}
