@@ -312,12 +312,12 @@ def test_the_submissions_of_format_2_are_taken_up(desk, tmp_path):
     """One has died in its first launch, and the other has succeeded. Never make this sample again."""
     run = shutil.copytree(Path(__file__).with_name("samples") / "submission-2", tmp_path / "sample")
     desk.start(1)
-    assert command("wait", "02cd54506e", f"--run={run}").returncode == 5
-    assert printed_by("02cd54506e") == ["valuing 2027-01-01 at 0.02"] * 2
-    assert [it.read_text() for it in run.glob("submission-02cd54506e/files/*/*")] == ["2027-01-01"] * 2
-    assert command("wait", "b26109f234", f"--run={run}").returncode == 0
-    outcome = Outcome.of(Submission(str(run), "b26109f234").launches.last_claim())
-    assert outcome == Outcome(0, "succeeded", {"/tmp/risk-sample/run": "1-bf80f619012d656b"})
+    assert command("wait", "afea380fab", f"--run={run}").returncode == 5
+    assert printed_by("afea380fab") == ["valuing 2027-01-01 at 0.02"] * 2
+    assert [it.read_text() for it in run.glob("submission-afea380fab/files/*/*")] == ["2027-01-01"] * 2
+    assert command("wait", "4abbf72bf0", f"--run={run}").returncode == 0
+    outcome = Outcome.of(Submission(str(run), "4abbf72bf0").launches.last_claim())
+    assert outcome == Outcome(0, "succeeded", {"/tmp/risk-sample/run": "1-daaa555692e246ca"})
 
 
 def test_the_submissions_of_a_draft_of_format_2_are_taken_up(desk, tmp_path):

@@ -52,7 +52,7 @@ class Reads:
         self._earliest: dict[tuple[str | None, str], _Rerun] = {}
         """Of those that may have been read, by launch and channel."""
         self._rewritten: dict[str, tuple[str, set[CodeType]]] = {}
-        """By its real path, each file that the call of an unsaved name has written, with that and its code."""
+        """By its real path, each file that an unsaved name's call has written, with the name and its code."""
         self._last_name_at = time.time()
         self._lock = threading.RLock()
 
