@@ -12,7 +12,8 @@ from support.standbys import Site
 from support.tasks import get
 
 OPEN_CASES = {
-    "test_a_named_actor_outlasts_the_machine_of_the_only_head[shared]": "annals-2",
+    "test_a_named_actor_outlasts_the_only_head[machine-shared]": "annals-2",
+    "test_a_named_actor_outlasts_the_only_head[process-shared]": "annals-2",
     "test_the_name_of_a_driver_whose_machine_has_died_is_found_to_be_free[look-up]": "annals-3",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended[ended]": "annals-4",
     "test_with_no_head_a_retry_calls_its_actor_though_an_earlier_trys_node_is_dead[left]": "annals-7",
@@ -20,7 +21,7 @@ OPEN_CASES = {
     "test_a_call_that_finishes_while_its_driver_is_cut_off_is_answered[12]": "annals-10",
 }
 EXPECTED_ERRORS = {
-    "test_a_named_actor_outlasts_the_machine_of_the_only_head": "GetTimeoutError",
+    "test_a_named_actor_outlasts_the_only_head": "GetTimeoutError",
     "test_the_name_of_a_driver_whose_machine_has_died_is_found_to_be_free": "It is not known which actor",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended": "It is not known which actor",
     "test_with_no_head_a_retry_calls_its_actor_though_an_earlier_trys_node_is_dead": "GetTimeoutError",
@@ -30,19 +31,26 @@ EXPECTED_ERRORS = {
 PAST_A_LEASE_S = 28
 
 
-def call_without_the_heads_machine(namespace):
+def call_without_the_head(namespace, fault):
     site = Site(heads=1, nodes=1, has_etcd=False)
     log = start(Log, name="log", namespace=namespace)
     get(log.read.remote())
-    site.unplug(*site.heads)
+    (head,) = site.heads
+    if fault == "machine":
+        site.unplug(head)
+    else:  # It dies with messages unread, so its connections are reset.
+        head.pause()
+        time.sleep(2)
+        head.kill()
     time.sleep(PAST_A_LEASE_S)
     assert tenure.get(log.add.remote("trade"), timeout=15) == 1
 
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("namespace", ["desk", None], ids=["shared", "control"])
-def test_a_named_actor_outlasts_the_machine_of_the_only_head(sandboxed, namespace):
-    sandboxed(call_without_the_heads_machine, namespace)
+@pytest.mark.parametrize("fault", ["machine", "process"])
+def test_a_named_actor_outlasts_the_only_head(sandboxed, fault, namespace):
+    sandboxed(call_without_the_head, namespace, fault)
 
 
 def start_other_job(cluster, script, trace):
