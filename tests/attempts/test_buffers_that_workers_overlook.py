@@ -44,3 +44,16 @@ def test_the_header_that_an_import_writes_comes_before_the_tasks_rows(script, tm
         audit_log.LOG.close()
     """).succeed()
     assert (tmp_path / "rows").read_text().split() == ["id", "a", "b", "c"]
+
+
+def test_a_workers_own_file_has_the_header_of_its_import(script, tmp_path):
+    start = f"import tempfile\nLOG = open(tempfile.mkstemp('.part', dir={str(tmp_path)!r})[1], 'a')"
+    (tmp_path / "audit_log.py").write_text(f"{start}\nprint('id', file=LOG){PRINT}\n")
+    script("""
+        import tenure, audit_log
+
+        tenure.local("audit_log.LOG")
+        tenure.init(num_cpus=1)
+        tenure.get(tenure.remote(audit_log.note).remote("a"))
+    """).succeed()
+    assert ["id", "a"] in [it.read_text().split() for it in tmp_path.glob("*.part")]

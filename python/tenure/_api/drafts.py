@@ -112,6 +112,11 @@ class _DraftPath(PosixPath):
         self._note_reader(sys._getframe(1))
         return super().stem
 
+    @property
+    def parent(self) -> Self:
+        """The draft's folder stands for the output's, so the two have one parent."""
+        return self.parents[1].parent if self in _blocks else super().parent
+
     def _note_reader(self, frame: FrameType) -> None:
         is_own = str(frame.f_globals.get("__name__")).startswith(("pathlib", __name__))
         if not is_own and (block := _blocks.get(self.parent)) and block.may_be_scratch(self.parts[-1]):

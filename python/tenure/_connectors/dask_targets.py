@@ -64,7 +64,8 @@ def store_chunk(x: Any, out: Any, index: Any, region: Any, *rest: Any, **options
         if not is_kept:
             raise ValueError(
                 "This graph stores into an array in memory, of which each task has only a copy. "
-                "Assign the result of `compute` to it instead."
+                "Assign the result of `compute` to it instead. If the target writes to a file, and only "
+                "counts in memory, keep each count in an attribute of its own."
             )
     for folder in set(map(os.path.dirname, files)):
         check_shared(folder, None)

@@ -40,7 +40,7 @@ _names_opened: set[str] = set()
 """The files that Python has opened for writing in this task, without their folders."""
 
 _made: set[str] = set()
-"""The real paths of those that it made, by opening them to append to."""
+"""The real paths of those that it made."""
 
 _known: set[tuple[int, int]] = set()
 """The descriptors that were open for writing at the last look, each with its inode."""
@@ -164,7 +164,7 @@ def _note_opening(_event: str, args: tuple[Any, ...]) -> None:
         _has_opened = True
         if isinstance(args[0], str | bytes | os.PathLike) and len(_names_opened) < _MOST_NAMES:
             _names_opened.add(os.path.basename(path := os.fsdecode(args[0])))
-            if args[2] & os.O_APPEND and not os.path.exists(path):
+            if args[2] & os.O_CREAT and not os.path.exists(path):
                 with contextlib.suppress(OSError):
                     _made.add(os.path.realpath(path))
 
