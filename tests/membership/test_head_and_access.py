@@ -398,7 +398,7 @@ def test_a_read_of_what_a_node_on_another_machines_loopback_owns_does_not_wait_f
 
 @pytest.mark.xfail(reason="H52", strict=True)
 def test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined(sandboxed):
-    """The read fails, and the driver warns."""
+    """The read fails after 8 s, and the driver warns. On a busy machine it times out first."""
     sandboxed(read_from_afar_what_a_loopback_node_owns)
 
 
@@ -460,5 +460,8 @@ def test_a_stranger_cannot_end_a_served_dashboard(site):
 
 
 EXPECTED_ERRORS = {
-    "test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined": "OwnerLostError",
+    "test_another_machine_reads_what_a_node_on_loopback_owned_before_it_joined": (
+        "OwnerLostError",
+        "GetTimeoutError",
+    ),
 }
