@@ -44,9 +44,6 @@ def test_a_lost_attempts_finished_child_leaves_no_call_to_run_among_the_retrys(c
     assert get(booked) == 100
 
 
-OPEN_CASES = {"test_nor_does_it_if_the_attempt_is_lost_with_its_node": "docket-10"}
-
-
 def test_nor_does_it_if_the_attempt_is_lost_with_its_node(cluster, trace):
     sound, doomed = cluster.start(2, cpus=3)
     total, amounts = start(Total, **sound.pin), [gated.options(**sound.pin).remote(trace, "amount", 100)]

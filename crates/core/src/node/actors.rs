@@ -126,9 +126,19 @@ impl Node {
             }
             ActorMessage::LeftByChild(child, calls) => {
                 if let Some((parent, _)) = services.leases.parent_of(child)
-                    && let Some(all) = self.runner.descendants_calls(parent)
+                    && let Some((task, all)) = self.runner.descendants_calls(parent)
                 {
-                    all.extend(calls);
+                    all.extend(&calls);
+                    if self.runner.has_submitter(parent) {
+                        services
+                            .cx
+                            .send(parent.submitter, Message::Actor(ActorMessage::LeftUnder(task, calls)));
+                    }
+                }
+            }
+            ActorMessage::LeftUnder(task, calls) => {
+                if let Some(owner) = self.owners.get_mut(task.owner) {
+                    owner.on_calls_left_under(task.seq, calls);
                 }
             }
             ActorMessage::Withdraw(calls) => {
@@ -199,7 +209,8 @@ impl Node {
         let running = self.runner.running_attempt(process).filter(|_| !self.runner.is_actor(process));
         let Some((attempt, task)) = running else { return };
         let is_lost = self.will_be_repeated(attempt, ending);
-        let mut left = self.runner.descendants_calls(attempt).map(std::mem::take).unwrap_or_default();
+        let mut left =
+            self.runner.descendants_calls(attempt).map(|(_, it)| std::mem::take(it)).unwrap_or_default();
         let cx = &mut self.services.cx;
         for &calls in left.iter().filter(|_| is_lost) {
             cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));

@@ -71,6 +71,8 @@ pub enum ActorMessage {
     Left(TaskId, Vec<LeftCalls>),
     /// To the task's owner, if that is a worker: an attempt has returned with these calls held up. Its parent answers for them.
     LeftByChild(TaskId, Vec<LeftCalls>),
+    /// To the parent's owner, which withdraws them if the parent's attempt is lost with its node.
+    LeftUnder(TaskId, Vec<LeftCalls>),
     /// To their caller: an ancestor of the attempt that made them is lost.
     Withdraw(LeftCalls),
     /// To their caller: a blocked holder of named resources waits for a call that must follow these.

@@ -22,15 +22,15 @@ use std::sync::Arc;
 
 use super::retries::rule;
 use super::state::OwnerState;
-use super::tasks::{Phase, Tasks, ending};
+use super::tasks::{Phase, Run, Tasks, ending};
 use super::{Owner, Owners};
 use crate::context::Context;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorStatus, AttemptId, CallEnd, Cancellation, Killing, LeftCalls,
-    Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
+    ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, CallEnd, Cancellation, Killing,
+    LeftCalls, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -95,6 +95,14 @@ pub(super) fn on_run_ended(
         Role::Task => {}
         Role::Actor { .. } => lives::on_run_ended(state, seq, &mut services.cx),
         Role::Method => calls::on_run_ended(state, seq, phase, &mut services.cx),
+    }
+}
+
+/// An attempt is about to take the place of the earlier ones. It does what their nodes would have, had they lived.
+pub(super) fn withdraw_descendants_calls(run: &mut Run, cx: &mut Context) {
+    for calls in std::mem::take(&mut run.descendants_calls) {
+        cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));
+        Arc::make_mut(run.ancestry.get_or_insert_default()).left_calls.push(calls);
     }
 }
 
@@ -163,9 +171,16 @@ impl Owner {
     /// An attempt of this task has left these calls, which those of its later attempts must follow.
     pub fn on_calls_left(&mut self, task: TaskSeq, calls: Vec<LeftCalls>) {
         if self.state.tasks.phase(task).is_some() {
-            Arc::make_mut(self.state.tasks.run(task).ancestry.get_or_insert_default())
-                .left_calls
-                .extend(calls);
+            let run = self.state.tasks.run(task);
+            run.descendants_calls.retain(|it| !calls.contains(it));
+            Arc::make_mut(run.ancestry.get_or_insert_default()).left_calls.extend(calls);
+        }
+    }
+
+    /// Finished descendants of this task's running attempt have left these calls held up.
+    pub fn on_calls_left_under(&mut self, task: TaskSeq, calls: Vec<LeftCalls>) {
+        if self.state.tasks.phase(task).is_some() {
+            self.state.tasks.run(task).descendants_calls.extend(calls);
         }
     }
 

@@ -579,6 +579,9 @@ fn send(
     run.sent_at = services.cx.now;
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.confined.extend((is_confined && !is_backup).then_some(id));
+    if !is_confined && !is_backup {
+        actors::withdraw_descendants_calls(run, &mut services.cx);
+    }
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));
     run.was_sent = true;

@@ -236,10 +236,10 @@ impl Runner {
         self.actors.inboxes.get(&life).map_or(!may_resend, |inbox| !inbox.awaits(calls, may_resend))
     }
 
-    /// `None` if the attempt has ended.
-    pub fn descendants_calls(&mut self, attempt: SlotId) -> Option<&mut Vec<LeftCalls>> {
-        self.slots.get(attempt)?;
-        Some(&mut self.slots.slot(attempt).descendants_calls)
+    /// With the attempt's task. `None` if the attempt has ended.
+    pub fn descendants_calls(&mut self, attempt: SlotId) -> Option<(TaskId, &mut Vec<LeftCalls>)> {
+        let task = self.slots.get(attempt)?.attempt.task;
+        Some((task, &mut self.slots.slot(attempt).descendants_calls))
     }
 
     /// The calls that this attempt's must follow.
