@@ -72,3 +72,24 @@ fn a_node_drains_while_its_attempts_wait_for_a_paused_submitter() {
         saw(report, "task: run again", ..1);
     });
 }
+
+/// Open: known-60.
+#[test]
+#[should_panic(expected = "NoFalseDeath")]
+fn a_worker_outlives_its_submitters_falling_far_behind_at_one_stroke() {
+    let task = Task::new([sleep(90.0)], vec![value(SMALL, &[])]);
+    let (round, span) = (Duration::from_secs(14), Duration::from_secs(60));
+    Script::new(1, [submit(task, &[], &[]), get(0)])
+        .at(5.0, Fault::Swamp { place: Place::Node(0), round, span })
+        .check(|report| saw(report, "task: run again", ..1));
+}
+
+/// Open: known-60. The driver wakes only for long enough to answer the request that has waited.
+#[test]
+#[should_panic]
+fn a_worker_outlives_two_stalls_of_its_submitter_in_a_row() {
+    let task = Task::new([sleep(90.0)], vec![value(SMALL, &[])]);
+    let stall = Fault::Pause(Place::Node(0), Duration::from_secs(14));
+    let script = Script::new(1, [submit(task, &[], &[]), get(0)]).at(5.0, stall).at(19.1, stall);
+    script.check(|report| saw(report, "task: run again", ..1));
+}

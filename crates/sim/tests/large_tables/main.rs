@@ -372,3 +372,13 @@ fn a_worker_with_queued_tasks_dies() {
     scene.wait_for_size(scene.runner, "results", 0);
     scene.wait_for_size(scene.runner, "estates", 0);
 }
+
+/// Open: known-47.
+#[test]
+#[should_panic(expected = "visit")]
+fn a_driver_puts_a_list_of_them_all() {
+    let mut scene = Scene::new(LARGE_STORE);
+    let value = tenure_core::Sealed { inner: scene.make(Work::ReturnSmall), ..sealed(8) };
+    scene.world.request(scene.driver, Request::Put { seq: Seq(scene.next), site: SiteId::default(), value });
+    scene.world.settle();
+}
