@@ -18,6 +18,7 @@ use tenure_core::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use crate::actors::{disturbances, own_calls};
 use crate::channel::Channel;
 use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::Claim;
@@ -267,8 +268,9 @@ impl Template {
             is_outdated = !is_current.call0()?.is_truthy()?;
             Ok(if is_outdated { None } else { activity.next_child() })
         };
+        let mut hasher = disturbances::is_serving().then(xxhash_rust::xxh3::Xxh3Default::new);
         let arguments::Encoded { args, mut inputs, mut carried, recipes, handles } =
-            arguments::encode(session, &self.name, args, kwargs, lineage, None)?;
+            arguments::encode(session, &self.name, args, kwargs, lineage, hasher.as_mut())?;
         if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
         }
@@ -282,8 +284,16 @@ impl Template {
         let seq = TaskSeq::of_first_output(session.number(self.defined.template.numbers()));
         let routed = (!recipes.is_empty()).then(|| self.routed_by(&recipes));
         let template = routed.as_deref().unwrap_or(&self.defined).template.id;
+        let caller = activity.caller();
+        if own_calls::are_recorded(caller) {
+            let request = hasher.map(|mut hasher| {
+                hasher.update(&template.0.to_le_bytes());
+                (None, hasher.digest())
+            });
+            own_calls::add(session.owner.task(seq), &self.defined.template, request, &inputs);
+        }
         let call = Call { seq, template, site, args, inputs, carried };
-        session.channel.post_paced(py, Request::Submit(call, activity.caller()));
+        session.channel.post_paced(py, Request::Submit(call, caller));
         drop(handles);
         if let Some(options) = self.defined.template.stream {
             return StreamReader::generator(py, session, session.first_handle(seq.first_output()), options);

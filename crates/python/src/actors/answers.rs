@@ -48,7 +48,7 @@ pub fn confirm(py: Python<'_>, turn: u64) -> PyResult<()> {
 pub fn confirm_actor(py: Python<'_>, session: &Session) -> PyResult<()> {
     let Some(failure) = disturbances::stored_failure(py, session)? else { return Ok(()) };
     let remedy = if failure.is_of_faulted_call() {
-        "has made that call again with the same arguments, and read it"
+        "has made that call again with the same arguments and read it, or has killed the actor that it called"
     } else {
         "has read that result"
     };

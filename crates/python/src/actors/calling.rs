@@ -87,8 +87,7 @@ impl MethodTemplate {
             ));
         };
         let caller = activity.caller();
-        let mut hasher =
-            (caller == tenure_core::Caller::Task || super::disturbances::is_serving()).then(Xxh3Default::new);
+        let mut hasher = super::own_calls::are_recorded(caller).then(Xxh3Default::new);
         let arguments::Encoded { args, inputs, mut carried, handles, .. } =
             arguments::encode(session, &template.name, args, kwargs, || Ok(None), hasher.as_mut())?;
         carried.insert(0, actor);
@@ -96,11 +95,11 @@ impl MethodTemplate {
         let seq = TaskSeq::of_first_output(session.number(template.numbers()));
         if let Some(hasher) = &mut hasher {
             hasher.update(&self.method.to_le_bytes());
-            let last = seq.output(template.returns as usize - 1);
             super::own_calls::add(
-                session.owner.result(seq.first_output())..=session.owner.result(last),
-                actor,
-                hasher.digest(),
+                session.owner.task(seq),
+                template,
+                Some((Some(actor), hasher.digest())),
+                &inputs,
             );
         }
         let call = Call { seq, template: template.id, site, args, inputs, carried };

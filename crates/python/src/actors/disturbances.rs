@@ -111,6 +111,19 @@ pub fn on_raised(turn: u64, error: &Bound<'_, PyAny>) -> PyResult<()> {
     Ok(())
 }
 
+/// This process has killed that actor for good. No call to it can be repeated, and its end is a fact to record.
+pub fn on_killed(life: ResultId) {
+    let is_of_it = |miss: &Miss| own_calls::callee(&miss.failure) == Some(life);
+    // These outlast the lock, so that no Python object is released under it.
+    let (mut passed, mut watches) = (Vec::new(), Vec::new());
+    let Calls { running, stored, in_hand, .. } = &mut *CALLS.lock();
+    passed.extend(stored.extract_if(.., |it| is_of_it(it)));
+    passed.extend(in_hand.extract_if(.., |(_, it)| is_of_it(it)).map(|(_, it)| it));
+    watches.extend(
+        running.values_mut().flatten().filter(|it| is_of_it(it)).map(|it| it.has_actor_changed.take()),
+    );
+}
+
 /// The current context's call is waking that of another context.
 pub fn share_with(context: &Bound<'_, PyAny>) -> PyResult<()> {
     let py = context.py();
