@@ -1,7 +1,5 @@
 """A program that makes up for a call which a fault has failed gets its answer, however it does so."""
 
-import time
-
 import pytest
 
 import tenure
@@ -11,18 +9,10 @@ from support.tasks import echo, finish, get
 from tenure.exceptions import ActorError, ActorUnavailableError
 
 OPEN_CASES = {
-    **{
-        f"test_a_repeated_call_counts_however_its_answer_is_read[{reader}-{route}]": "annals-5"
-        for reader in ["task", "method"]
-        for route in ["another task", "another actor", "stream"]
-    },
-    "test_an_actor_that_has_repeated_a_child_answers_again[child]": "annals-6",
-    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again[no head]": "annals-6",
+    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again[no head-drops]": "annals-6",
     "test_an_item_whose_call_is_lost_fails_alone[node]": "annals-8",
 }
 EXPECTED_ERRORS = {
-    "test_a_repeated_call_counts_however_its_answer_is_read": "caught this error and went on",
-    "test_an_actor_that_has_repeated_a_child_answers_again": "may hold a fallback",
     "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again": "may hold a fallback",
     "test_an_item_whose_call_is_lost_fails_alone": "It was raised by item 3",
 }
@@ -106,31 +96,30 @@ def test_an_actor_that_has_repeated_a_child_answers_again(cluster, trace, route)
 
 
 class Supervisor:
-    def __init__(self, first, second):
+    def __init__(self, first, second, kills):
+        self.kills = kills
         self.worker, self.second = start(Log, **first), second
 
     def run(self):
         try:
             return tenure.get(self.worker.call.remote(abs, 5))
         except ActorError:
-            tenure.kill(self.worker)
+            if self.kills:
+                tenure.kill(self.worker)
             self.worker = start(Log, **self.second)
             return tenure.get(self.worker.call.remote(abs, 5))
 
 
+@pytest.mark.parametrize("kills", [True, False], ids=["kills", "drops"])
 @pytest.mark.parametrize("has_head", [False, True], ids=["no head", "control"])
-def test_a_supervisor_that_has_replaced_a_dead_worker_answers_again(cluster, has_head):
+def test_a_supervisor_that_has_replaced_a_dead_worker_answers_again(cluster, has_head, kills):
     safe, node = cluster.start(2)
-    supervisor = start(Supervisor, node.pin, safe.pin, **safe.pin)
+    supervisor = start(Supervisor, node.pin, safe.pin, kills, **safe.pin)
     get(supervisor.run.remote())
     if not has_head:
         cluster.head.kill()
     node.kill()
     finish(supervisor.run.remote())
-    if not has_head:
-        cluster.head.start()
-        cluster.wait_for_nodes()
-        time.sleep(3)  # The verdict reaches the supervisor's node.
     assert get(supervisor.run.remote()) == 5
 
 

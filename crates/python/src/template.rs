@@ -287,7 +287,9 @@ impl Template {
         let caller = activity.caller();
         if own_calls::are_recorded(caller) {
             let request = hasher.map(|mut hasher| {
-                hasher.update(&template.0.to_le_bytes());
+                // A template has a date, and so differs each time that its function is wrapped.
+                let function = (self.defined.template.function, &self.carried);
+                hasher.update(&postcard::to_stdvec(&function).expect("a Vec takes any function"));
                 (None, hasher.digest())
             });
             own_calls::add(session.owner.task(seq), &self.defined.template, request, &inputs);
