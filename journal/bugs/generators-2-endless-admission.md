@@ -6,4 +6,8 @@
 
 **Likely cause,** from reading. One applicant awaits mirrors and has not been sent back. Another has been sent back and awaits none. Each moves the other to the front of the line, for ever. The first of those branches came with 4ebd7165, so this would be a regression.
 
-**Fix and test.** There was no time for either.
+**Fix.** 26eecb5a mended that loop, which seed 37 with `--small-drivers` had shown too ([known-4](known-4-put-with-no-mirror.md)). The first 3,000 seeds with `--generators` have since all ended. The seed that spun is not known, so it is not proved that the loop was the same.
+
+## generators-3
+
+Six of those seeds failed. Seed 530 was known. Seeds 678 and 2792 break `NoFalseDeath`, 2236 and 2601 break `NoStarvation`, and 2025 breaks `Reclaimed`. None has been traced, and none gave a wrong value.
