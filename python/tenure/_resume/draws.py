@@ -88,7 +88,7 @@ class Sequences:
                 if name not in generators:
                     importlib.import_module(name)
                 state = pickle.loads(base64.b64decode(after))
-                (global_generators() | dict(generators))[name].__setstate__(state)
+                _restore((global_generators() | dict(generators))[name], state)
                 self._seeded.add(name)
             elif name in now and name in compared and (generator := global_generators().get(name)):
                 self._passed.add((name, now[name]))
@@ -97,6 +97,16 @@ class Sequences:
     def rewound(self, draws: Draws) -> set[str]:
         """Those from which a real call was meant to draw the same numbers as a skipped one."""
         return {name for name, (before, _) in draws.items() if (name, before) in self._passed}
+
+
+def _restore(generator: Any, state: Any) -> None:
+    """NumPy's keeps its own seed sequence, since the script may have that too, and spawn from it."""
+    own: Any = getattr(generator, "_seed_seq", None)
+    has_one = type(own).__name__ == "SeedSequence" and type(state) is tuple and type(state[-1]) is type(own)
+    if has_one and (own.pool.tolist(), own.spawn_key) == (state[-1].pool.tolist(), state[-1].spawn_key):
+        own.__setstate__(state[-1].__reduce__()[2])
+        state = *state[:-1], own
+    generator.__setstate__(state)
 
 
 def _digest(state: bytes) -> str:
