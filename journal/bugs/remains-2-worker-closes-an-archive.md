@@ -12,4 +12,4 @@
 
 **The second fix.** Workers close archives again, and one could append its stream inside the driver's unfinished one. It now reads the file first, for up to 2 s. If that ends half-way through a stream, the worker's goes to a file beside it, which a warning names. The reading is the cost. See `test_a_worker_puts_its_stream_into_no_other`.
 
-**What is left.** Two processes that each write part of a stream mix them by their own writes, as they would under `multiprocessing`. No runtime can separate those. A file that takes over 2 s to read is appended to unchecked.
+**What is left.** Two processes that each write part of a stream mix them by their own writes, as they would under `multiprocessing`. Refusing a worker's writes to such a file, or sending them all to a file beside it, was not tried. A file that takes over 2 s to read is appended to unchecked.
