@@ -281,3 +281,4 @@ OPEN_CASES = {
     "test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9",
     "test_an_actor_hears_of_a_silent_driver_in_time": "tally-15",
 }
+EXPECTED_ERRORS = {"test_an_actor_hears_of_a_silent_driver_in_time": "GetTimeoutError"}
