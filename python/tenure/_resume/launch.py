@@ -20,7 +20,7 @@ from tenure._resume.lease import LeaseKeeper
 from tenure._resume.loader import Loader
 from tenure._resume.manifest import Manifest
 from tenure._resume.notices import warn
-from tenure._resume.run import SUBMISSION_PREFIX, SUBMITTED_AS, Claim, Run
+from tenure._resume.run import LEASE_S, LINGERING_S, SUBMISSION_PREFIX, SUBMITTED_AS, Claim, Run
 from tenure._resume.saver import Saver
 from tenure._resume.tallies import Tallies
 from tenure._storage import open_address
@@ -73,7 +73,7 @@ class Launch:
 
     def _begin(self) -> Claim:
         run, last = self._run, self._run.last_claim()
-        if last is not None and (driver := run.live_driver(last)) is not None:
+        if last is not None and (driver := run.live_driver(last, self._patience_for(last))) is not None:
             raise ResumeError(
                 f"The run at {run.storage.address} has a live driver: process {driver.pid} on {driver.host}. "
                 "Wait for that one, stop it, or use another address."
@@ -105,6 +105,11 @@ class Launch:
         for text in index.warnings[:_MOST_WARNINGS]:
             warn(text)
         return claim
+
+    def _patience_for(self, last: Claim) -> float:
+        """A job's supervisor has waited for the tasks of that job's earlier launch."""
+        is_same_job = any(last.manifest.get(key) == it for key, it in _submission().items())
+        return LINGERING_S if not is_same_job and self._run.may_have_tasks(last) else LEASE_S
 
     def _check_a_worker(self) -> None:
         """A task would wait for a node to join, and `init` must not. So the first load may do this."""

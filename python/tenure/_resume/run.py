@@ -20,6 +20,9 @@ from tenure.exceptions import ResumeError
 LEASE_S = 10.0
 """A driver that has not renewed its lease for this long is taken to be dead."""
 
+LINGERING_S = 26.0
+"""Nodes end a silent driver's tasks within 24 s, and its lease may be a second older than its silence."""
+
 SUBMISSION_PREFIX = "submission-"
 """Starts the name of each folder in which `tenure submit` keeps a job of the run."""
 
@@ -27,6 +30,8 @@ SUBMITTED_AS = "submission"
 """The key of a claim's manifest that has the address of such a folder, if its driver was submitted."""
 
 _POLL_S = 0.25
+_LONG_AGO_S = 3600.0
+"""The clocks of two machines are taken to differ by less."""
 _CLAIM_START_BYTES = 100
 _NO_DOCUMENT = FileNotFoundError, NotADirectoryError, IsADirectoryError, DamagedError
 CLAIM_NAME = re.compile(r"launch-([1-9][0-9]*)")
@@ -136,10 +141,10 @@ class Run:
         lease = Lease(os.uname().nodename, pid, processes.table(), time.time(), checkpoints, is_released)
         documents.write(self.storage, f"{folder}/lease", lease._asdict())
 
-    def live_driver(self, claim: Claim) -> Lease | None:
+    def live_driver(self, claim: Claim, patience_s: float = LEASE_S) -> Lease | None:
         """Waits until the lease is renewed or has run out. It compares no two machines' clocks."""
         first = latest = self.lease(claim)
-        deadline = time.monotonic() + LEASE_S
+        deadline = time.monotonic() + patience_s
         while latest is None or not latest.has_surely_ended():
             if latest is not None and latest != first:
                 return latest
@@ -148,6 +153,11 @@ class Run:
             time.sleep(_POLL_S)
             latest = self.lease(claim)
         return None
+
+    def may_have_tasks(self, claim: Claim) -> bool:
+        """Whether its driver may only be silent. Its tasks would then write beside those of the next."""
+        lease = self.lease(claim)
+        return lease is not None and not lease.has_surely_ended() and time.time() - lease.time < _LONG_AGO_S
 
     def delete_values(self, before: int) -> None:
         """Those of the launches before this one. Claims stay, so that an old driver still finds its heir."""

@@ -19,7 +19,7 @@ from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
 from tenure._resume import last_segments, mounts
-from tenure._resume.run import LEASE_S, Claim
+from tenure._resume.run import LEASE_S, SUBMISSION_PREFIX, Claim
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
 from tenure._submit.driver import Driver, Output
@@ -53,11 +53,12 @@ class Launch:
         self._saved_notes, self._requests = b"", job_notes.SaveRequests(scratch)
         self._keeps_folder = self._is_abandoned = False
 
-    def run(self) -> None:
+    def run(self, not_before: float) -> None:
+        """By that time, the tasks of the launch before this one have ended."""
         self._output.say(f"Launch {self.claim.number} of job {self._job.id} starts on {os.uname().nodename}.")
         try:
             _repeat(self._keep_lease, until=self._is_over)
-            outcome, may_pass = self._run_script()
+            outcome, may_pass = self._run_script(not_before)
             if may_pass and self.claim.number > self._job.restarts:
                 outcome = outcome._replace(reason=f"{outcome.reason}, and has no restarts left")
                 may_pass = False
@@ -114,15 +115,16 @@ class Launch:
             self._submission.write_notes(self.claim, notes)
             self._saved_notes = notes
 
-    def _run_script(self) -> tuple[Outcome, bool]:
+    def _run_script(self, not_before: float) -> tuple[Outcome, bool]:
         """Also returns whether another launch might fare better."""
         try:
             os.close(make_private_folder(str(self._scratch)))
-            top = (scratch := self._scratch.resolve()) / "files"
-            folder = top / "parent" / "folder"
+            folder = job_notes.folder_beside(scratch := self._scratch.resolve())
             copied_links = folders.unpack(self._submission.folder(), folder)
-            files = WrittenFiles(top, folder, self._place_of_files())
+            files = WrittenFiles(folder.parents[1], folder, self._place_of_files())
             self._requests.open()
+            while time.monotonic() < not_before and self._stop_at == math.inf:
+                time.sleep(_POLL_S)
             despite_outages(self._job.id, self._heed_later_claim)
             if self._stop_at < math.inf:
                 return Outcome(1, "was stopped before its script had started"), True
@@ -270,6 +272,7 @@ class Launch:
         run = self._submission.run.storage.address if self._job.is_shared else ""
         own = {"TENURE_RUN": run, "TENURE_SUBMISSION": self._job.id}
         own |= dict.fromkeys(["TENURE_JOB_NAME", "TENURE_SUBMISSION_NAME"], self._job.name)
+        own[job_notes.FILES] = f"{SUBMISSION_PREFIX}{self._job.id}/files/{self.claim.number}"
         # Each launch must walk its sets in the same order, or it would give their names to other items.
         return self._job.environment | own | {"PYTHONHASHSEED": "0"}
 

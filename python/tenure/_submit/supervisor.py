@@ -9,7 +9,7 @@ from pathlib import Path
 from tenure._native import checksum
 from tenure._resume.documents import DamagedError
 from tenure._resume.notices import warn
-from tenure._resume.run import LEASE_S, Claim
+from tenure._resume.run import LEASE_S, LINGERING_S, Claim
 from tenure._submit import agents
 from tenure._submit.agents import AgentError, Agents
 from tenure._submit.launch import Launch
@@ -119,23 +119,24 @@ class Supervisor:
         self.is_missing = last is None and "job" not in self.submission.storage.names()
         if self.is_missing:
             return self.outcome is not None and not self.outcome.runs
-        self.has_seen_it_run = True
+        self.has_seen_it_run, began = True, time.monotonic()
         if self._killed is not None:
             self.submission.end_now(self._killed)
         elif not (last and self._is_live(last)) and not self._is_abandoned:
             self.submission.job()  # It raises if the folder is not mounted, or has been pruned.
+            not_before = began + LINGERING_S if last and self._launches.may_have_tasks(last) else began
             if last and last.number > self.job.restarts:
                 self.submission.end(last, Outcome(1, "was lost with its machine, and has no restarts left"))
             elif self._launches.make(claim := Claim.after(last)._replace(manifest={"node": str(self._node)})):
-                return self._run(claim)
+                return self._run(claim, not_before)
         return False
 
-    def _run(self, claim: Claim) -> bool:
+    def _run(self, claim: Claim, not_before: float) -> bool:
         self.launch = launch = Launch(self.submission, self.job, claim, self._scratch / claim.folder)
         try:
             if self._killed is not None:
                 launch.kill(self._killed)
-            launch.run()
+            launch.run(not_before)
         finally:
             self.launch = None
         if outcome := self.submission.outcome_after(claim):

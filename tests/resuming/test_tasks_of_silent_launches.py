@@ -1,0 +1,45 @@
+"""The tasks of a launch that has fallen silent have ended before the next launch starts its own."""
+
+import signal
+
+from support.processes import command, is_running
+from support.scenes.nights import desk as desk
+from support.trace import eventually
+
+SCRIPT = """
+@tenure.remote
+def price():
+    trace.stop_at("pricing")
+{}
+trace.note("began")
+tenure.get(price.remote())
+"""
+
+
+def test_a_launch_waits_for_the_tasks_of_a_silent_driver(desk, night, trace):
+    night.write(SCRIPT.format("init()"))
+    desk.start(nodes=2)
+    first = night.start()
+    worker = trace.wait_for("pricing").pid
+    first.process.send_signal(signal.SIGSTOP)
+    second = night.start()
+    trace.wait_for("began", 2)
+    assert not is_running(worker)
+    trace.open("pricing")
+    second.succeed()
+
+
+def test_a_submitted_script_starts_again_only_once_its_lost_machines_tasks_have_ended(desk, night, trace):
+    """The script has no checkpoints, so it waits for no lease itself."""
+    night.write(SCRIPT.format("tenure.init()"))
+    desk.start(nodes=2)
+    host = desk.cluster.add_node(cpus=0)
+    eventually(lambda: "joined the cluster" in host.log.read_text(), "the node for drivers")
+    job = desk.submit()
+    worker = trace.wait_for("pricing").pid
+    assert trace.wait_for("began").node == host.name
+    host.pause()
+    trace.wait_for("began", 2)
+    assert not is_running(worker)
+    trace.open("pricing")
+    assert command("wait", job).returncode == 0
