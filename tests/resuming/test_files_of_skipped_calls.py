@@ -87,7 +87,18 @@ CASES = {
         ["all ABC"],
         COMPUTED_AGAIN,
     ),
+    "after_the_call": (
+        {
+            "top": "busy = trace.folder / 'busy'",
+            "call": "busy.touch(); os.system("
+            "f'(until [ -e go{desk} ]; do sleep 0.1; done; printf {text} > out/{desk}; rm {busy}) &')",
+            "between": "append(f'go{desk}', ''); os.system(f'while [ -e {busy} ]; do sleep 0.1; done')",
+        },
+        EACH,
+        COMPUTED_AGAIN,
+    ),
 }
+OPEN_CASES = {"test_a_relaunched_script_has_the_files_of_its_saved_names[after_the_call]": "nightshift-2"}
 
 
 @pytest.mark.parametrize("case", CASES)
