@@ -15,4 +15,4 @@ A direct launch also waits 26 s if the last driver was killed on another machine
 **Its limits.** These come from reading. A supervisor looks only at the launch just before its own, so the wait is cut short if a node is stopped while it holds a script back.
 A driver that is paused with its own local cluster has no nodes to end its tasks.
 
-**The test.** Both tests of `tests/resuming/test_tasks_of_silent_launches.py` failed without the fix.
+**The test.** Both tests of `tests/resuming/test_tasks_of_silent_launches.py` failed without the fix. That of a submitted script checks the time of its start. The tester's run with network namespaces was not repeated.

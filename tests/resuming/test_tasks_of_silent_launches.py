@@ -1,10 +1,12 @@
 """The tasks of a launch that has fallen silent have ended before the next launch starts its own."""
 
 import signal
+import time
 
 from support.processes import command, is_running
 from support.scenes.nights import desk as desk
 from support.trace import eventually
+from tenure._submit.submission import Submission
 
 SCRIPT = """
 @tenure.remote
@@ -30,7 +32,7 @@ def test_a_launch_waits_for_the_tasks_of_a_silent_driver(desk, night, trace):
 
 
 def test_a_submitted_script_starts_again_only_once_its_lost_machines_tasks_have_ended(desk, night, trace):
-    """The script has no checkpoints, so it waits for no lease itself."""
+    """The kernel ends a paused host's script, unlike a lost one's. So the time is what shows the wait."""
     night.write(SCRIPT.format("tenure.init()"))
     desk.start(nodes=2)
     host = desk.cluster.add_node(cpus=0)
@@ -40,6 +42,7 @@ def test_a_submitted_script_starts_again_only_once_its_lost_machines_tasks_have_
     assert trace.wait_for("began").node == host.name
     host.pause()
     trace.wait_for("began", 2)
-    assert not is_running(worker)
+    launches = Submission(night.address, job).launches
+    assert time.time() - launches.lease(launches.claim(1)).time > 24 and not is_running(worker)
     trace.open("pricing")
     assert command("wait", job).returncode == 0
