@@ -482,7 +482,6 @@ EXPECTED_ERRORS = {
     "test_common_random_numbers_are_not_refused": "StateError",
 }
 OPEN_CASES = {
-    "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again[a cached class]": "review-2",
     "test_tasks_do_not_repeat_each_others_draws[the script's counter]": "quants-1",
     "test_a_modules_sequence_does_not_start_again_for_each_task[very uneven draws]": "quants-2",
     "test_tasks_do_not_repeat_each_others_draws[inside an object, in each worker's first task]": "quants-4",

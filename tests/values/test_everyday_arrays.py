@@ -57,6 +57,3 @@ def test_a_column_of_trades_is_mapped_with_their_curve(check, curve):
         report([0, 2, 4], lambda: tenure.get(price.map(trades, curve={curve})))
     """
     check(program, may_refuse=False)
-
-
-OPEN_CASES = {"test_a_record_array_arrives_with_its_class[numpy]": "traders-6"}

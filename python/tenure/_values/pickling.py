@@ -33,6 +33,7 @@ from tenure._values import (
     copied_generators,
     derived,
     exception_values,
+    exported_classes,
     mocks,
     own_new,
     private_memory,
@@ -195,7 +196,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reduce_class(self, cls: type) -> Any:
         self.wants_private_memory |= private_memory.is_wanted_by(cls)
-        return classes.reduce(cls, self.dates_classes)
+        return exported_classes.reduce(cls) or classes.reduce(cls, self.dates_classes)
 
     def reduce_function(self, function: FunctionType) -> Any:
         if self.refers_to_modules and (of_a_module := references.reduce(function)) is not None:

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import pkgutil
 import sys
 import typing
 from collections.abc import Callable, Mapping
@@ -10,6 +11,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
+from tenure._inspection import history, modules
 from tenure._inspection.reach import Cached
 from tenure._values.builtin_values import DISPATCH_TABLE
 
@@ -42,10 +44,20 @@ def is_wrapper(obj: object) -> bool:
     """Whether it is a function under `lru_cache` or `singledispatch` that no other process can import."""
     if type(obj) is FunctionType:
         return obj.__code__ is _DISPATCHER.__code__ and not cloudpickle._should_pickle_by_reference(obj)
-    if type(obj) is not Cached:
+    if type(obj) is not Cached or _place_of_cached_class(obj):
         return False
     name = getattr(obj, "__qualname__", None)
     return name is None or cloudpickle._lookup_module_and_qualname(obj, name) is None
+
+
+def _place_of_cached_class(obj: object) -> str | None:
+    """Such as `model:engine`, if an import has run `engine = cache(Engine)`. Its own name is the class's."""
+    if type(obj) is Cached and issubclass(type(vars(obj).get("__wrapped__")), type):
+        for name, module in modules.job_modules().items():
+            for variable, it in dict(modules.namespace_of(module)).items():
+                if it is obj and history.is_as_imported((name, variable), obj):
+                    return f"{name}:{variable}"
+    return None
 
 
 def recipe_for(wrapper: Any, is_kept: bool = False) -> tuple[Any, ...]:
@@ -78,6 +90,8 @@ def reduce(obj: Any) -> Any:
         return _new_type, (obj.__name__, obj.__supertype__)
     if type(obj) in _TYPING_FORMS:
         return _reduce_typing_form(obj)
+    if place := _place_of_cached_class(obj):
+        return pkgutil.resolve_name, (place,)
     return (*recipe_for(obj), attributes_of(obj)) if is_wrapper(obj) else None
 
 

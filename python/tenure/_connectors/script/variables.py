@@ -13,7 +13,7 @@ from tenure._inspection import reach
 from tenure._inspection.reach import ATOMS
 from tenure._interpreter import lazy_annotations
 from tenure._interpreter.bytecode import names_in
-from tenure._values import classes, pickling, quoted, references, wrappers
+from tenure._values import classes, exported_classes, pickling, quoted, references, wrappers
 from tenure._values.checksums import checksum_of
 from tenure._values.writable import CallPickler
 
@@ -114,7 +114,7 @@ def _can_be_sent(value: object) -> bool:
 
 def is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
-        reduced = classes.reduce(obj, False)
+        reduced = exported_classes.reduce(obj) or classes.reduce(obj, False)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not classes.is_of_a_module(obj)
     if isinstance(obj, FunctionType):
         is_by_name = cloudpickle._should_pickle_by_reference(obj) or references.place_of_decorated(obj)

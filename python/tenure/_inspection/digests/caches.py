@@ -7,6 +7,7 @@ import functools
 import gc
 import sys
 import weakref
+from types import GetSetDescriptorType
 from typing import Any, NamedTuple
 
 from tenure._inspection.digests.definitions import BOOKKEEPING
@@ -56,8 +57,10 @@ class Cache(NamedTuple):
 
 
 def attributes_of(cached: Any) -> dict[str, Any]:
+    """Around a class, the decorator also copies descriptors such as `__weakref__`, which hold no state."""
     skipped = _ADDED_BY_THE_DECORATOR | BOOKKEEPING
-    return {name: it for name, it in vars(cached).copy().items() if name not in skipped}
+    own = vars(cached).copy().items()
+    return {name: it for name, it in own if name not in skipped and type(it) is not GetSetDescriptorType}
 
 
 def _without_mark(key: Any) -> object:
