@@ -10,11 +10,11 @@ from support.actors import Log, start
 from support.clusters import ON_MODEL
 from support.standbys import Site
 from support.tasks import get
+from tenure.exceptions import ActorUnavailableError
 
 OPEN_CASES = {
     "test_a_named_actor_outlasts_the_only_head[machine-shared]": "annals-2",
     "test_a_named_actor_outlasts_the_only_head[process-shared]": "annals-2",
-    "test_the_name_of_a_driver_whose_machine_has_died_is_found_to_be_free[look-up]": "annals-3",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended[ended]": "annals-4",
     "test_with_no_head_a_retry_calls_its_actor_though_an_earlier_trys_node_is_dead[left]": "annals-7",
     "test_a_consumer_keeps_its_items_through_a_pause_of_its_driver[12]": "annals-9",
@@ -22,7 +22,6 @@ OPEN_CASES = {
 }
 EXPECTED_ERRORS = {
     "test_a_named_actor_outlasts_the_only_head": "GetTimeoutError",
-    "test_the_name_of_a_driver_whose_machine_has_died_is_found_to_be_free": "It is not known which actor",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended": "It is not known which actor",
     "test_with_no_head_a_retry_calls_its_actor_though_an_earlier_trys_node_is_dead": "GetTimeoutError",
     "test_a_call_that_finishes_while_its_driver_is_cut_off_is_answered": "ActorUnavailableError",
@@ -51,6 +50,26 @@ def call_without_the_head(namespace, fault):
 @pytest.mark.parametrize("fault", ["machine", "process"])
 def test_a_named_actor_outlasts_the_only_head(sandboxed, fault, namespace):
     sandboxed(call_without_the_head, namespace, fault)
+
+
+def wait_too_long_for_the_head():
+    site = Site(heads=1, nodes=1, has_etcd=False)
+    log = start(Log, name="log", namespace="desk")
+    get(log.add.remote("first"))
+    heal = site.unplug(*site.heads)
+    time.sleep(PAST_A_LEASE_S)
+    patient = log.add.options(max_task_retries=1).remote("patient")
+    with pytest.raises(ActorUnavailableError, match=r"has not run.*cannot reach a head"):
+        tenure.get(log.add.remote("refused"), timeout=80)
+    heal()
+    assert tenure.get(patient, timeout=40) == 2
+    assert get(log.read.remote()) == ["first", "patient"]
+
+
+@pytest.mark.lengthy
+@pytest.mark.privileged
+def test_a_call_that_waits_a_minute_for_a_head_fails_and_says_why(sandboxed):
+    sandboxed(wait_too_long_for_the_head)
 
 
 def start_other_job(cluster, script, trace):

@@ -20,7 +20,7 @@ use crate::owner::Departure;
 use crate::timing::{DRIVER_GRACE_PERIOD, LEASE_WITH_SLACK, VERDICT_AFTER};
 use crate::{
     ActorId, ActorMessage, ActorName, ActorReply, JobId, Killing, Member, Message, NameHolder, NameMessage,
-    NamedActor, NodeId, Reply, Time, Verdict, Vitality, Wanter,
+    NamedActor, NodeId, ProcessId, Reply, Time, Verdict, Vitality, Wanter,
 };
 
 /// After this long a poll's answer is that nobody knows, and the process asks again.
@@ -63,8 +63,9 @@ struct Poll {
 }
 
 impl Poll {
-    /// A silent driver's register cannot be asked, and a look-up must not take its names for free ones.
-    fn ask_hosts_if_needed(&mut self, round: u64, cx: &mut Context) {
+    /// A silent driver's register cannot be asked, and a task must not take its names for free ones, since it may return.
+    /// Another driver is told the present truth once that job's leases have `ended`, so that a relaunch creates its actor.
+    fn ask_hosts_if_needed(&mut self, round: u64, ended: &BTreeMap<JobId, Time>, cx: &mut Context) {
         if self.claim.is_some()
             || self.name.namespace.is_none()
             || std::mem::replace(&mut self.has_asked_hosts, true)
@@ -72,7 +73,11 @@ impl Poll {
             return;
         }
         let silent = cx.roster.members().filter(|it| Departure::of(it) != Departure::Final);
-        let absent: Vec<_> = silent.map(|it| JobId::of_driver(it.peer.incarnation.node)).collect();
+        let is_drivers = self.asker.is_some_and(|it| it.worker.process == ProcessId::DRIVER);
+        let absent: Vec<_> = silent
+            .map(|it| JobId::of_driver(it.peer.incarnation.node))
+            .filter(|job| !is_drivers || ended.get(job).is_some_and(|&until| cx.now < until))
+            .collect();
         self.awaited.extend(cx.roster.live_runners().take_while(|_| !absent.is_empty()));
         for &node in &self.awaited {
             send(node, NameMessage::Recall { round, name: self.name.clone(), absent: absent.clone() }, cx);
@@ -242,7 +247,7 @@ impl Names {
         poll.is_unsettled |= holder != NameHolder::Nobody;
         poll.may_return |= holder == NameHolder::Unknown;
         if poll.awaited.is_empty() && !matches!(holder, NameHolder::Actor(_)) {
-            poll.ask_hosts_if_needed(round, cx);
+            poll.ask_hosts_if_needed(round, &self.ended, cx);
         }
         let holder = match holder {
             NameHolder::Actor(_) => holder,
