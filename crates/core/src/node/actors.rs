@@ -160,6 +160,10 @@ impl Node {
                 }
             }
             ActorMessage::AskIfStarted { calls, asker, epoch, may_resend } => {
+                // A question that has not come by way of their caller may be ahead of some.
+                if from != calls.caller.node {
+                    self.runner.pass_over(calls, epoch);
+                }
                 if self.runner.has_started(calls, epoch, may_resend) {
                     let answer = ActorMessage::HaveStarted { calls, asker: asker.process };
                     services.cx.send(asker.node, Message::Actor(answer));

@@ -187,10 +187,12 @@ pub enum CallEnd {
     /// It has not run, because an input of it or of an earlier call could not be fetched. To keep their order, the host hands
     /// back all of that caller's calls until one `resumes`.
     HandedBack,
-    /// It has not run again, since this process has had a later call of its caller's, which a second run might undo.
+    /// It has not run now, since this process has had a later call of its caller's or of a later attempt's, which it might undo.
     Overtaken,
     /// It is a generator, and was closed because other calls were waiting behind it while its caller was silent.
     Unread,
+    /// It has not run, since its actor has long been unable to be sure of its shared name.
+    NameInDoubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -2,12 +2,14 @@
 //!
 //! An attempt that ends with calls unfinished reports them to its task's owner, which names them in each later attempt.
 //! Invariant: **a later attempt sends an actor no call until all of those have started, or never will.** Its question goes by way
-//! of their caller, and so reaches the actor's node behind them.
+//! of their caller, and so reaches the actor's node behind them. If that caller has been silent for a lease with no verdict, the
+//! question goes straight to the actor's node, which refuses any of those calls that comes later.
 
 use std::ops::RangeInclusive;
 
 use super::line::ASK_EVERY;
 use crate::context::Context;
+use crate::timing::LEASE;
 use crate::{ActorAddress, ActorMessage, LeftCalls, Message, OwnerId, ProcessId, TaskSeq, Time};
 
 /// Those of one line.
@@ -61,7 +63,12 @@ impl EarlierTries {
             let (calls, node) = (wait.earlier, wait.earlier.caller.node);
             if node != asker.node && cx.roster.is_dead(node) {
                 cx.send(asker.node, Message::Actor(ActorMessage::HaveStarted { calls, asker: process }));
+            } else if cx.suspicion.missing_for(LEASE, now).any(|it| it == node) {
+                let question =
+                    ActorMessage::AskIfStarted { calls, asker, epoch: address.epoch, may_resend: false };
+                cx.send(address.host, Message::Actor(question));
             } else {
+                cx.expect_owner(node);
                 cx.send(node, Message::Actor(ActorMessage::AskIfSent { calls, asker, address }));
             }
         }

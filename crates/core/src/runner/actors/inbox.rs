@@ -44,6 +44,8 @@ pub(super) struct Inbox {
     fetching: BTreeMap<u64, OwnerId>,
     /// The callers whose calls are being handed back.
     barred: BTreeSet<OwnerId>,
+    /// The calls that later attempts have stopped waiting for, since their callers were silent. Any that comes now is too late.
+    passed_over: Vec<LeftCalls>,
     /// Those that the worker has, by their turns.
     assigned: VecDeque<(u64, Assigned)>,
     /// Those of the calls that are generators, waiting or assigned.
@@ -133,6 +135,7 @@ impl Inbox {
             firsts,
             fetching,
             barred,
+            passed_over: Vec::new(),
             assigned,
             producers,
             retrying: BTreeMap::new(),
@@ -152,6 +155,12 @@ impl Inbox {
             self.barred.remove(&caller);
         } else if self.barred.contains(&caller) {
             return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
+        }
+        if self.passed_over.iter().any(|it| it.caller == caller && it.contains(call.task.seq)) {
+            return end(id_of(&call), CallEnd::Overtaken, &mut services.cx);
+        }
+        if self.waiting.is_empty() {
+            self.name.iter_mut().for_each(SharedName::restart_wait);
         }
         if call.is_generator {
             self.producers.insert(id_of(&call), Producer::for_call());
@@ -248,7 +257,26 @@ impl Inbox {
         }
         if self.may_await_name() {
             self.name.iter_mut().for_each(|name| name.ask_if_due(self.life.into(), &mut services.cx));
+            if self.name.as_mut().is_some_and(|name| name.take_overdue(&services.cx)) {
+                self.refuse_calls_with_no_retries(services);
+            }
             self.advance(services);
+        }
+    }
+
+    fn refuse_calls_with_no_retries(&mut self, services: &mut Services) {
+        for caller in self.waiting.keys().copied().collect::<Vec<_>>() {
+            let mut place = 0;
+            while let Some((_, it)) = self.waiting.get(&caller).and_then(|queue| queue.get(place)) {
+                // One that has been given its last retry has yet to use it.
+                if it.call.retries > 0 || it.call.is_repeat {
+                    place += 1;
+                } else {
+                    let call = self.take(caller, place);
+                    end(id_of(&call.call), CallEnd::NameInDoubt, &mut services.cx);
+                    self.drop_inputs(call, services);
+                }
+            }
         }
     }
 
@@ -314,6 +342,12 @@ impl Inbox {
         let mut waiting = self.waiting.get(&calls.caller).into_iter().flatten();
         waiting.any(|(_, it)| calls.contains(it.call.task.seq))
             || (may_resend && self.barred.contains(&calls.caller))
+    }
+
+    pub fn pass_over(&mut self, calls: LeftCalls) {
+        if !self.passed_over.contains(&calls) {
+            self.passed_over.push(calls);
+        }
     }
 
     pub fn has_all_callers(&self) -> bool {

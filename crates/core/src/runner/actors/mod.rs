@@ -230,6 +230,12 @@ impl Runner {
         }
     }
 
+    /// This epoch of the actor is to refuse any of these calls that has yet to come.
+    pub fn pass_over(&mut self, calls: LeftCalls, epoch: AttemptId) {
+        let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
+        self.actors.inboxes.get_mut(&life).into_iter().for_each(|inbox| inbox.pass_over(calls));
+    }
+
     /// Whether this epoch of the actor has been given all of these calls that it ever will.
     pub fn has_started(&self, calls: LeftCalls, epoch: AttemptId, may_resend: bool) -> bool {
         let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
