@@ -12,4 +12,4 @@ It was among the known issues, and is what [the first fix](operator-25-a-scripts
 
 **Why large files are left.** A ready result must be saved within seconds, and a large file cannot be copied in that time. Nothing tells a report from a scratch file that changes all night, or that would fill the run's storage. Waiting for such a file, or copying it, would lose the job's checkpoints in place of that file. So files beyond the smallest 100 MiB are still saved only at the end. This is an argument, and no such fix was built. Holding back only the names that wrote a large file was not tried, nor was failing a job whose file the storage will not take.
 
-**The test.** `test_a_name_is_saved_only_after_the_files_that_its_function_wrote` failed without the fix. Its large case passes since [nightshift-2](nightshift-2-files-of-skipped-calls.md), whose fix computes a name again if its files were not saved.
+**The test.** `test_a_name_is_saved_only_after_the_files_that_its_function_wrote` failed without the fix. Its large case is expected to fail.

@@ -1,19 +1,17 @@
-# nightshift-2: A relaunched script lacked the files that its skipped calls wrote (narrowed)
+# nightshift-2: A relaunched script lacks the files of the calls that it skips
 
-A tester of the operator's tools found it. Its kind is "wrong answer" (model-labelled). It is no regression.
+A tester of the operator's tools found it at 0b8efb89. Its kind is "wrong answer" (model-labelled). 0.2.0 has it too.
 
-**How it showed.** A submitted script wrote a file in its folder for each checkpoint, and added them up at its end. After one death it had 9 for 14.
+**How it showed.** Each checkpoint wrote `out/DESK.csv` in a submitted script's folder, and the script added those files up. After one death of the driver the total was 9 for 14, with status 0.
 
-**The cause.** Each launch starts in a fresh copy of the folder. The files of earlier launches were saved, and never brought back.
+**The cause.** Each launch starts in a fresh copy of the folder, and a skipped call writes nothing.
 
-**The fix.** The driver lists the folder before and after each call that may write files, and the name's entry has the differences. A launch that skips the call
-makes the same changes at that moment. Each file must be as it was before the call, and its copy must have the recorded checksum. Otherwise the name is computed again.
-Bringing all files back at the start would have broken a script that calls `os.mkdir` at its top, or that appends to a report outside its checkpoints.
+**A fix was tried, and undone.** [The patch](../patches/nightshift-2-restore-a-skipped-calls-files.patch) compared the folder before and after each call, and put the changed files back as the call was skipped. Its seven cases passed. A tester of that fix then found three faults in ordinary programs:
 
-**The cost.** Such a call pays for two walks of the folder, so the cost grows with the number of files there: 3 ms of CPU with 200 files, and 71 ms with 5,000. A name whose files cannot be restored loses its saved value.
-Version 2 of saved runs gains a field, whose sample is `format-2-files`. An entry that lacks it is used as before.
+- secondnight-4: a script with a log of its own lost all its saved names at every relaunch, since the log differed before each call.
+- secondnight-5: rows that another process appended during a call were taken for the call's, and came twice. The sum was 12 for 6.
+- secondnight-6: 1,500 names that each wrote a file took 21.9 s, against 3.1 s.
 
-**What is left.** Only what has changed by the time that the call returns is recorded. A file that its background process writes later is not put back,
-and nor is one that a task writes there by its absolute path. The case `after_the_call` is expected to fail.
+A comparison of folders cannot tell whose write it sees. Restoring every file at the start would break a script that appends to a report, or calls `os.mkdir`.
 
-**The test.** Seven cases of `tests/resuming/test_files_of_skipped_calls.py` failed without the fix.
+**The test.** Run `pytest --runxfail tests -k finds_the_files_of_the_calls`.

@@ -34,17 +34,6 @@ def test_a_sample_gives_its_scripts_values_and_has_only_some_names_computed(tmp_
     assert launch.succeed() == f"called {CALLED[sample]}\n", launch.stderr
 
 
-@pytest.mark.by_version
-def test_a_sample_gives_a_submitted_script_the_files_of_its_skipped_call(tmp_path):
-    """The variables are those that a supervisor sets."""
-    run = shutil.copytree(SAMPLES / "format-2-files/run", tmp_path / "run")
-    (folder := tmp_path / "notes/files/parent/folder").mkdir(parents=True)
-    shutil.copy(SAMPLES / "format-2-files/script.txt", folder)
-    settings = {"TENURE_RUN": str(run), "TENURE_RUN_NOTES": f"{tmp_path}/notes/runs"}
-    launch = Program(["env", "-C", folder, sys.executable, "script.txt"], tmp_path / "launch", **settings)
-    assert launch.succeed() == "called []\n", launch.stderr
-
-
 def documents(*patterns):
     paths = (it for pattern in patterns for it in SAMPLES.glob(pattern))
     return [json.loads(it.read_bytes().partition(b"\n")[2]) for it in paths]

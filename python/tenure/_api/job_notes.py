@@ -18,8 +18,6 @@ from tenure.exceptions import JobKilledError
 
 VARIABLE = "TENURE_RUN_NOTES"
 SUPERVISOR = "TENURE_SUPERVISOR"
-FILES = "TENURE_SAVED_FILES"
-"""It has the folder of the job's run in which this launch's files are saved."""
 INNER_RUNS = "runs-of-the-script"
 """The folder of a job's run that has the runs whose addresses were in its script's folder."""
 
@@ -39,20 +37,6 @@ def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
         if text and name.partition("/")[0] != "..":
             return f"{run}/{INNER_RUNS}/{name.replace('%', '%25').replace('/', '%2F')}"
     return address
-
-
-def folder_beside(folder_of_notes: Path) -> Path:
-    """That of the script. The two folders above it are the launch's too."""
-    return folder_of_notes / "files" / "parent" / "folder"
-
-
-def own_folder() -> Path | None:
-    return folder_beside(Path(_path).parent) if _path else None
-
-
-def stored_name(name: str) -> str:
-    """That under which a file is saved, given its path from the script's folder."""
-    return "/".join("_parent" if it == ".." else it for it in name.split("/"))
 
 
 def note_launch(address: str, folder: str) -> None:

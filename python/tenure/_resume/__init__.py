@@ -17,7 +17,6 @@ A *run* is all the *launches* of a script under one address. docs/design/saved-r
 | `checkpoints`, `comparison` | Whether a name is loaded, computed again or refused |
 | `stems`, `reads`, `channels` | Which names follow one that is computed again |
 | `changes`, `tallies`, `progress` | The variables that a skipped call would have changed |
-| `folder_files` | The files that it would have changed in a submitted script's folder |
 | `overlaps` | The other threads that may have changed those meanwhile |
 | `draws`, `seeding`, `entropy` | Random generators that it would have advanced |
 | `lease_helper`, `processes` | Keeping the lease of a driver that is busy |

@@ -9,17 +9,7 @@ from tenure._batches import completing
 from tenure._batches.batch import Batch
 from tenure._inspection import modules
 from tenure._native import ObjectRef
-from tenure._resume import (
-    changes,
-    channels,
-    draws,
-    folder_files,
-    format_1,
-    handles,
-    overlaps,
-    seeding,
-    tallies,
-)
+from tenure._resume import changes, channels, draws, format_1, handles, overlaps, seeding, tallies
 from tenure._resume.comparison import AFTERWARDS, Agreement, Comparer, OutdatedError, remedy
 from tenure._resume.digests import Digest, Handle, Marked
 from tenure._resume.index import Changes, Entry, Found, Index, Items
@@ -77,7 +67,6 @@ class Checkpoints:
         self.reads = Reads(index, loader)
         self.puts = set[int]()
         self._tallies, self._overlaps = tallies, overlaps.Overlaps()
-        self._files = folder_files.FolderFiles()
         self._repeated = Reasons("has its function called again")
         self._unsaved = Reasons("will be computed again by a later launch")
         self._outdated = Reasons("is computed again")
@@ -98,12 +87,11 @@ class Checkpoints:
         if saved:
             try:
                 agreement = self._check(saved, reach, states)
-                plan = self._files.plan(Changes(*made).files if (made := saved[0].entry.changes) else None)
             except OutdatedError as error:
                 self._outdated.warn(name, str(error))
             else:
                 if intact := self._intact(saved):
-                    return self._use(request, intact, reach, states, agreement, plan)
+                    return self._use(request, intact, reach, states, agreement)
         return self._keep(name, self._call(request, reach), sets_aside=bool(saved))
 
     def _intact(self, saved: list[Found]) -> list[Found]:
@@ -177,7 +165,6 @@ class Checkpoints:
         reach: Reach,
         states: Mapping[str, str],
         agreed: Agreement,
-        plan: folder_files.Plan,
     ) -> Handle:
         entry = saved[0].entry
         if entry.items is not None and (agreed.reordered or _items_in(saved) < entry.items[2]):
@@ -191,7 +178,6 @@ class Checkpoints:
                 entry.name, f"its change to {missing[0]} cannot be restored. {remedy(missing[0])}"
             )
             return self._repeat(request, saved, reach, agreed)
-        folder_files.restore(plan)
         drawn = entry.draws or {}
         # If the call did not seed a generator after all, that has no seed, and any state will do.
         may_have_seeded = seeding.may_be_unseen(reach.variables.in_the_driver, entry.seeded is not None)
@@ -297,7 +283,6 @@ class Checkpoints:
             len(sys.modules),
         )
         lists, threads = changes.of_the_interpreter(reach), overlaps.other_threads()
-        listing = self._files.before(reach)
         token = completing.on_map.set(maps.note)
         try:
             with (
@@ -347,9 +332,6 @@ class Checkpoints:
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
         drawn = draws.since(before, reach.generators, seeded or ())
         self._tallies.check_rewinds(request.name, self._sequences.rewound(drawn or {}) - {*(seeded or ())})
-        has_company = len(request.threads) > 1 or any(it != [] for it in at_work.values())
-        if files := self._files.since(listing, is_alone=not has_company):
-            changed = (changed or Changes({}, None))._replace(files=files)
         return _Called(
             result, inputs, drawn, imports, items, changed, afterwards, grown, additions, seeded, after
         )

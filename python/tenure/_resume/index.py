@@ -48,8 +48,6 @@ class Changes(NamedTuple):
     """The digests of each before and after the call."""
     patch: str | None
     """A pickle in Base64, if it could be made."""
-    files: Sequence[Any] | None = None
-    """See `folder_files`."""
 
 
 class Entry(NamedTuple):

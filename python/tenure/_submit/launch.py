@@ -19,7 +19,7 @@ from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
 from tenure._resume import last_segments, mounts
-from tenure._resume.run import LEASE_S, SUBMISSION_PREFIX, Claim
+from tenure._resume.run import LEASE_S, Claim
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
 from tenure._submit.driver import Driver, Output
@@ -119,9 +119,10 @@ class Launch:
         """Also returns whether another launch might fare better."""
         try:
             os.close(make_private_folder(str(self._scratch)))
-            folder = job_notes.folder_beside(scratch := self._scratch.resolve())
+            top = (scratch := self._scratch.resolve()) / "files"
+            folder = top / "parent" / "folder"
             copied_links = folders.unpack(self._submission.folder(), folder)
-            files = WrittenFiles(folder.parents[1], folder, self._place_of_files())
+            files = WrittenFiles(top, folder, self._place_of_files())
             self._requests.open()
             while time.monotonic() < not_before and self._stop_at == math.inf:
                 time.sleep(_POLL_S)
@@ -272,7 +273,6 @@ class Launch:
         run = self._submission.run.storage.address if self._job.is_shared else ""
         own = {"TENURE_RUN": run, "TENURE_SUBMISSION": self._job.id}
         own |= dict.fromkeys(["TENURE_JOB_NAME", "TENURE_SUBMISSION_NAME"], self._job.name)
-        own[job_notes.FILES] = f"{SUBMISSION_PREFIX}{self._job.id}/files/{self.claim.number}"
         # Each launch must walk its sets in the same order, or it would give their names to other items.
         return self._job.environment | own | {"PYTHONHASHSEED": "0"}
 

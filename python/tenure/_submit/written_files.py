@@ -12,7 +12,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from tenure._api.job_notes import stored_name
 from tenure._code.parcels import with_folders
 from tenure._native import checksum, file_checksum
 from tenure._storage import Storage
@@ -69,7 +68,7 @@ class WrittenFiles:
                         if self._final is None:
                             self._save_early(name, file.read(stamp.size))
                         else:
-                            self.storage.upload(stored_name(name), file)
+                            self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
                     on_saved()
                 except Exception as error:
@@ -84,14 +83,14 @@ class WrittenFiles:
         with open(os.memfd_create("written-file"), "w+b") as copy:
             copy.write(data)
             copy.seek(0)
-            self.storage.upload(stored_name(name), copy)
+            self.storage.upload(_stored(name), copy)
         self._checksums[name] = checksum(data)
 
     def _clear_the_way(self, name: str, gone: dict[str, set[str]]) -> None:
         """A file may have taken the place of a folder that was saved earlier, or a folder that of a file."""
         above = set(with_folders(name))
         for old in [old for old, paths in gone.items() if name in paths or old in above]:
-            self.storage.remove(stored_name(min(old, name, key=len)))
+            self.storage.remove(_stored(min(old, name, key=len)))
             del self.saved[old], gone[old]
 
     def drop(self, name: str) -> None:
@@ -99,7 +98,7 @@ class WrittenFiles:
         if name in self.saved:
             del self.saved[name]
             with contextlib.suppress(OSError):
-                self.storage.remove(stored_name(name))
+                self.storage.remove(_stored(name))
 
     def _stamps(self) -> dict[str, _Stamp]:
         found = {}
@@ -110,3 +109,7 @@ class WrittenFiles:
                         stamp = _Stamp(status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
                         found[os.path.relpath(path, self.folder)] = stamp
         return found
+
+
+def _stored(name: str) -> str:
+    return "/".join("_parent" if it == ".." else it for it in name.split("/"))
