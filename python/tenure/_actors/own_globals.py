@@ -183,7 +183,9 @@ class _Globals(dict[str, Any]):
             return set()
         if reach.held_elsewhere(list(map(sent, common))):  # The argument has another way to reach its copy.
             return set()
-        names = _changed_apart_from(self.code) & common.keys()
+        moved = {name for name, it in common.items() if it.digest() != it.at_creation}
+        moved = moved.difference(*map(globals_changed_by, _code & self.code))
+        names = (_changed_apart_from(self.code) | moved) & common.keys()
         return {name for name in names if common[name].at_assignment is None and _has_state(sent(name))}
 
     def _latest(self, name: str, sent: object, variable: Variable) -> object:
@@ -197,7 +199,8 @@ class _Globals(dict[str, Any]):
                 "read it. Pass the value in the call, or keep it in the object.",
                 f"__main__.{name}",
             )
-        return _own[name] if self._as_sent[name] == first and own != variable.at_assignment else sent
+        is_undone = own == variable.at_assignment and name not in _changed_apart_from(self.code)
+        return _own[name] if self._as_sent[name] == first and not is_undone else sent
 
 
 def _run_text(

@@ -2,6 +2,7 @@
 
 import functools
 import sys
+import time
 from collections.abc import Callable, Container, Mapping
 from typing import Any, NamedTuple
 
@@ -277,6 +278,7 @@ class Checkpoints:
         return self._keep(name, called, sets_aside=False, loaded=parts, verdict=agreed.verdict)
 
     def _call(self, request: _Request, reach: Reach) -> _Called:
+        began = time.monotonic()
         before, maps, known_modules = (
             draws.states_of(reach.generators),
             Maps(self._marks, reach.variables),
@@ -331,7 +333,9 @@ class Checkpoints:
         items = maps.mark(result) if isinstance(result, Batch) else None
         inputs = inputs.with_mark(ITEMS, items).with_mark(AFTERWARDS, afterwards)
         drawn = draws.since(before, reach.generators, seeded or ())
-        self._tallies.check_rewinds(request.name, self._sequences.rewound(drawn or {}) - {*(seeded or ())})
+        self._tallies.check_rewinds(
+            request.name, self._sequences.rewound(drawn or {}, began) - {*(seeded or ())}
+        )
         return _Called(
             result, inputs, drawn, imports, items, changed, afterwards, grown, additions, seeded, after
         )

@@ -7,6 +7,7 @@ would count that scenario twice.
 import base64
 import importlib
 import pickle
+import time
 from collections.abc import Container, Mapping
 from typing import Any
 
@@ -45,7 +46,7 @@ class Sequences:
     def __init__(self, starts: Mapping[str, set[str]]) -> None:
         """`starts` has, for each generator, the digests of the states from which saved calls drew."""
         self._starts, self._seeded = starts, set[str]()
-        self._passed = set[tuple[str, str]]()
+        self._passed: dict[tuple[str, str], float] = {}
         """The states of unseeded global generators at skipped calls, which had drawn from other states."""
         entropy.note_new_seed()
 
@@ -91,12 +92,12 @@ class Sequences:
                 _restore((global_generators() | dict(generators))[name], state)
                 self._seeded.add(name)
             elif name in now and name in compared and (generator := global_generators().get(name)):
-                self._passed.add((name, now[name]))
                 generator.random()  # Now only the script can bring that state back.
+                self._passed.setdefault((name, now[name]), time.monotonic())
 
-    def rewound(self, draws: Draws) -> set[str]:
+    def rewound(self, draws: Draws, began: float) -> set[str]:
         """Those from which a real call was meant to draw the same numbers as a skipped one."""
-        return {name for name, (before, _) in draws.items() if (name, before) in self._passed}
+        return {name for name, (it, _) in draws.items() if self._passed.get((name, it), began) < began}
 
 
 def _restore(generator: Any, state: Any) -> None:

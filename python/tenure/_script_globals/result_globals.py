@@ -372,7 +372,8 @@ class _Variable:
     def settle(self, tasks_code: set[CodeType]) -> Callable[[], None] | None:
         """Returns what to call before each read."""
         name, result, task = self.name, self._result, self.task
-        self._is_only_read = name not in _union(globals_assigned_by, tasks_code)
+        setters = task.code if type(task) is _Lender else tasks_code
+        self._is_only_read = name not in _union(globals_assigned_by, setters)
         is_apart = not reach.held_elsewhere([result.get(name)])
         self._fingerprint = fingerprint_of(result.get(name))
         is_same = result.get(name) is task.namespace.get(name, ABSENT)

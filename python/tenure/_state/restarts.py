@@ -88,7 +88,7 @@ class Check:
             for number, it in enumerate(copied_generators.among(reach.objects_in([made]).values())):
                 if id(it) not in copied_generators.known and not seeds.is_watched(it):
                     place = f"{variable} {key!r} {number}"
-                    if is_made_once and it is made and getattr(it, "n_children_spawned", None) != 0:
+                    if is_made_once and it is made and not _is_unused(it):
                         _use_made(place, streams.traces_of_seed(it), variable)
                     _watch_later_draws(place, it)
 
@@ -125,6 +125,14 @@ def _watch_later_draws(place: str, generator: object) -> None:
 
 def _use_made(place: str, traces: list[str], name: str) -> None:
     seeds.use_once((f"{place} {it}" for it in traces), f"{name}, which is seeded as it is first used", name)
+
+
+def _is_unused(generator: object) -> bool:
+    """Tasks may only copy it, or jump from it."""
+    if (bits := streams.bits_of(generator)) is None or streams.has_been_seeded(bits):
+        return getattr(generator, "n_children_spawned", None) == 0
+    is_at_start = streams.state_of(type(bits)(bits.seed_seq)) == streams.state_of(bits)
+    return is_at_start and not bits.seed_seq.n_children_spawned
 
 
 def _is_unmade(value: Any) -> bool:

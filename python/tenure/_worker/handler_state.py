@@ -89,7 +89,9 @@ class _StatePickler(pickle.Pickler):
         if isinstance(value, io.IOBase) and not isinstance(value, io.StringIO | io.BytesIO):
             with contextlib.suppress(OSError, ValueError):
                 # A log that all append to is flushed anyway, and its last line is the caller's to write.
-                return 0 if is_appending(value.fileno()) else os.lseek(value.fileno(), 0, os.SEEK_CUR)
+                has_pid = str(os.getpid()) in os.path.basename(str(getattr(value, "name", "")))
+                is_common = is_appending(value.fileno()) and not has_pid
+                return 0 if is_common else os.lseek(value.fileno(), 0, os.SEEK_CUR)
             return 0
         if issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ())):
             with contextlib.suppress(Exception):  # It is closed.

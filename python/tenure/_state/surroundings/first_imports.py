@@ -7,6 +7,7 @@ import was an earlier task's, is it certain what one process has. Then the impor
 
 import contextlib
 import dis
+import importlib
 import os
 import sys
 import threading
@@ -145,11 +146,17 @@ def _may_import_anew() -> bool:
     values += [vars(it).get("__wrapped__") for it in values if type(it) is FunctionType]
     functions = [(it.__globals__, it.__code__) for it in values if type(it) is FunctionType]
     functions += ((it.f_globals, it.f_code) for it in variables.stack())
-    homes = ((str(namespace.get("__name__")), code) for namespace, code in functions)
-    own = [code for home, code in homes if home == "__main__" or modules.is_job(home)]
-    if any("reload" in it or {"sys", "modules"} <= it for it in map(names_in, own)):
-        return True
-    return any("sys.modules" in strings_in(it) for it in own)
+    homes = ((str(it[0].get("__name__")), it) for it in functions)
+    return any(_imports_anew(*it) for home, it in homes if home == "__main__" or modules.is_job(home))
+
+
+def _imports_anew(namespace: dict[str, Any], code: CodeType) -> bool:
+    names = names_in(code)
+    if "reload" in names:  # A cache may have a method of that name.
+        named = {id(namespace.get(it)) for it in names}
+        if "importlib" in names or not named.isdisjoint(map(id, (importlib, importlib.reload))):
+            return True
+    return {"sys", "modules"} <= names or "sys.modules" in strings_in(code)
 
 
 def _code_of(spec: Any) -> CodeType:
