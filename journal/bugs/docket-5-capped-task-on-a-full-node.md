@@ -6,7 +6,7 @@
 
 **Cause.** A blocked task may go on beside actors and long tasks, but it also needed room in its account's quota, which is never more than the node has.
 
-**Fix.** The node asks for a quota beyond its CPUs ([turns-3](turns-3-resumed-tasks-exceed-a-cap.md)). A quota that only the account's actors are using holds no such task back.
+**Fix.** A quota of all that the account could have on the node holds no such task back. Nor does one that only the account's actors are using.
 
 **Cost.** An account whose actors fill its cap can exceed it by one task on each of their nodes.
 

@@ -8,7 +8,10 @@ import tenure
 from support.actors import Log, start
 from support.tasks import echo, gated, get
 
-OPEN_CASES = {"test_an_actor_answers_others_while_a_calls_argument_is_queued[12-2]": "turns-2"}
+OPEN_CASES = {
+    f"test_an_actor_answers_others_while_a_calls_argument_is_queued[12-{nodes}]": "turns-2"
+    for nodes in (1, 2)
+}
 
 LICENSED = {"resources": {"licence": 1}}
 

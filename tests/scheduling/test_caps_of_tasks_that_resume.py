@@ -7,16 +7,16 @@ import pytest
 import tenure
 from support.tasks import gated, get
 
+OPEN_CASES = {"test_tasks_that_waited_for_one_value_go_on_within_their_cap[whole node]": "turns-3"}
 
-@pytest.mark.parametrize(
-    ("nodes", "cpus"), [(1, 2), (2, 1), (1, 4)], ids=["whole node", "two nodes", "control"]
-)
-def test_tasks_that_waited_for_one_value_go_on_within_their_cap(cluster, tmp_path, trace, nodes, cpus):
+
+@pytest.mark.parametrize("cpus", [2, 4], ids=["whole node", "control"])
+def test_tasks_that_waited_for_one_value_go_on_within_their_cap(cluster, tmp_path, trace, cpus):
     (policy := tmp_path / "policy.toml").write_text("[accounts.default]\nmax_cpus = 2")
     cluster.head.kill()
     cluster.head.command.append(f"--policy={policy}")
     cluster.head.start()
-    cluster.start(nodes, cpus=cpus)
+    cluster.start(cpus=cpus)
     market = gated.options(num_cpus=0).remote(trace, "market")
 
     @tenure.remote

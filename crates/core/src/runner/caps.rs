@@ -49,9 +49,6 @@ struct Quota {
     used: u64,
     /// How many of the running and queued attempts need each amount of CPU.
     attempts: BTreeMap<u64, u64>,
-    /// The most that a blocked task needs which only the quota keeps from going on. It may go on beside long tasks, so a
-    /// quota can be larger than its node.
-    resuming: u64,
     /// The account's cap. An attempt that needs more can never start, so no quota is asked for it.
     cap: Option<u64>,
     /// The most that they have lately needed in all and singly, and when.
@@ -77,7 +74,7 @@ impl Quota {
 
     fn review(&mut self, used: u64, cpus: u64, now: Time) {
         self.used = used;
-        let needed = self.needed().min(cpus.max(used + self.resuming));
+        let needed = self.needed().min(cpus);
         if needed >= self.peak.0 || now - self.peak.2 >= WANTED_FOR {
             self.peak = (needed, self.within_cap().next_back().map_or(0, |(&cpu, _)| cpu), now);
         }
@@ -100,14 +97,6 @@ impl Caps {
         let attempts = &mut self.accounts.get_mut(account).expect("it was added before").attempts;
         let count = attempts.remove(&cpu).expect("it was added before");
         attempts.extend((count > 1).then_some((cpu, count - 1)));
-    }
-
-    pub fn forget_resuming(&mut self) {
-        self.accounts.values_mut().for_each(|it| it.resuming = 0);
-    }
-
-    pub fn note_resuming(&mut self, account: &str, cpu: u64) {
-        self.accounts.get_mut(account).into_iter().for_each(|it| it.resuming = it.resuming.max(cpu));
     }
 
     pub fn drop_uncapped(&mut self, accounts: &Accounts) {
@@ -195,12 +184,15 @@ impl Runner {
 
     /// Whether a blocked task may have its CPU back. With no head its node cannot get more quota, and it cannot move.
     /// So it may then go on beyond the quota, if none of its account's other tasks is running here. The same goes if actors
-    /// have the quota, since it may be what ends them.
+    /// have the quota, since it may be what ends them. A quota of all that the account could have here limits nothing.
     pub(super) fn may_resume_within_cap(&self, slot: &Slot, cx: &Context) -> bool {
         quota_and_use(slot, &self.slots, &self.pool).is_none_or(|(quota, used)| {
             let (cpu, account) = (slot.template.needs.cpu, cx.accounts.resolve(&slot.template.job.account));
             let is_own_actor = |it: &Worker| it.is_actor && cx.accounts.resolve(&it.job.account) == account;
-            let could_hang = || used == self.pool.held_by(is_own_actor).cpu;
+            let could_hang = || {
+                used == self.pool.held_by(is_own_actor).cpu
+                    || quota >= cpu_within_reach(account, &self.pool, cx)
+            };
             used + cpu <= quota || (used == 0 && !cx.is_roster_current) || (cpu <= quota && could_hang())
         })
     }

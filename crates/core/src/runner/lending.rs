@@ -160,7 +160,6 @@ impl Runner {
     /// Releases every answer that can be, oldest first, and keeps new tasks from what the others are waiting for.
     pub(super) fn resume_tasks(&mut self, cx: &mut Context) {
         self.pool.claimed = Resources::default();
-        self.slots.demand.classes.caps.forget_resuming();
         let mut held = std::mem::take(&mut self.held_answers);
         held.retain(|answer| !self.try_to_resume(answer, cx));
         self.held_answers = held;
@@ -229,13 +228,10 @@ impl Runner {
             let slot = self.slots.get(id).expect("it is running");
             let is_within_cap = self.may_resume_within_cap(slot, cx);
             preemption::consider(slot.class.precedence, &self.slots, &mut self.pool);
-            let needs_cpu = answer.needs_cpu && is_last;
-            let has_cpu = !needs_cpu || self.can_return_cpu(needs.cpu, cx.now);
+            let has_cpu = || is_within_cap && self.can_return_cpu(needs.cpu, cx.now);
+            let must_wait = answer.needs_cpu && is_last && !has_cpu();
             self.pool.preemption.cpu_below = 0;
-            if needs_cpu && !(is_within_cap && has_cpu) {
-                if let Some(account) = slot.class.capped.clone().filter(|_| has_cpu) {
-                    self.slots.demand.classes.caps.note_resuming(&account, needs.cpu);
-                }
+            if must_wait {
                 self.pool.claimed.add_named(needs);
                 // Other accounts may use the CPU that a cap keeps it from.
                 self.pool.claimed.cpu += if is_within_cap { needs.cpu } else { 0 };

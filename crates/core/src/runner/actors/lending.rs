@@ -1,7 +1,6 @@
 //! An actor's part in [lending](crate::runner::lending), as its callers ask for it (`owner/actors/hurrying.rs`).
 //!
 //! An idle actor lends its named resources while a call's overdue input is made. **It is given no call until it has them back.**
-//! That holds up its other callers, so it lends nothing while running tasks here hold as much, which they will give back.
 
 use std::time::Duration;
 
@@ -23,12 +22,8 @@ impl Runner {
 
     pub fn lend_for_input(&mut self, life: Life, input: ResultId, cx: &mut Context) {
         let Some(inbox) = self.actors.inboxes.get_mut(&life.into()).filter(|it| it.is_idle()) else { return };
-        let of_tasks = self.pool.held_by(|it| !it.is_actor && it.is_computing());
         let Some(worker) = self.pool.get_mut(inbox.process) else { return };
-        let Some(grant) = &worker.grant else { return };
-        if grant.needs.named.iter().all(|(name, &amount)| amount <= of_tasks.amount(name)) {
-            return;
-        }
+        let Some(grant) = worker.grant.as_ref().filter(|it| !it.needs.named.is_empty()) else { return };
         let inherits_custom = grant.needs.custom().next().is_some();
         (worker.is_idle_lender, inbox.lends_until) = (true, Some(cx.now + REQUEST_LASTS));
         let rank =
