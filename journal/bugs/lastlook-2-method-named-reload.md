@@ -6,6 +6,6 @@ A tester of the last fixes to values, generators and exit handlers found it. It 
 
 **The cause.** `first_imports._may_import_anew` now reads methods too, and takes any name `reload` for `importlib`'s.
 
-**A proposed fix.** Count that name only if the code also names `importlib`, or a global that is that module or its `reload`.
+**The fix.** Count that name only if the code also names `importlib`, or a global that is that module or its `reload`.
 
 **The test.** See `test_a_method_named_reload_imports_nothing_afresh`.

@@ -6,6 +6,6 @@ A tester of the last fixes to values, generators and exit handlers found it. It 
 
 **The cause.** `own_globals._Globals._latest` takes the actor's change for undone while its digest equals `at_assignment`. A repeat of the change gives that digest.
 
-**A proposed fix.** Clear `at_assignment` when a method starts whose code, or whose helpers' code, mentions the global.
+**The fix.** An equal digest no longer counts as undone if the actor's own code visibly changes that global.
 
 **The test.** See `test_an_argument_sees_a_shock_that_its_actor_repeats`.

@@ -6,6 +6,6 @@ A tester of the last fixes to values, generators and exit handlers found it. It 
 
 **The cause.** `result_globals._Variable.settle` leaves the common helper out of the lender's code, and so takes the lender for one that only reads the global. `pass_on` then refuses.
 
-**A proposed fix.** For a `_Lender`, look for assignments in all of its code.
+**The fix.** For a `_Lender`, look for assignments in all of its code.
 
 **The test.** See `test_results_may_each_set_a_global_before_they_read_it`.

@@ -6,6 +6,6 @@ A tester of the last fixes to values, generators and exit handlers found it. It 
 
 **The cause.** `exit_handlers._Handler.state` reads only the attributes that `__del__` uses, and neither a path nor a file that is appended to shows a change. A count beside them used to make it due.
 
-**A proposed fix.** In `handler_state._StatePickler.persistent_id`, use the position of a file whose name has the process's id. That mends the last line. The copy needs the whole object to count, which brings [shocks-5](shocks-5-finalizer-for-each-worker.md) back.
+**The fix.** In `handler_state._StatePickler.persistent_id`, use the position of a file whose name has the process's id. That mends the last line. The copy needs the whole object to count, which brings [shocks-5](shocks-5-finalizer-for-each-worker.md) back.
 
 **The test.** See `test_a_finalizer_finishes_the_file_of_its_own_process`.

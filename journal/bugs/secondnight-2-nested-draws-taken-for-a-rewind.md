@@ -6,6 +6,6 @@ A tester of the fixes to saved runs found it at 4f6e0a71. Its kind is "lost data
 
 **The cause.** The outer call begins at the state at which its inner name is then skipped. `Sequences.repeat` notes that state, and `rewound` takes the outer call for one that came back to it. `check_rewinds` records that for good.
 
-**A proposed fix.** Count only the states that were passed before the call began. In a scratch copy the test then passed, as did that of a real rewind.
+**The fix.** Count only the states that were passed before the call began. The test of a real rewind still passes.
 
-**The test.** Run `pytest tests -k goes_on_after_its_saved_draws`. One case is expected to fail, and its control passes.
+**The test.** Run `pytest tests -k goes_on_after_its_saved_draws`. It failed before the fix.

@@ -6,6 +6,6 @@ A tester of the fixes to saved runs found it at 4f6e0a71. Its kind is "lost data
 
 **The cause.** `FolderFiles.plan` needs each file to be as it was before the call, and a log with times never is. It looks for copies only in the present job's run.
 
-**A proposed fix.** If the call only appended, append the same bytes to the file as it is. In a scratch copy the test then passed. That widens secondnight-5, so keep it to calls whose own code opens a file to append.
+**The fix.** The fix of [nightshift-2](nightshift-2-files-of-skipped-calls.md), which caused it, is undone.
 
-**The test.** Run `pytest tests -k writes_its_own_log_keeps_its_day`. One case is expected to fail, and its control passes.
+**The test.** Run `pytest tests -k writes_its_own_log_keeps_its_day`. It failed before the fix.

@@ -6,6 +6,6 @@ A tester of the fixes to saved runs found it at 4f6e0a71. Its kind is "wrong ans
 
 **The cause.** `FolderFiles.since` takes every change in the folder for the call's, unless another thread was at work. The relaunch restores the file, and the writer appends again.
 
-**A proposed fix.** Record only the files that the calling thread, or a process that it started, has opened. That was not built. The fix proposed for secondnight-6 should spare functions that only mention a path.
+**The fix.** The fix of [nightshift-2](nightshift-2-files-of-skipped-calls.md), which caused it, is undone.
 
-**The test.** Run `pytest tests -k another_process_appends_its_row_once`. One case is expected to fail, and its control passes.
+**The test.** Run `pytest tests -k another_process_appends_its_row_once`. It failed before the fix.

@@ -6,6 +6,6 @@ A tester of the fixes to saved runs found it at 4f6e0a71. Its kind is "wait" (mo
 
 **The cause.** `FolderFiles.before` and `since` list the folder, with a checksum of each changed file, for any call that has something like a path.
 
-**A proposed fix.** Leave `channels.paths_of` out of `before`. In a scratch copy the test then passed. Names that do write need the fix proposed for secondnight-5.
+**The fix.** The fix of [nightshift-2](nightshift-2-files-of-skipped-calls.md), which caused it, is undone.
 
-**The test.** Run `pytest tests -k does_not_walk_the_folder`. One case is expected to fail, and its control passes.
+**The test.** Run `pytest tests -k does_not_walk_the_folder`. It failed before the fix.

@@ -63,6 +63,5 @@ def test_a_finalizer_finishes_the_file_of_its_own_process(script, tmp_path, case
 
 OPEN_CASES = {
     "test_a_retired_workers_daemon_writes_all_of_a_list[long]": "lastlook-6",
-    "test_a_finalizer_finishes_the_file_of_its_own_process[last line]": "lastlook-8",
     "test_a_finalizer_finishes_the_file_of_its_own_process[copy]": "lastlook-8",
 }

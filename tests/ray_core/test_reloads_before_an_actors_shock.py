@@ -26,6 +26,3 @@ def test_an_argument_sees_a_shock_that_its_actor_repeats(check, step):
             report(5, lambda: tenure.get(desk.price.remote(Trade())))
     """
     check(source)
-
-
-OPEN_CASES = {"test_an_argument_sees_a_shock_that_its_actor_repeats[reloaded]": "lastlook-5"}

@@ -11,11 +11,7 @@ from support.scenes.nights import desk as desk
 
 OPEN_CASES = {
     "test_a_run_resumes_with_the_market_that_it_saved[set]": "secondnight-1",
-    "test_an_outer_name_goes_on_after_its_saved_draws[unseeded]": "secondnight-2",
     "test_a_new_name_does_not_look_for_a_file_under_each_id[slashes]": "secondnight-3",
-    "test_a_job_that_writes_its_own_log_keeps_its_day[differing]": "secondnight-4",
-    "test_another_process_appends_its_row_once[during_a_call]": "secondnight-5",
-    "test_a_name_that_writes_nothing_does_not_walk_the_folder[slash]": "secondnight-6",
 }
 
 COUNTING = """

@@ -62,7 +62,5 @@ def test_a_generator_that_is_made_on_first_use_may_repeat_nothing(check, case):
 
 EXPECTED_ERRORS = {"test_a_generator_that_is_made_on_first_use_may_repeat_nothing": "StateError for"}
 OPEN_CASES = {
-    "test_a_method_named_reload_imports_nothing_afresh[reload]": "lastlook-2",
-    "test_a_generator_that_is_made_on_first_use_may_repeat_nothing[jumps]": "lastlook-3",
     "test_a_generator_that_is_made_on_first_use_may_repeat_nothing[a table]": "lastlook-3",
 }

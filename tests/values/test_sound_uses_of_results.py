@@ -49,10 +49,8 @@ def test_a_column_that_is_returned_beside_a_row_may_be_sorted(script, count):
 
 
 EXPECTED_ERRORS = {
-    "test_results_may_each_set_a_global_before_they_read_it": "StateError for",
     "test_a_column_that_is_returned_beside_a_row_may_be_sorted": "read-only",
 }
 OPEN_CASES = {
-    "test_results_may_each_set_a_global_before_they_read_it[two classes]": "lastlook-7",
     "test_a_column_that_is_returned_beside_a_row_may_be_sorted[large]": "lastlook-4",
 }
