@@ -45,6 +45,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [review-of-replaced-tests](review-of-replaced-tests.md) | A second model's verdicts on the tests that the new rules replaced. |
 | [review-of-leases-and-checked-copies](review-of-leases-and-checked-copies.md) | The same for leases and checked copies, and what new programs found. |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model's reading of the tests and judges that changed after e24b8baa. |
+| [second-reading-of-the-fourth-stage](second-reading-of-the-fourth-stage.md) | The same after 9cc4dd78, with the oracle's rules for generators, and the rows that said "No fix". |
 | [review-of-the-shortcuts](review-of-the-shortcuts.md) | A search for wrong answers in the caches and native shortcuts, actors, generators and checkpoints. |
 | [Unfinished mends](unfinished-mends.md) | Page watching, actors and resumed runs: what was built and left out |
 | [release-0.2](release-0.2.md) | Open bugs that were not listed, the earlier documents against this release, and the installs. |

@@ -48,7 +48,7 @@ It was stopped after 137 of 155 bugs, and had found 132.
 | 3,000 seeds | 45089798, with that fix | **It never ended**, because of [generators-2](bugs/generators-2-endless-admission.md), so its other failures are unknown. The oracle also panicked once, on a result that it did not know. |
 | The new cases | 9cc4dd78 | They passed. A try on 4db8425c ran out of time while it built. |
 
-These changes to the oracle await a second reader:
+These changes to the oracle have had [a second reading](second-reading-of-the-fourth-stage.md#the-simulators-oracle):
 
 1. New rules: a stream gives no more items than were yielded, is not short without an error, and has no completion if it has failed. Each item is made from the one before, so mixed attempts show as two values. That does not see items that differ only in their handles.
 2. An open stream is a reference to all its items.
