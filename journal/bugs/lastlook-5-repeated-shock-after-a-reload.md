@@ -6,6 +6,6 @@ A tester of the last fixes to values, generators and exit handlers found it. It 
 
 **The cause.** `own_globals._Globals._latest` takes the actor's change for undone while its digest equals `at_assignment`. A repeat of the change gives that digest.
 
-**The fix.** An equal digest no longer counts as undone if the actor's own code visibly changes that global.
+**The fix.** A method that mentions the global, itself or through its helpers, cancels the notice of the assignment as it starts. A first fix, in c3f94693, ignored that notice whenever the actor had code that changes the global. A second reader showed that an argument then missed `CURVE = [1]`, which `test_an_argument_sees_a_reload_after_its_actors_shock` now covers.
 
 **The test.** See `test_an_argument_sees_a_shock_that_its_actor_repeats`.

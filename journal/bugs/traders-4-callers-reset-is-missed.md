@@ -14,7 +14,7 @@ A tester of the clients found it. It came with the fixes of known-21, quants-19 
 **The cost.** Each call from the driver compares the `id` of each of the actor's globals. Nothing was timed. An argument's write to a table that the actor only reads is lost to the actor again, as in 0.2.0.
 
 **What is left.** `RATE = 1` changes nothing in a driver whose `RATE` is that very 1, and nor does clearing an empty table. The programs with and without that line send the same bytes, and one process gives them different values, so no rule is right for both. Where the actor's code changes that global, or owns that class, the actor's value is kept. The other choice loses an actor's updates whenever an argument arrives, which we judge the worse.
-Since the fix of [lastlook-5](lastlook-5-repeated-shock-after-a-reload.md), a new object is missed too. An actor ran `CURVE[0] = 5`, its driver ran `CURVE = [1]`, and an argument then read 5, where 0.2.0 reads 1. That case has no test.
+Since the fix of [lastlook-5](lastlook-5-repeated-shock-after-a-reload.md), a new object is missed too once a method that mentions the global has started. That is from reading, and has no test.
 From reading, an assignment is also missed if the next call has only handles for arguments, if the new object has the old one's `id`, or if the caller is not the driver that created the actor. No fix for those has been tried.
 
 **The test.** See `test_an_argument_has_the_global_that_its_caller_has_set_back` in `tests/ray_core/test_what_actors_keep.py`.

@@ -26,3 +26,19 @@ def test_an_argument_sees_a_shock_that_its_actor_repeats(check, step):
             report(5, lambda: tenure.get(desk.price.remote(Trade())))
     """
     check(source)
+
+
+def test_an_argument_sees_a_reload_after_its_actors_shock(check):
+    source = """
+        CURVE = [1]
+        @tenure.remote
+        class Engine:
+            def move(self): CURVE[0] = 5
+            def run(self, function): return function()
+
+        engine = Engine.remote()
+        tenure.get(engine.move.remote())
+        CURVE = [1]
+        report(1, lambda: tenure.get(engine.run.remote(lambda: CURVE[0])))
+    """
+    check(source, may_refuse=False)

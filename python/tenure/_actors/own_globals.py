@@ -71,6 +71,16 @@ def note_assigned(names: list[str], argument: object) -> object:
     return argument
 
 
+def note_method(name: str) -> None:
+    """It may repeat a change that the caller's assignment has undone, which no digest would show."""
+    if assigned := {key: it for (_, key), it in _variables.copy().items() if it.at_assignment is not None}:
+        names = {name}
+        while more := set[str]().union(*(names_in(it) for it in _code if it.co_name in names)) - names:
+            names |= more
+        for key in names & assigned.keys():
+            assigned[key].at_assignment = None
+
+
 def variable(namespace: Namespace, name: str) -> Variable:
     if (key := (id(namespace), name)) not in _variables:
         _variables[key] = Variable(namespace, name)
@@ -199,8 +209,7 @@ class _Globals(dict[str, Any]):
                 "read it. Pass the value in the call, or keep it in the object.",
                 f"__main__.{name}",
             )
-        is_undone = own == variable.at_assignment and name not in _changed_apart_from(self.code)
-        return _own[name] if self._as_sent[name] == first and not is_undone else sent
+        return _own[name] if self._as_sent[name] == first and own != variable.at_assignment else sent
 
 
 def _run_text(

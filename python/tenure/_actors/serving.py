@@ -17,7 +17,7 @@ from queue import SimpleQueue
 from types import CoroutineType
 from typing import Any, NoReturn
 
-from tenure._actors import checks
+from tenure._actors import checks, own_globals
 from tenure._actors.handles import ActorHandle
 from tenure._actors.uses import Use
 from tenure._api import cluster, session
@@ -77,6 +77,7 @@ class Actor:
     def start(self, call: IncomingCall, use: Use) -> Any:
         if (name := call.name) in _BUILT_IN:
             return call.start(functools.partial(_BUILT_IN[name], self.instance), use.on_loaded)
+        use.after_loading.append(lambda: own_globals.note_method(name))
         return call.start(getattr(self.instance, name), use.on_loaded)
 
     async def serve(self, call: IncomingCall, wait: Wait) -> None:
