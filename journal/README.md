@@ -164,5 +164,6 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [progress](progress.md) | What has landed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
+| [costs-of-the-fourth-stage](costs-of-the-fourth-stage.md) | Every run behind the current figures, against 0.2.0 and against 0b8efb89. |
 | [known-bugs](known-bugs.md) | Listed limits that were bugs, how each was mended, and one that is not. |
 | [review](review.md) | The code, read as by its next maintainer: the core, and then all round it. |
