@@ -11,10 +11,14 @@ from tenure.exceptions import ActorError, ActorUnavailableError
 OPEN_CASES = {
     "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again[no head-drops]": "annals-6",
     "test_an_item_whose_call_is_lost_fails_alone[node]": "annals-8",
+    "test_a_repeat_counts_though_its_input_is_made_again[again]": "encore-4",
+    "test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept[with more]": "encore-5",
 }
 EXPECTED_ERRORS = {
     "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again": "may hold a fallback",
     "test_an_item_whose_call_is_lost_fails_alone": "It was raised by item 3",
+    "test_a_repeat_counts_though_its_input_is_made_again": "The task caught this error and went on",
+    "test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept": "may hold a fallback",
 }
 
 
@@ -136,3 +140,56 @@ def test_an_item_whose_call_is_lost_fails_alone(cluster, trace, is_node_lost):
         cluster.replace_model(node)
     trace.open("rate")
     assert get([prices[index] for index in (0, 1, 2, 4, 5)]) == [0, 1, 2, 4, 5]
+
+
+@pytest.mark.parametrize("is_made_again", [True, False], ids=["again", "control"])
+def test_a_repeat_counts_though_its_input_is_made_again(cluster, trace, is_made_again):
+    pin, node, curve = start_curve_that_can_move(cluster)
+
+    @tenure.remote(**pin)
+    def price():
+        prepare = echo.options(**pin)
+        first = prepare.remote(trace)
+        while True:
+            try:
+                return tenure.get(curve.rate.remote(prepare.remote(trace) if is_made_again else first))
+            except ActorUnavailableError:
+                trace.note("failed")
+
+    rate = price.remote()
+    trace.wait_for("rate")
+    cluster.replace_model(node)
+    trace.open("rate")
+    assert get(rate) == 5
+
+
+class Outbox:
+    def __init__(self, log):
+        self.log, self.unsent = log, []
+
+    def send(self, trace, *rows):
+        self.unsent += rows
+        try:
+            tenure.get(self.log.add.remote(self.unsent))
+            self.unsent = []
+        except ActorUnavailableError:
+            self.is_behind = True
+            trace.note("failed")
+        return len(self.unsent)
+
+
+@pytest.mark.parametrize("more", [[2], []], ids=["with more", "control"])
+def test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept(cluster, trace, more):
+    safe, node = cluster.start(2)
+    log = start(Log, **node.pin)
+    outbox = start(Outbox, log, **safe.pin)
+    get(outbox.send.remote(trace, 0))
+    cluster.head.kill()
+    node.pause()
+    finish(outbox.send.remote(trace, 1))
+    trace.wait_for("failed")
+    node.resume()
+    cluster.head.start()
+    get(log.pid.remote())
+    finish(outbox.send.remote(trace, *more))
+    assert get(outbox.send.remote(trace, *more)) == 0

@@ -67,3 +67,15 @@ def test_an_actor_lends_to_an_argument_that_needs_more_than_tasks_give_back(clus
     trace.open("running")
     get(running)
     assert get(waiting) == 1
+
+
+@pytest.mark.parametrize("licences", [2, 3], ids=["no spare", "control"])
+def test_an_actor_lends_beside_a_task_that_waits_for_its_work(cluster, trace, licences):
+    cluster.start(cpus=4, resources={"licence": licences})
+    model = start(Log, **LICENSED)
+    get(model.pid.remote())
+    monitor = gated.options(**LICENSED).remote(trace, "monitor")
+    trace.wait_for("monitor")
+    assert get(model.add.remote(echo.options(**LICENSED).remote(5))) == 1
+    trace.open("monitor")
+    get(monitor)

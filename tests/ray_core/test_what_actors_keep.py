@@ -214,10 +214,13 @@ RESET = {
 SAME_OBJECT = [
     known("RATE = 1; assert run(lambda: RATE) == 1", bug="traders-4"),
     known("Model.bump = 0; assert run(lambda: bumped_class(Model)) == 1", bug="traders-4"),
+    known("CURVE = [1]; assert run(lambda: CURVE[0]) == 1", bug="traders-4"),
 ]
 
 
-@pytest.mark.parametrize("reset", [*RESET.values(), *SAME_OBJECT], ids=[*RESET, "a number", "a class"])
+@pytest.mark.parametrize(
+    "reset", [*RESET.values(), *SAME_OBJECT], ids=[*RESET, "a number", "a class", "a table that is read"]
+)
 def test_an_argument_has_the_global_that_its_caller_has_set_back(script, tmp_path, reset):
     script(START + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + reset).succeed()
 

@@ -34,3 +34,24 @@ def test_tasks_that_waited_for_one_value_go_on_within_their_cap(cluster, tmp_pat
     trace.open("working")
     get(prices)
     assert working == 2
+
+
+@pytest.mark.parametrize("cap", [2, 100], ids=["whole node", "control"])
+def test_a_task_goes_on_to_cancel_the_children_that_fill_its_cap(cluster, tmp_path, trace, cap):
+    (policy := tmp_path / "policy.toml").write_text(f"[accounts.default]\nmax_cpus = {cap}")
+    cluster.head.kill()
+    cluster.head.command.append(f"--policy={policy}")
+    cluster.head.start()
+    cluster.start(cpus=2)
+
+    @tenure.remote
+    def search(signals):
+        children = [gated.remote(trace, "searching") for _ in range(2)]
+        tenure.get(signals)
+        for child in children:
+            tenure.cancel(child)
+
+    searched = search.remote([gated.options(num_cpus=0).remote(trace, "stop")])
+    trace.wait_for("searching", 2)
+    trace.open("stop")
+    get(searched)
