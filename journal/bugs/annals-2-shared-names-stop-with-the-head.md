@@ -6,9 +6,8 @@ A tester of the core under faults found it. Its kind is "hang" (model-labelled).
 
 **The cause.** `is_in_doubt` in `runner/actors/shared_name.rs` holds calls once `HeadContact` is lost. A reset or a silence is taken for a head which may be leading beyond a cut, though one in a minority gives no verdict for 5 minutes. The actors' page mentions the pause, but the operator's page still says that running jobs carry on. 0.2.0 answers.
 
-**What was done.** The silent hang is gone. A call with no retries that has waited for up to a minute raises `ActorUnavailableError`, which names the cause and the remedy. A call with retries waits, as it does for a silent node. The actor keeps its state, and the operator's page now gives this exception.
-The cost is that a call with no retries no longer outlasts a long absence of the head. The protocol has changed.
+**A fix was tried, and undone.** In 0fc321ec a call with no retries failed after a minute. That silently lost calls whose results nobody read ([encore-8](encore-8-calls-refused-without-a-head.md)), which is worse than a wait. The operator's page now gives this exception.
 
 **What is left.** The actor still answers nothing until a head is back. A node that hears most members could stay sure for as long as a head in a minority would wait, which is 5 minutes. That was not tried.
 
-**The test.** `test_a_call_that_waits_a_minute_for_a_head_fails_and_says_why` shows the error. `pytest --runxfail tests -k outlasts_the_only_head` shows what is left.
+**The test.** Run `pytest --runxfail tests -k outlasts_the_only_head`.

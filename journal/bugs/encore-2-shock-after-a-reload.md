@@ -1,4 +1,4 @@
-# encore-2: An actor's change is missed after its driver reloads a global (open in part)
+# encore-2: An actor's change is missed after its driver reloads a global
 
 A tester of the fixes to actors, licences and caps found it. Its kind is "wrong answer" (model-labelled).
 
@@ -6,8 +6,6 @@ A tester of the fixes to actors, licences and caps found it. Its kind is "wrong 
 
 **The cause.** Since 497c1154, `_latest` in `_actors/own_globals.py` took an unchanged digest to mean that the actor had not written since the assignment.
 
-**The fix.** Since c3f94693, an assignment does not undo a global that the actor's code is seen to change. That gives back a part of [traders-4](traders-4-callers-reset-is-missed.md).
+**The fix.** It is that of [lastlook-5](lastlook-5-repeated-shock-after-a-reload.md), which another tester found at the same time.
 
-**What is left.** One assignment ends the sharing of that global for good, so an argument that writes to it misses the actor's later changes. `_find_shared` could share it again once its digest differs from `at_assignment`. That has not been tried.
-
-**The test.** See `test_a_shock_after_each_reload_reaches_the_argument`. `pytest --runxfail tests -k write_follows_the_actors_move` shows what is left.
+**The test.** See `test_a_shock_after_each_reload_reaches_the_argument` and `test_an_arguments_write_follows_the_actors_move`.

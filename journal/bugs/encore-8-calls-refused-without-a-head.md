@@ -6,6 +6,6 @@ A tester of the fixes to actors, licences and caps found it. Its kind is "lost d
 
 **The cause.** Since 0fc321ec, `refuse_calls_with_no_retries` in `runner/actors/inbox.rs` fails every waiting call after a minute. A failure that nobody reads raises nothing.
 
-**A proposed fix.** Undo that refusal, since the wait of [annals-2](annals-2-shared-names-stop-with-the-head.md) ended with the head's return and lost nothing. Or refuse only a call whose result is being read.
+**The fix.** That refusal is undone, so the calls wait, as in [annals-2](annals-2-shared-names-stop-with-the-head.md).
 
-**The test.** None is expected to fail, since it would take over 90 s. `test_a_call_that_waits_a_minute_for_a_head_fails_and_says_why` shows the refusal.
+**The test.** See `test_a_call_that_waits_over_a_minute_for_a_head_still_runs`, which is marked `lengthy`.

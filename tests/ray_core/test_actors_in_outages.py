@@ -10,7 +10,6 @@ from support.actors import Log, start
 from support.clusters import ON_MODEL
 from support.standbys import Site
 from support.tasks import get
-from tenure.exceptions import ActorUnavailableError
 
 OPEN_CASES = {
     "test_a_named_actor_outlasts_the_only_head[machine-shared]": "annals-2",
@@ -50,24 +49,22 @@ def test_a_named_actor_outlasts_the_only_head(sandboxed, fault, namespace):
     sandboxed(call_without_the_head, namespace, fault)
 
 
-def wait_too_long_for_the_head():
+def wait_long_for_the_head():
     site = Site(heads=1, nodes=1, has_etcd=False)
     log = start(Log, name="log", namespace="desk")
     get(log.add.remote("first"))
     heal = site.unplug(*site.heads)
     time.sleep(PAST_A_LEASE_S)
-    patient = log.add.options(max_task_retries=1).remote("patient")
-    with pytest.raises(ActorUnavailableError, match=r"has not run.*cannot reach a head"):
-        tenure.get(log.add.remote("refused"), timeout=80)
+    log.add.remote("unread")
+    time.sleep(70)
     heal()
-    assert tenure.get(patient, timeout=40) == 2
-    assert get(log.read.remote()) == ["first", "patient"]
+    assert get(log.read.remote()) == ["first", "unread"]
 
 
 @pytest.mark.lengthy
 @pytest.mark.privileged
-def test_a_call_that_waits_a_minute_for_a_head_fails_and_says_why(sandboxed):
-    sandboxed(wait_too_long_for_the_head)
+def test_a_call_that_waits_over_a_minute_for_a_head_still_runs(sandboxed):
+    sandboxed(wait_long_for_the_head)
 
 
 def start_other_job(cluster, script, trace):

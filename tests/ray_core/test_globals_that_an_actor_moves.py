@@ -4,7 +4,6 @@ import pytest
 
 OPEN_CASES = {
     "test_an_argument_and_an_actor_write_to_one_ledger[one helper]": "encore-1",
-    "test_an_arguments_write_follows_the_actors_move[reloaded]": "encore-2",
 }
 
 DESK = """

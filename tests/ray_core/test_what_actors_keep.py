@@ -214,7 +214,7 @@ RESET = {
 SAME_OBJECT = [
     known("RATE = 1; assert run(lambda: RATE) == 1", bug="traders-4"),
     known("Model.bump = 0; assert run(lambda: bumped_class(Model)) == 1", bug="traders-4"),
-    known("CURVE = [1]; assert run(lambda: CURVE[0]) == 1", bug="traders-4"),
+    "CURVE = [1]; assert run(lambda: CURVE[0]) == 1",
 ]
 
 

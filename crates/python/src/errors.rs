@@ -162,11 +162,6 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
              resources that the task needs. Choose a live node from nodes(), or give the strategy soft=True."
         )),
         Cause::ActorDied(why) => actor_died(py, failure, why),
-        Cause::ActorUnavailable { is_name_in_doubt: true, .. } => ActorUnavailableError::new_err(format!(
-            "{subject} has not run, because its actor has a name in a namespace, and its node {node} cannot reach a head. \
-             A head beyond a network cut may have given that name to another actor. The actor keeps its state, and \
-             answers again once a head is back. Start the head, or run a standby. To have calls wait, set max_task_retries."
-        )),
         Cause::ActorUnavailable { may_have_run, .. } => ActorUnavailableError::new_err(format!(
             "{subject} got no answer, because its actor is restarting, or node {node} cannot be reached. The call {}. \
              The actor may answer later calls. To have calls wait for it and run again, set max_task_retries.",

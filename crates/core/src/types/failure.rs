@@ -92,8 +92,6 @@ pub enum Cause {
         may_have_run: bool,
         /// The caller gave up on a silent node, with no word that the actor's process has ended.
         is_guess: bool,
-        /// The actor has a shared name, which a head that is out of reach may have passed on.
-        is_name_in_doubt: bool,
     },
 }
 

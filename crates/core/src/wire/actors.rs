@@ -191,8 +191,6 @@ pub enum CallEnd {
     Overtaken,
     /// It is a generator, and was closed because other calls were waiting behind it while its caller was silent.
     Unread,
-    /// It has not run, since its actor has long been unable to be sure of its shared name.
-    NameInDoubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

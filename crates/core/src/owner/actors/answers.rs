@@ -123,14 +123,13 @@ fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, ser
     if end == Some(CallEnd::Overtaken) {
         return give_up(state, call);
     }
-    let is_name_in_doubt = end == Some(CallEnd::NameInDoubt);
-    if is_name_in_doubt || end == Some(CallEnd::Unread) {
+    if end == Some(CallEnd::Unread) {
         let host = line.sent_to.map_or(line.actor.owner.node, |it| it.host);
         let mut failure = failing::failure(
             state,
             call,
             host,
-            Cause::ActorUnavailable { may_have_run: !is_name_in_doubt, is_guess: true, is_name_in_doubt },
+            Cause::ActorUnavailable { may_have_run: true, is_guess: true },
         );
         mark_as_faulted(&mut failure, state);
         return failing::fail(state, call, failure, services);

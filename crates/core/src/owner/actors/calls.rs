@@ -191,7 +191,7 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
             line.unavailable_for >= UNAVAILABLE_AFTER && line.status != Some(ActorStatus::Restarting);
         let is_faulted = line.unavailable_for >= UNAVAILABLE_AFTER
             || hosts.chain([node]).any(|it| is_silent(it, &services.cx));
-        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess, is_name_in_doubt: false };
+        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
         let mut failure = failing::failure(state, call, node, cause);
         if is_faulted {
             answers::mark_as_faulted(&mut failure, state);

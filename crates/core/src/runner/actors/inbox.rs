@@ -159,9 +159,6 @@ impl Inbox {
         if self.passed_over.iter().any(|it| it.caller == caller && it.contains(call.task.seq)) {
             return end(id_of(&call), CallEnd::Overtaken, &mut services.cx);
         }
-        if self.waiting.is_empty() {
-            self.name.iter_mut().for_each(SharedName::restart_wait);
-        }
         if call.is_generator {
             self.producers.insert(id_of(&call), Producer::for_call());
         }
@@ -257,26 +254,7 @@ impl Inbox {
         }
         if self.may_await_name() {
             self.name.iter_mut().for_each(|name| name.ask_if_due(self.life.into(), &mut services.cx));
-            if self.name.as_mut().is_some_and(|name| name.take_overdue(&services.cx)) {
-                self.refuse_calls_with_no_retries(services);
-            }
             self.advance(services);
-        }
-    }
-
-    fn refuse_calls_with_no_retries(&mut self, services: &mut Services) {
-        for caller in self.waiting.keys().copied().collect::<Vec<_>>() {
-            let mut place = 0;
-            while let Some((_, it)) = self.waiting.get(&caller).and_then(|queue| queue.get(place)) {
-                // One that has been given its last retry has yet to use it.
-                if it.call.retries > 0 || it.call.is_repeat {
-                    place += 1;
-                } else {
-                    let call = self.take(caller, place);
-                    end(id_of(&call.call), CallEnd::NameInDoubt, &mut services.cx);
-                    self.drop_inputs(call, services);
-                }
-            }
         }
     }
 

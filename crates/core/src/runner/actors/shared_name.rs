@@ -4,14 +4,9 @@
 //! an actor whose name has gone. So **such an actor is given calls only once its driver has confirmed the name, and only while its
 //! node or that driver cannot have missed a verdict that is a lease old.**
 
-use std::time::Duration;
-
 use crate::context::Context;
 use crate::timing::HEARTBEAT;
 use crate::{ActorId, ActorMessage, ActorName, JobId, Life, Message, NameMessage, NodeId, Time, Verdict};
-
-/// Calls with no retries wait this long for a head, as long as a claim waits for a name.
-const HEAD_AWAITED_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub(super) struct SharedName {
@@ -21,28 +16,15 @@ pub(super) struct SharedName {
     ask_at: Time,
     /// On the driver's word. There is none until it has first confirmed the name.
     sure_until: Option<Time>,
-    /// Since when calls have been waiting for a head.
-    held_since: Option<Time>,
 }
 
 impl SharedName {
     pub fn new(name: ActorName, actor: ActorId, driver: NodeId, now: Time) -> Self {
-        Self { name, actor, driver, ask_at: now, sure_until: None, held_since: None }
+        Self { name, actor, driver, ask_at: now, sure_until: None }
     }
 
     pub fn is_in_doubt(&self, cx: &Context) -> bool {
         self.sure_until.is_none_or(|until| until <= cx.now && cx.suspicion.head_contact.is_lost(cx.now))
-    }
-
-    pub fn restart_wait(&mut self) {
-        self.held_since = None;
-    }
-
-    /// Call it at each tick while calls wait. Returns whether they have waited for a head for long enough.
-    pub fn take_overdue(&mut self, cx: &Context) -> bool {
-        let is_held = self.is_in_doubt(cx) && cx.suspicion.head_contact.is_lost(cx.now);
-        self.held_since = is_held.then(|| self.held_since.unwrap_or(cx.now));
-        self.held_since.take_if(|since| cx.now - *since >= HEAD_AWAITED_FOR).is_some()
     }
 
     pub fn confirm(&mut self, until: Time) {
