@@ -161,6 +161,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [bugs](bugs) | One page for each bug: how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../docs/known-issues.md) say which are open. |
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
 | [progress-to-c2763174](progress-to-c2763174.md) | Where those bugs stood at c2763174, and leads that were not followed. |
+| [progress-third-stage](progress-third-stage.md) | What the third stage fixed and checked, and why it was held back. |
 | [progress](progress.md) | What has landed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |
