@@ -24,6 +24,7 @@ __all__ = [
     "Graph",
     "IncomingCall",
     "ItemSender",
+    "ListingWatch",
     "MethodTemplate",
     "NativeFiles",
     "Newborn",
@@ -376,6 +377,12 @@ class Fence:
     def enter(self) -> None: ...
     def watch(self, script: int, lease_s: float | None) -> None: ...
     def close(self, has_succeeded: bool) -> None: ...
+
+@final
+class ListingWatch:
+    def __new__(cls) -> ListingWatch: ...
+    def add(self, folder: Path) -> None: ...
+    def finish(self) -> list[Path]: ...
 
 @final
 class Exiting:

@@ -21,7 +21,7 @@ def export(path, text):
     os.umask(0o022)
     with tenure.output(path) as draft:
         draft.write_text(text)
-        return stat.S_IMODE(draft.stat().st_mode), stat.S_IMODE(draft.parent.stat().st_mode)
+        return stat.S_IMODE(draft.stat().st_mode), stat.S_IMODE(os.stat(os.path.dirname(draft)).st_mode)
 
 
 def groups_that_may_read_after_replacing(path, group):

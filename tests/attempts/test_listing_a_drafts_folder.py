@@ -32,10 +32,11 @@ def test_a_merge_finds_the_parts_beside_its_output(script, tmp_path, beside):
 
 
 LISTINGS = {
-    "listdir": lambda draft: os.listdir(draft.parent),
+    "listdir": lambda draft: os.listdir(os.path.dirname(draft)),
     "glob": lambda draft: glob.glob(f"{os.path.dirname(draft)}/part*"),
-    "walk": lambda draft: list(os.walk(draft.parent)),
+    "walk": lambda draft: list(os.walk(os.path.dirname(draft))),
     "plain_path": lambda draft: list(Path(draft).parent.glob("part*")),
+    "command": lambda draft: subprocess.getoutput(f"ls $(dirname {draft})"),
 }
 
 
@@ -45,6 +46,27 @@ def test_a_listing_that_would_miss_the_parts_publishes_nothing(tmp_path, way):
     with pytest.raises(RuntimeError, match=f"List {tmp_path}"), tenure.output(tmp_path / "all") as draft:
         draft.write_text(str(LISTINGS[way](draft)))
     assert not [*tmp_path.rglob("all")]
+
+
+def test_a_listing_that_misses_nothing_is_allowed(tmp_path):
+    (folder := tmp_path / "reports").mkdir()
+    for night in "12":
+        with tenure.output(folder / "all") as draft:
+            LISTINGS["command"](draft)
+            draft.write_text(night)
+    assert (folder / "all").read_text() == "2"
+
+
+def test_a_reader_that_searches_from_above_does_not_fail_a_writer(tmp_path):
+    (tmp_path / "part").touch()
+    with subprocess.Popen(["sh", "-c", "until [ -e stop ]; do find . >/dev/null 2>&1; done"], cwd=tmp_path):
+        try:
+            for night in range(500):
+                with tenure.output(tmp_path / "all") as draft:
+                    draft.write_text(str(night))
+        finally:
+            (tmp_path / "stop").touch()
+    assert (tmp_path / "all").read_text() == "499"
 
 
 def test_a_pattern_beside_a_draft_matches_the_parts_for_a_command(tmp_path):

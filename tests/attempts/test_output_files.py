@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import subprocess
+from pathlib import Path
 
 import numpy
 import pytest
@@ -27,7 +28,7 @@ def names_in(folder):
 
 def test_the_file_appears_only_when_the_block_ends(folder):
     with tenure.output(str(folder / "rows.csv.gz")) as draft:
-        assert (draft.parents[2], draft.name, draft.exists()) == (folder, "rows.csv.gz", False)
+        assert (Path(draft).parents[2], draft.name, draft.exists()) == (folder, "rows.csv.gz", False)
         draft.write_text("rows")
         assert not (folder / "rows.csv.gz").exists()
     assert names_in(folder) == ["rows.csv.gz"]
@@ -120,7 +121,7 @@ def test_a_missing_folder_is_named_before_the_work(folder):
 def test_a_draft_that_was_made_a_folder_is_refused_and_kept(folder):
     with pytest.raises(IsADirectoryError, match="one file"), tenure.output(folder / "rows") as draft:
         draft.mkdir()
-    assert names_in(folder) == [draft.parents[1].name] and draft.is_dir()
+    assert names_in(folder) == [Path(draft).parents[1].name] and draft.is_dir()
 
 
 # In tasks

@@ -44,5 +44,4 @@ def test_a_path_made_from_a_draft_leads_to_the_outputs_folder(check, write, star
 
 OPEN_CASES = {
     "test_a_path_made_from_a_draft_leads_to_the_outputs_folder[override-draft]": "traders-3",
-    "test_a_path_made_from_a_draft_leads_to_the_outputs_folder[link-draft]": "traders-3",
 }

@@ -24,7 +24,7 @@ from support.trace import eventually
 @pytest.mark.parametrize("suffix", [".csv", ".tmp"], ids=["same_name", "control"])
 def test_a_scratch_file_beside_a_draft_replaces_no_other_file(tmp_path, suffix):
     (tmp_path / "trades.csv").write_text("all trades")
-    with tenure.output(tmp_path / "trades.parquet") as draft:
+    with pytest.raises(OSError, match=f"trades{suffix}"), tenure.output(tmp_path / "trades.parquet") as draft:
         draft.with_suffix(suffix).write_text("some trades")
         draft.write_text("converted")
     assert (tmp_path / "trades.csv").read_text() == "all trades"
@@ -33,11 +33,12 @@ def test_a_scratch_file_beside_a_draft_replaces_no_other_file(tmp_path, suffix):
 @pytest.mark.parametrize("times", [2, 1], ids=["again", "control"])
 def test_a_report_with_a_folder_beside_it_can_be_written(tmp_path, times):
     for number in range(times):
-        with contextlib.suppress(OSError), tenure.output(tmp_path / "report.html") as draft:
-            (figures := draft.with_name(f"{draft.stem}_files")).mkdir()
+        with tenure.output(tmp_path / "report.html") as draft:
+            (figures := draft.with_name(f"{draft.stem}_files")).mkdir(exist_ok=True)
             (figures / "curve.png").write_text("curve")
             draft.write_text(str(number))
     assert (tmp_path / "report.html").read_text() == str(times - 1)
+    assert (tmp_path / "report_files/curve.png").exists()
 
 
 @pytest.mark.parametrize("user", [65534, 0], ids=["another", "control"])

@@ -14,12 +14,6 @@ OPEN_CASES = {
     "test_a_server_does_no_work_for_an_attempt_that_has_been_lost": "system-1",
     "test_a_child_from_an_older_pool_ends_with_its_parent[own_queue]": "attempts-13",
     "test_a_handler_that_saves_rows_writes_its_last_line_once": "desk-31",
-    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "desk-33",
-    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[command]": "desk-33",
-}
-
-EXPECTED_ERRORS = {
-    "test_any_listing_of_a_drafts_folder_has_the_files_beside_its_output[python]": "in a folder of its own",
 }
 
 

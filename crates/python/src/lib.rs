@@ -25,6 +25,7 @@ mod handle;
 mod holds;
 mod insight;
 mod listing;
+mod listing_watch;
 mod loading;
 mod misses;
 mod native_files;
@@ -78,6 +79,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<worker::Newborn>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<worker::exit_work::Exiting>()?;
+    module.add_class::<listing_watch::ListingWatch>()?;
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
     module.add_class::<signs::Signs>()?;

@@ -1,0 +1,74 @@
+# A draft of `tenure.output` is only a place to write
+
+## The problem
+
+A draft lies in a private folder, two levels below its output. That folder imitated the output's. `_DraftPath` guessed from a
+name, and from whether the block had read the draft's stem, whether a file was scratch or an output. It merged two folders in
+`glob`, and an audit hook refused other listings in Python. Three rows came from the gaps: quants-13, desk-33 and traders-3.
+
+## The rule
+
+The private folder imitates nothing. `parent`, `parents` and `with_name` are those of the final path, so they mean what they
+mean in a program without `tenure.output`. A block that leaves another file in the private folder, or lists it while there are
+files to miss, raises and publishes nothing.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| `with_suffix` | The final path's | Rejected. A scratch `trades.csv` for `trades.parquet` would replace the user's file (remains-4). |
+| | Always raise, as the study proposed | Rejected. It refuses the common writer that renames `path.with_suffix(".tmp")` to its path. |
+| | A scratch file, which raises if the output has a neighbour of that name | Chosen. A read of an absent neighbour is right, a read of a present one raises, and a file that is left raises. |
+| Seeing a listing | The folder's access time | Rejected. It sees nothing on a `noatime` mount, and another writer's reset of the outer folder's time would cause false errors. |
+| | An inotify instance for each block | Rejected. Closing one took 4.1 ms, as the mean of 50. |
+| | Instances that are kept | Chosen. Adding and removing a watch took 9 µs. |
+
+A search from above lists the private folder too, and must not fail a writer. It lists the outer folder first, so a listing counts only if the
+outer folder had none. The first version removed the outer watch first, and `find` in a loop failed a block within 500 tries. The outer watch
+now begins earlier and ends later.
+
+## What it costs
+
+A side file that a writer makes beside a plain copy of the draft's path used to be published, or dropped with a warning. It now raises.
+So does SQLite with `journal_mode=persist` or `truncate`, until the program switches back to `delete` before closing. So does a
+library that lists the folder which it writes to, if the output has neighbours.
+
+## What is left
+
+A listing goes unseen if another machine makes it, if the kernel refuses inotify, or if something lists the outer folder during
+the same block. These are cases of the first limit below.
+
+### Proof: a plain copy of the draft's path (traders-3)
+
+A draft must be a path that any program can open, so it is a string. Two programs are given the same string S. Both test whether
+`dirname(S)/x.csv` exists, and then write S. One is a writer that looks for its own scratch or side file, and needs "no". The other looks for an
+override beside the output, and needs "yes". Their system calls are the same, so raising would refuse the first, and every writer that probes as
+SQLite does for its journal. The only answer that suits both is the one that they get without `tenure.output`, where `dirname(S)` is the output's folder.
+Then S is in that folder. It needs the output's suffix, by which writers choose a format, so another task's `*.csv` counts it: measured with
+`pathlib` and Polars, that gave 2 files for 1. Links to the neighbours have the same fault one level down, since `**/*.csv` would count every neighbour twice.
+A private mount could give each process its own view, but an unprivileged process may not have one, as in a default container.
+
+**Way round:** make other paths from the final path, or from `draft.parent`.
+
+### Proof: a search of hidden folders (attempts-4)
+
+A writer needs a path that ends in the output's name, and a rename is atomic only within one file system. So while it is written, the draft is a
+named file on the output's file system, and a search from that system's root finds it. If the output's folder is that root, or the only one that
+the user may write to, no other place exists. A draft on another disk has to be copied in, and the copy is again a named file that `**/*` finds
+half written. Only `O_TMPFILE` has no name, and NFS lacks it. A folder that cannot be listed hides nothing from root, and made Arrow and Polars raise.
+
+A draft on the node's own disk, copied in under a name with no suffix, would narrow this to readers that take every file. It writes each
+output twice, and fails for one that the node's disk cannot hold.
+
+**Way round:** skip hidden folders.
+
+## Tests that changed
+
+| Test | Change and reason |
+|---|---|
+| `a_file_that_is_named_after_a_draft_can_have_an_output_of_its_own` | It uses `with_name`. Its old program, with `with_suffix`, is in `a_file_that_is_left_beside_a_draft_is_not_silently_dropped`, and raises. |
+| `a_database_that_has_been_closed_is_published` | The modes that keep a journal switch back before closing. |
+| `a_listing_that_would_miss_the_parts_publishes_nothing` | It lists `os.path.dirname(draft)`, since `draft.parent` is now right. It gains a command. |
+| `a_scratch_file_beside_a_draft_replaces_no_other_file` | The file is still kept, and the block now raises. |
+| `a_report_with_a_folder_beside_it_can_be_written` | The folder is now really beside the output, so the second night needs `exist_ok`. No error is suppressed, and the figure must be there. |
+| Three that inspect the private folder | They find it through `Path(draft)`. |
