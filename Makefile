@@ -21,6 +21,8 @@ HOSTILE_SEEDS ?= 20000
 
 # One worker for every $(1) cores, and at least one.
 workers = $(shell n=$$(( $$(nproc) / $(1) )); echo $$(( n < 1 ? 1 : n )))
+# Most cases sleep for half their time, so there are more workers than cores. tests/runner/admission.py says which may run.
+QUEUE_WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 16 ? n : n * 5 / 2 )))
 # A fault scenario takes about three cores, and its time limits assume that it has them.
 JOBS ?= $(call workers,3)
 
@@ -28,7 +30,11 @@ RUNNER := PYTHONPATH=tests $(PYTHON) -m runner
 RESULTS := target/test-results
 # Each worker takes one case at a time, in the order that the plugin gives them.
 QUEUE := -p runner.plugin --dist=load --maxschedchunk=1 --continue-on-collection-errors
-REPORT = --junitxml=$(RESULTS)/test/$@.xml
+# The runner sets PLAN to test, whole, failed or quick. It names the folder of the results, and decides which cases run.
+PLAN ?= test
+REPORT = --junitxml=$(RESULTS)/$(PLAN)/$@.xml --list-failures=$(RESULTS)/$(PLAN)/$@.failed \
+	$(if $(filter failed,$(PLAN)),$(addprefix --only=,$(wildcard $(RESULTS)/test/$@.failed)))
+sample = $(if $(filter whole,$(PLAN)),,--sample=$(1))
 SHARED := not alone and not saturation and not lengthy
 # pytest exits with 5 if it selects no test.
 OR_NONE := || [ $$? = 5 ]
@@ -41,7 +47,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates python -name
 .PHONY: help build-tools tools build install wheel demo test quick quick-install quick-core quick-python durations \
 	lint lint-rust lint-python rustfmt clippy clippy-fuzz rust-components planted ruff ruff-format ruff-check mypy stubtest \
 	test-rust test-sim test-python test-own-process test-alone test-versions test-acceptance test-scenarios test-chaos-once \
-	test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-solvers test-promises test-sim-long model-check \
+	test-failed test-whole test-marks test-lengthy test-saturation test-soak test-slurm test-chaos test-audit test-solvers test-promises test-sim-long model-check \
 	fuzz fuzz-core pin-protocol format lock clean
 
 help: ## List these targets
@@ -52,7 +58,7 @@ install: $(VENV)/.tenure ## Build the wheel, and install it in the virtual envir
 # Zig links against an old glibc, whichever this machine has. Maturin fails if a newer symbol gets in.
 wheel: build-tools ## Build a wheel in dist/ that installs on any Linux with glibc 2.28 or later
 	$(PIP) install ziglang==$(ZIG_VERSION)
-	PATH=$(abspath $(BIN)):$$PATH $(BIN)/maturin build --locked --release --zig --compatibility manylinux_2_28 \
+	PATH=$(abspath $(BIN)):$$PATH $(BIN)/maturin build --locked --profile dist --zig --compatibility manylinux_2_28 \
 		--interpreter $(BIN)/python --target-dir target/wheel --out dist
 
 demo: install ## Run a value-at-risk job on a local cluster, and kill a node under it
@@ -61,10 +67,13 @@ demo: install ## Run a value-at-risk job on a local cluster, and kill a node und
 test: ## Everything that CI runs (needs root)
 	@$(RUNNER) test $(FOUND_PYTHONS)
 
+test-failed: ## Build again, and run only the stages and the cases that failed in the last `make test`
+	@$(RUNNER) failed $(FOUND_PYTHONS)
+
 quick: ## A fast build, ruff, the core's unit tests, 200 seeds, and the short tests of tests/SUBJECT
 	@$(RUNNER) quick
 
-durations: ## Record how long each test took in the last `make test`, so that long ones start first
+durations: ## Record what each test cost in the last `make test`, so that long ones start first
 	$(RUNNER).durations $(wildcard $(RESULTS)/test/*.xml)
 
 lint: lint-rust lint-python ## Formatters, linters and type checks
@@ -77,7 +86,8 @@ test-sim: ## The core in the simulator, for SEEDS seeds
 	cargo run --locked --release --target-dir target/sim --package tenure-sim -- run --seeds $(SEEDS)
 
 test-python: install tools ## The contract, against real processes
-	$(BIN)/pytest $(QUEUE) $(REPORT) -m "$(SHARED) and not own_process" --numprocesses=$(call workers,1)
+	$(BIN)/pytest $(QUEUE) $(REPORT) $(call sample,matrices) -m "$(SHARED) and not own_process" \
+		--numprocesses=$(QUEUE_WORKERS)
 
 test-own-process: install tools ## The tests marked `own_process`
 	$(BIN)/pytest -p runner.plugin $(REPORT) -m "$(SHARED) and own_process" $(OR_NONE)
@@ -91,8 +101,8 @@ test-versions: ## The tests marked `by_version`, on each of OTHER_PYTHONS that i
 # Only the marked files are collected, since others import packages that the later versions lack.
 test-python-%: build tools-%
 	$(VENV)/python$*/bin/$(PIP_COMMAND) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
-	$(VENV)/python$*/bin/pytest $(QUEUE) $(REPORT) -m "$(SHARED) and by_version" --numprocesses=$(call workers,5) \
-		$$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
+	$(VENV)/python$*/bin/pytest $(QUEUE) $(REPORT) $(call sample,all) -m "$(SHARED) and by_version" \
+		--numprocesses=$(call workers,5) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
 
 test-acceptance: test-scenarios test-chaos-once ## The 34 fault scenarios, and one short chaos run (needs root)
 
@@ -102,6 +112,9 @@ test-scenarios: install tools
 test-chaos-once: install tools
 	$(BIN)/python acceptance/history_selftest.py
 	@$(PRIVILEGED) $(BIN)/python acceptance/chaos.py --seconds 45 --seed $(CHAOS_SEED)
+
+test-whole: ## Long: `make test` with every case of the matrices, and every `by_version` case on each Python (needs root)
+	@$(RUNNER) whole $(FOUND_PYTHONS)
 
 test-marks: install tools ## Long: no expected failure counts as expected on a broken runtime (needs root)
 	$(BIN)/python tests/broken_runtime.py
@@ -219,10 +232,15 @@ quick-core:
 	cargo run --locked --profile test --package tenure-sim -- run --seeds 200
 
 quick-python: quick-install tools
-	$(BIN)/pytest tests/$(SUBJECT) $(QUEUE) --quick --junitxml=$(RESULTS)/quick/$@.xml -m "$(SHARED)" \
-		--numprocesses=$(call workers,1)
+	$(BIN)/pytest tests/$(SUBJECT) $(QUEUE) --quick $(REPORT) -m "$(SHARED)" --numprocesses=$(call workers,1)
 
 # The environments and the wheel.
+
+# pip would compile on one core, and the packages' own tests too. Some packages have files that do not compile.
+define install_lock
+$(1)/bin/$(PIP_COMMAND) install --no-deps --no-compile --requirement $(LOCK)
+$(1)/bin/python -W ignore -m compileall -qq -j $(call workers,8) -x '/tests/' $(1)/lib || true
+endef
 
 build-tools: $(VENV)/.build-tools
 tools: $(VENV)/.tools
@@ -230,7 +248,7 @@ build: $(VENV)/.wheel
 
 tools-%: build-tools
 	$$($(FIND_PYTHON) $*) -m venv $(VENV)/python$*
-	$(VENV)/python$*/bin/$(PIP_COMMAND) install --requirement $(LOCK)
+	$(call install_lock,$(VENV)/python$*)
 
 $(VENV)/.build-tools: $(LOCK)
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "tenure needs Python 3.11 or later: set PYTHON")'
@@ -239,7 +257,7 @@ $(VENV)/.build-tools: $(LOCK)
 	@touch $@
 
 $(VENV)/.tools: $(VENV)/.build-tools
-	$(PIP) install --requirement $(LOCK)
+	$(call install_lock,$(VENV))
 	@touch $@
 
 # The stamp dates from the start of the build, so that an edit made meanwhile is not missed.

@@ -1,5 +1,6 @@
 """Every test gets a home, a temporary folder and a secret of its own, and leaves no process behind."""
 
+import gc
 import inspect
 import itertools
 import os
@@ -33,6 +34,16 @@ pytest_plugins = ["support.expected_failures", "support.launches", "support.ray_
 def pytest_configure():
     # A shell starts a background job with Ctrl-C ignored, and the programs under test would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Each worker of a run imports every test. That makes millions of objects, and hardly any garbage."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()
 
 
 def pytest_runtest_setup(item):

@@ -1,13 +1,15 @@
-"""The stages of `make test` and of `make quick`, and their order."""
+"""The stages of `make test`, of its variants and of `make quick`, and their order."""
 
 import argparse
 import os
 import shutil
 import sys
+from dataclasses import replace
+from pathlib import Path
 
 from runner import RESULTS
 from runner.report import report
-from runner.stages import Stage, run_stages
+from runner.stages import FAILED_STAGES, Stage, run_stages
 
 # With fewer cores, one stage would disturb the time limits of another, so they run one at a time.
 SIDE_BY_SIDE_CORES = 16
@@ -52,6 +54,20 @@ def divide(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
     return cores[:alone], cores[alone : alone + 4], cores[alone + 4 :]
 
 
+def only_failed(stages: list[Stage], logs: Path) -> list[Stage]:
+    """The stages that failed in that run, and all that they need."""
+    listing = logs / FAILED_STAGES
+    wanted = set(listing.read_text().split()) if listing.exists() else set()
+    for stage in reversed(stages):
+        if stage.target in wanted:
+            wanted.update(stage.needs)
+    return [
+        replace(stage, after=tuple(target for target in stage.after if target in wanted))
+        for stage in stages
+        if stage.target in wanted
+    ]
+
+
 def quick() -> list[Stage]:
     return [
         Stage("tools"),
@@ -64,15 +80,15 @@ def quick() -> list[Stage]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("plan", choices=["test", "quick"])
+    parser.add_argument("plan", choices=["test", "whole", "failed", "quick"])
     parser.add_argument("versions", nargs="*", help="the other versions of Python to test on")
     options = parser.parse_args()
     os.environ.pop("PYTHONPATH", None)  # The Makefile sets it only to find this package.
     cores = sorted(os.sched_getaffinity(0))
-    if options.plan == "quick":
-        stages, logs = quick(), RESULTS / "quick"
-    else:
-        stages, logs = everything(options.versions, cores), RESULTS / "test"
+    logs = RESULTS / options.plan
+    stages = quick() if options.plan == "quick" else everything(options.versions, cores)
+    if options.plan == "failed" and not (stages := only_failed(stages, RESULTS / "test")):
+        sys.exit("No stage failed in the last `make test`.")
     at_once = len(stages) if options.plan == "quick" or len(cores) >= SIDE_BY_SIDE_CORES else 1
     shutil.rmtree(logs, ignore_errors=True)
     logs.mkdir(parents=True)

@@ -1,101 +1,111 @@
-"""A pytest plugin that starts long cases first, and lets a case start only when cores are free for it.
+"""A pytest plugin that selects and orders the cases, starts each when there is room, and records what it costs."""
 
-All the pytest sessions of one checkout draw on the same cores, so those of different Python versions
-form one queue. Core N is taken by a lock on byte N + 1 of a file. The kernel releases such a lock when
-its process dies, and child processes do not inherit it.
-"""
-
-import fcntl
 import os
-import time
-import zlib
-from collections.abc import Generator, Iterator
-from contextlib import contextmanager
+import sys
+from collections.abc import Callable, Generator
 from pathlib import Path
-from typing import IO
 
 import pytest
 
 from runner import RESULTS
-from runner.durations import function_of, read_record
+from runner.admission import pinned_to_cores, sharing_cores
+from runner.cpu_time import counting_cpu
+from runner.durations import CPU_PROPERTY, function_of, read_record
+from runner.selection import in_order, left_out_of_sample
 
 QUICK_S = 3
-# Shorter cases use more CPU a second. They are shuffled together, so that they do not all come at the end.
-LONG_S = 16
-UNRECORDED_S = LONG_S
-
+UNRECORDED_S = 30
 ALONE_CORES = 4
-# A case uses half a core on average, but several at its peak. Fewer cores than this do not even that out.
-MANY_CORES = 16
+SAMPLE_PARTS = 3
+
+CPU_COUNTER = pytest.StashKey[Callable[[], float]]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help=f"leave out tests that took {QUICK_S} s or more")
+    parser.addoption(
+        "--sample",
+        choices=["none", "matrices", "all"],
+        default="none",
+        help="run only a fixed third of the cases of these tests, which is another on each version of Python",
+    )
+    parser.addoption("--list-failures", type=Path, help="add each case that fails to this file, at once")
+    parser.addoption("--only", type=Path, help="run only the cases that this file lists")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if not hasattr(config, "workerinput"):
+        config.pluginmanager.register(FailureLog(config.getoption("list_failures")))
+
+
+class FailureLog:
+    """Shows each failure at once, since the summary may be many minutes away."""
+
+    def __init__(self, listing: Path | None) -> None:
+        self._listing = listing
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport | pytest.CollectReport) -> None:
+        if not report.failed:
+            return
+        ending = "\n".join(report.longreprtext.splitlines()[-60:])
+        print(f"\nFailed just now: {report.nodeid}\n{ending}\n", flush=True)
+        if self._listing:
+            self._listing.parent.mkdir(parents=True, exist_ok=True)
+            with self._listing.open("a") as listing:
+                print(report.nodeid, file=listing)
+
+    def pytest_collectreport(self, report: pytest.CollectReport) -> None:
+        self.pytest_runtest_logreport(report)
+
+
+def listed_cases(config: pytest.Config) -> set[str] | None:
+    """A file that could not be collected is listed by its path alone."""
+    listing = config.getoption("only")
+    return set(listing.read_text().splitlines()) if listing else None
+
+
+def pytest_ignore_collect(collection_path: Path, config: pytest.Config) -> bool | None:
+    if (listed := listed_cases(config)) is None or not collection_path.is_file():
+        return None
+    return collection_path not in {config.rootpath / case.partition("::")[0] for case in listed} or None
 
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
-    record = read_record()
+    longest_s = {name: cost.longest_s for name, cost in read_record().items()}
+    left_out: set[pytest.Item] = set()
+    if (listed := listed_cases(config)) is not None:
+        left_out |= {case for case in items if listed.isdisjoint([case.nodeid, case.location[0]])}
+    elif (sample := config.getoption("sample")) != "none":
+        sampled = [case for case in items if sample == "all" or case.get_closest_marker("matrix")]
+        left_out |= left_out_of_sample(sampled, SAMPLE_PARTS, sys.version_info.minor % SAMPLE_PARTS)
     if config.getoption("quick"):
-        slow = {it for it in items if record.get(function_of(it.name), 0) >= QUICK_S}
-        config.hook.pytest_deselected(items=list(slow))
-        items[:] = [it for it in items if it not in slow]
+        left_out |= {case for case in items if longest_s.get(function_of(case.name), 0) >= QUICK_S}
+    config.hook.pytest_deselected(items=list(left_out))
+    items[:] = [case for case in items if case not in left_out]
     if hasattr(config, "workerinput"):  # Without workers, the order gains nothing.
-        items.sort(key=lambda it: position(it.nodeid, record.get(function_of(it.name), UNRECORDED_S)))
-
-
-def position(case: str, seconds: int) -> tuple[int, int]:
-    """Cases of about the same length are shuffled, so that the heavy ones of one file do not run together."""
-    return -(seconds // LONG_S).bit_length(), zlib.crc32(case.encode())
+        workers = config.workerinput["workercount"]
+        items[:] = in_order(items, lambda case: longest_s.get(function_of(case.name), UNRECORDED_S), workers)
 
 
 # This is the outermost wrapper, so that the wait for cores does not count against the case's time limit.
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
-    available = os.sched_getaffinity(0)
-    is_alone = item.get_closest_marker("alone") is not None
-    if mark := item.get_closest_marker("cores"):
-        count = mark.args[0]
-    elif is_alone:
-        count = ALONE_CORES
-    else:
-        count = 1 if len(available) >= MANY_CORES else 2
     RESULTS.mkdir(parents=True, exist_ok=True)
-    with taking_cores(RESULTS / "cores.lock", available, count) as cores:
-        if is_alone:
-            os.sched_setaffinity(0, cores)
+    lock_file, cores = RESULTS / "cores.lock", os.sched_getaffinity(0)
+    needed = mark.args[0] if (mark := item.get_closest_marker("cores")) else 0
+    if item.get_closest_marker("alone"):
+        admission = pinned_to_cores(lock_file, cores, needed or ALONE_CORES)
+    else:
+        admission = sharing_cores(lock_file, cores, needed)
+    with admission, counting_cpu() as item.stash[CPU_COUNTER]:
         try:
             return (yield)
         finally:
-            os.sched_setaffinity(0, available)
+            os.sched_setaffinity(0, cores)  # The case may have changed it.
 
 
-@contextmanager
-def taking_cores(path: Path, available: set[int], count: int) -> Iterator[set[int]]:
-    """Waits for `count` of the available cores, or for all of them if there are fewer."""
-    with path.open("ab") as file:
-        # One process gathers cores at a time. Otherwise two could each hold a part, and wait for the rest.
-        fcntl.lockf(file, fcntl.LOCK_EX, 1, 0)
-        taken: set[int] = set()
-        while len(taken) < min(count, len(available)):
-            if (core := next((it for it in sorted(available - taken) if take(file, it)), None)) is None:
-                time.sleep(0.01)
-            else:
-                taken.add(core)
-        fcntl.lockf(file, fcntl.LOCK_UN, 1, 0)
-        yield taken
-
-
-def take(file: IO[bytes], core: int) -> bool:
-    try:
-        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, core + 1)
-    except (BlockingIOError, PermissionError):
-        return False
-    return True
-
-
-def pytest_runtest_logreport(report: pytest.TestReport) -> None:
-    """Puts a failure in the log at once, since the summary may be a quarter of an hour away."""
-    if report.failed and hasattr(report, "node"):  # Only the process that gathers the reports has that.
-        ending = "\n".join(report.longreprtext.splitlines()[-40:])
-        print(f"\nFailed just now: {report.nodeid}\n{ending}\n", flush=True)
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo[None]) -> None:
+    if call.when == "teardown":
+        item.user_properties.append((CPU_PROPERTY, f"{item.stash[CPU_COUNTER]():.2f}"))

@@ -1,5 +1,6 @@
 """Runs targets of the Makefile side by side, each with a log of its own. A failure stops nothing else."""
 
+import contextlib
 import subprocess
 import threading
 import time
@@ -7,6 +8,11 @@ from collections.abc import Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+from runner.cpu_time import counting_cpu
+
+WATCH_S = 1
+FAILED_STAGES = "failed-stages"
 
 
 @dataclass(frozen=True)
@@ -27,23 +33,38 @@ class Outcome:
     passed: bool
     start_s: float
     end_s: float
+    cpu_s: float
     log: Path
 
     def __str__(self) -> str:
         times = f"{clock(self.end_s - self.start_s)}   from {clock(self.start_s)} to {clock(self.end_s)}"
-        return f"{'ok' if self.passed else 'FAILED':8}{self.target:22}{times}"
+        return f"{'ok' if self.passed else 'FAILED':8}{self.target:22}{times}   CPU {clock(self.cpu_s)}"
 
 
 def clock(seconds: float) -> str:
     return "{:3}:{:02}".format(*divmod(round(seconds), 60))
 
 
-def command_of(stage: Stage) -> list[str]:
+def command_of(stage: Stage, plan: str) -> list[str]:
     # Without `--assume-old`, an edit during the run would make several stages rebuild the wheel at once.
     command = ["make", "--keep-going", "--no-print-directory", *(f"--assume-old={it}" for it in stage.needs)]
     if stage.cores:
         command = ["taskset", "--cpu-list", ",".join(map(str, stage.cores)), *command]
-    return ["nice", f"--adjustment={stage.niceness}", *command, stage.target]
+    return ["nice", f"--adjustment={stage.niceness}", *command, stage.target, f"PLAN={plan}"]
+
+
+def run_command(command: list[str], log: Path) -> bool:
+    """Returns whether it passed. Meanwhile it prints each case that pytest lists as failed."""
+    listing, shown = log.with_suffix(".failed"), 0
+    with log.open("w") as output:
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+    while process.returncode is None:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(WATCH_S)
+        failed = listing.read_text().split("\n")[:-1] if listing.exists() else []
+        print("".join(f"FAILED  {log.stem:22}{case}\n" for case in failed[shown:]), end="", flush=True)
+        shown = len(failed)
+    return process.returncode == 0
 
 
 def run_stages(stages: Sequence[Stage], logs: Path, at_once: int) -> list[Outcome]:
@@ -56,14 +77,16 @@ def run_stages(stages: Sequence[Stage], logs: Path, at_once: int) -> list[Outcom
         if interrupted.is_set():
             raise CancelledError
         start_s, path = time.monotonic() - began, logs / f"{stage.target}.log"
-        with path.open("w") as log:
+        with counting_cpu() as cpu_s:
             if failed := [it for it in stage.needs if not earlier[it].passed]:
-                print(f"It was not run, because {' and '.join(failed)} failed.", file=log)
+                path.write_text(f"It was not run, because {' and '.join(failed)} failed.\n")
                 passed = False
             else:
-                command = command_of(stage)
-                passed = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log) == 0
-        outcome = Outcome(stage.target, passed, start_s, time.monotonic() - began, path)
+                passed = run_command(command_of(stage, plan=logs.name), path)
+            outcome = Outcome(stage.target, passed, start_s, time.monotonic() - began, cpu_s(), path)
+        if not passed:
+            with (logs / FAILED_STAGES).open("a") as listing:
+                print(stage.target, file=listing)
         print(f"{outcome}\n", end="", flush=True)
         return outcome
 

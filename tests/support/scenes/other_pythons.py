@@ -21,6 +21,9 @@ def environment_of(version, folder):
     for package in (tenure, cloudpickle, tblib):
         copy = folder / f"lib/python{version}/site-packages" / package.__name__
         shutil.copytree(Path(package.__file__).parent, copy)
+    # Otherwise each process would compile the package again, where PYTHONDONTWRITEBYTECODE is set.
+    importing = [folder / "bin/python", "-E", "-P", "-c", "import tenure._worker.fork_server"]
+    subprocess.run(importing, check=True, timeout=60)
     command = folder / "bin/tenure"
     command.write_text(f'#!/bin/sh\nexec "{folder}/bin/python" -P -m tenure "$@"\n')
     command.chmod(0o755)
