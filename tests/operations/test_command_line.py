@@ -141,6 +141,7 @@ def test_workers_have_their_nodes_environment_and_interpreter(cluster):
     cluster.add_node()
     os.environ["DESK"] = "the driver's"
     cluster.connect()
+    tenure.local("os.environ.DESK")
     assert get(tenure.remote(lambda: (os.environ["DESK"], sys.prefix)).remote()) == ("the node's", sys.prefix)
 
 

@@ -167,7 +167,7 @@ PROGRAMS = {
         os.environ["SCENARIO"] = "up"
         seen.append(call(read))
         """,
-        [["own", "own"], ["own", "base"], "up"],
+        [["own", "own"], ["base", "base"], "up"],
     ),
     "a task's own value reaches its child": (
         """
@@ -179,8 +179,9 @@ PROGRAMS = {
         """,
         ["own", "base", "up"],
     ),
-    "so does a node's": (
+    "so does a node's, if it is local": (
         """
+        tenure.local("os.environ.ACCEPTANCE_NODE")
         def both(): return [[read("ACCEPTANCE_NODE"), read()], call(lambda: read("ACCEPTANCE_NODE"))]
         os.environ.update(ACCEPTANCE_NODE="mine", SCENARIO="up")
         tenure.shutdown(), tenure.init()
@@ -196,12 +197,12 @@ PROGRAMS = {
         def others(): return [read(), len(os.environ.copy()) > 0, subprocess.call("true")]
         for value in "up", "down":
             os.environ["ACCEPTANCE_NODE"] = value
-            seen.append(call(others))
+            seen.append(refusal(others))
         seen.append(refusal(read, "ACCEPTANCE_NODE"))
         tenure.send("os.environ.ACCEPTANCE_NODE")
         seen.append(call(read, "ACCEPTANCE_NODE"))
         """,
-        [["base", True, 0], ["base", True, 0], ["os.environ.ACCEPTANCE_NODE"], "down"],
+        [*[["os.environ.ACCEPTANCE_NODE"]] * 3, "down"],
     ),
     "a node's value stands for several scenarios if it is local": (
         """
@@ -758,7 +759,6 @@ def test_tasks_follow_the_driver(site, name):
     assert driver.read() == expected, driver.output()
 
 
-@pytest.mark.xfail(strict=True, reason="docs-2")
 def test_a_task_has_the_one_value_that_the_program_has_set_and_not_its_nodes(site):
     site.add_nodes()
     driver = site.start(

@@ -351,11 +351,9 @@ DATED_REPORT = "import QuantLib as ql\nTITLE = ql.Settings.instance().evaluation
 
 
 @pytest.mark.parametrize(
-    "module",
-    ["TITLE = 'risk'", pytest.param(DATED_REPORT, marks=pytest.mark.xfail(reason="known-28"))],
-    ids=["plain", "dated"],
+    ("module", "outcome"), [("TITLE = 'risk'", "0"), (DATED_REPORT, "report")], ids=["plain", "dated"]
 )
-def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_path, module):
+def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_path, module, outcome):
     pytest.importorskip("QuantLib")
     (tmp_path / "report.py").write_text(module)
     program = script("""
@@ -369,6 +367,13 @@ def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_pat
             observer.registerWith(curve)
             __import__("rep" + "ort".lower())
             return len(notices)
-        print(tenure.get(tenure.remote(count_notices).remote()))
+        def import_first():
+            __import__("rep" + "ort".lower())
+            return count_notices()
+        try:
+            print(tenure.get(tenure.remote(max_calls=1)(count_notices).remote()))
+        except tenure.exceptions.StateError as error:
+            print(*error.variables)
+        print(tenure.get(tenure.remote(import_first).remote()))
         """)
-    assert int(program.succeed()) == 0
+    assert program.succeed().split() == [outcome, "0"]

@@ -13,7 +13,7 @@ CALL = """
 
 
 @pytest.mark.parametrize("method", ["refresh", "reload"])
-def test_a_method_named_reload_imports_nothing_afresh(check, method):
+def test_each_import_has_its_tasks_scenario_beside_a_method_named_reload(check, method):
     source = f"""
         import os
         class Cache:
@@ -27,7 +27,7 @@ def test_a_method_named_reload_imports_nothing_afresh(check, method):
             return settings.SCENARIO
 
         task = tenure.remote(read)
-        report(["up", "up"], lambda: [tenure.get(task.remote(it)) for it in ("up", "down")])
+        report(["up", "down"], lambda: [tenure.get(task.remote(it)) for it in ("up", "down")])
     """
     check(source, settings="import os\nSCENARIO = os.environ['SCENARIO']")
 

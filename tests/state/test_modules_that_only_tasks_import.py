@@ -1,4 +1,4 @@
-"""One process imports a module once. Workers that import it under other settings agree with that, or raise."""
+"""A module that only tasks import has the settings of each task, as it would in a fork of the caller."""
 
 import pytest
 
@@ -40,26 +40,44 @@ def printed(script, tmp_path):
 
 @pytest.mark.parametrize("module", [OF_THE_ENVIRONMENT, "from inner import SEEN"], ids=["outer", "inner"])
 @pytest.mark.parametrize("first", ["up", None])
-def test_later_tasks_have_the_import_of_the_first_whatever_variables_they_set(printed, module, first):
-    assert printed(module, f"call({first!r}); call('down'); call('flat'); call()") == [first or "base"] * 4
+def test_an_import_has_the_variables_that_its_own_task_has_set(printed, module, first):
+    calls = f"call({first!r}); call('down'); call('flat'); call()"
+    assert printed(module, calls) == [first or "base", "down", "flat", "base"]
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("line", ["import late", "importlib.import_module('late')", "from late import SEEN"])
+def test_a_task_that_takes_its_change_back_after_the_import_has_its_own_import(printed, line):
+    before = f"{line}; os.environ.pop('SCENARIO', None)"
+    calls = "call(); call('up'); call(); call('down'); call()"
+    assert printed(OF_THE_ENVIRONMENT, calls, before) == ["base", "up", "base", "down", "base"]
+
+
+def test_an_import_has_what_its_task_has_assigned_in_a_module(printed):
+    before = "config.RATE = len(os.environ.pop('SCENARIO', '1'))"
+    assert printed("from config import RATE as SEEN", "call(); call('up'); call()", before) == ["1", "2", "1"]
+
+
+def test_tasks_that_change_nothing_share_one_import(printed):
+    assert len(set(printed("import os\nSEEN = os.urandom(8).hex()", "call(); call(); call()"))) == 1
 
 
 CHANGES = {
-    "variable": (OF_THE_ENVIRONMENT, NEW_VARIABLE, "base"),
-    "assignment": ("from config import RATE as SEEN", NEW_RATE, "1"),
-    "command line": ("import sys\nSEEN = len(sys.argv)", "call(); sys.argv.append('-v'); call()", "1"),
+    "variable": (OF_THE_ENVIRONMENT, NEW_VARIABLE, ["base", "up"]),
+    "assignment": ("from config import RATE as SEEN", NEW_RATE, ["1", "2"]),
+    "command line": ("import sys\nSEEN = len(sys.argv)", "call(); sys.argv.append('-v'); call()", ["1", "2"]),
     "precision": (
         "import decimal\nSEEN = decimal.Decimal(1) / 8",
         "call(); decimal.getcontext().prec = 1; call()",
-        "0.125",
+        ["0.125", "0.1"],
     ),
 }
 
 
 @pytest.mark.parametrize("change", CHANGES)
-def test_an_import_that_differs_under_the_drivers_new_setting_is_refused(printed, change):
-    module, calls, first = CHANGES[change]
-    assert printed(module, calls) == [first, "late.SEEN"]
+def test_an_import_has_the_drivers_settings_at_the_call(printed, change):
+    module, calls, expected = CHANGES[change]
+    assert printed(module, calls) == expected
 
 
 def test_a_local_module_is_imported_under_each_setting(printed):
@@ -85,9 +103,6 @@ def test_a_module_may_hold_an_object_that_the_driver_changes(printed):
     assert printed("from config import TABLE", calls, value="late.TABLE[0]") == ["1", "2"]
 
 
-def test_the_drivers_later_import_agrees_with_a_tasks(printed):
-    first, second = printed("from config import RATE as SEEN", "call(); config.RATE = 2; import late; call()")
-    assert second in (first, "late.SEEN")
-
-
-OPEN_CASES = {"test_the_drivers_later_import_agrees_with_a_tasks": "known-27"}
+def test_a_task_has_the_drivers_import_once_there_is_one(printed):
+    calls = "call(); config.RATE = 2; import late; config.RATE = 3; call()"
+    assert printed("from config import RATE as SEEN", calls) == ["1", "2"]

@@ -1898,7 +1898,7 @@ def test_an_inner_module_that_only_a_task_imports_has_the_present_settings(site,
     assert driver.read() == "0.3333", driver.output()
 
 
-def test_an_inner_module_that_only_tasks_import_keeps_the_first_ones_settings_or_raises(site):
+def test_an_inner_module_that_only_tasks_import_has_the_settings_of_each_call(site):
     for machine in ("driver", "node"):
         site.write(f"{machine}/site-packages/wide/__init__.py", "")
         site.write(f"{machine}/site-packages/wide/table.py", "import decimal\nTHIRD = decimal.Decimal(1) / 3")
@@ -1912,8 +1912,7 @@ def test_an_inner_module_that_only_tasks_import_keeps_the_first_ones_settings_or
         decimal.getcontext().prec = 4
         report([first, run(third)])
         """)
-    assert driver.read() == ["0." + "3" * 28, "error"], driver.output()
-    assert 'tenure.local("wide.table.THIRD")' in driver.output()
+    assert driver.read() == ["0." + "3" * 28, "0.3333"], driver.output()
 
 
 WITH_A_SETTING = "import decimal, os; SEEN = [decimal.getcontext().prec, os.getenv('MODE')]"

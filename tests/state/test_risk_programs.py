@@ -593,8 +593,7 @@ def test_a_known_difference_in_a_risk_program_is_gone(site, bug):
     compare(site, *DIFFERING[bug])
 
 
-def test_a_module_that_only_tasks_import_has_the_settings_of_the_first_call_or_raises(site):
-    """One process imports it once, and keeps the first rate."""
+def test_a_module_that_only_tasks_import_has_the_settings_of_each_call(site):
     site.write("home/job/config.py", "RATE = 0")
     site.write("home/job/pricer.py", "from config import RATE\ndef price(size): return size * RATE")
     site.add_nodes()
@@ -609,9 +608,8 @@ def test_a_module_that_only_tasks_import_has_the_settings_of_the_first_call_or_r
         tenure.local("pricer.RATE")
         report(run(price, 5))
         """)
-    assert driver.read() == [0, "error"], driver.output()
+    assert driver.read() == [0, 1.25], driver.output()
     assert driver.read() == 1.25, driver.output()
-    assert 'tenure.local("pricer.RATE")' in driver.output()
 
 
 LIBRARY = """

@@ -97,6 +97,3 @@ def test_a_module_that_is_imported_afresh_has_its_own_scenario(check, way):
         report(["up", "down"], lambda: [call(read, "up"), call(read, "down")])
     """
     check(CALL, source, settings="import os\nSCENARIO = os.environ['SCENARIO']")
-
-
-OPEN_CASES = {"test_a_module_that_is_imported_afresh_has_its_own_scenario[library]": "shocks-10"}

@@ -243,13 +243,6 @@ impl Client {
         Some((id.to_string(), template.name.clone(), resources::to_amounts(&template.needs)))
     }
 
-    /// Whether the running task has `max_calls=1`.
-    fn is_last_of_its_worker(&self) -> bool {
-        self.activity
-            .running()
-            .is_some_and(|(_, template)| template.max_calls.is_some_and(|it| it.get() == 1))
-    }
-
     fn nodes(&self, py: Python<'_>) -> PyResult<Vec<NodeInfo>> {
         roster::nodes(py, &self.cluster(py)?)
     }

@@ -24,8 +24,6 @@ _MOST_NAMES = 1000
 _SAFE_SUBJECTS = {
     "copied_draw",
     "first_draw",
-    "first_environment",
-    "first_import",
     "has_data",
     "has_imported",
     "import_variables",

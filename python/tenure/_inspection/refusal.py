@@ -55,7 +55,7 @@ def note(differences: Iterable["Difference"], circumstances: Circumstances | Non
 
 
 def note_failed_import(module: str, why: str) -> None:
-    _note_other(
+    note_other(
         f"The caller has imported {module}, which has added to a module that this task uses, and a worker "
         f"cannot import it: {why}",
         [module],
@@ -63,7 +63,7 @@ def note_failed_import(module: str, why: str) -> None:
 
 
 def note_import_without(module: str, variables: list[str]) -> None:
-    _note_other(
+    note_other(
         f"A worker cannot import {module}. The script assigned {' and '.join(variables)}, imported "
         f"{module}, and then changed or replaced that value, so the worker's import lacks it. Make the first "
         "assignment in a function that you call with tenure.setup.",
@@ -72,11 +72,12 @@ def note_import_without(module: str, variables: list[str]) -> None:
 
 
 def refuse(text: str, variables: Iterable[str] = ()) -> NoReturn:
-    _note_other(text, variables)
+    note_other(text, variables)
     raise _error()
 
 
-def _note_other(text: str, variables: Iterable[str]) -> None:
+def note_other(text: str, variables: Iterable[str]) -> None:
+    """Refuses the task without raising yet. `text` includes the remedy."""
     _others[text] = tuple(variables)
     spoil()
 

@@ -247,7 +247,7 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
     lasts = any(outer in effects and name in effects[outer].inner for outer in _thread.repeats)
     with contextlib.ExitStack() as stack:
         if classes.running is not None and classes.running.has_started and threading.active_count() == 1:
-            stack.enter_context(quantlib.deferring_settings())
+            stack.enter_context(quantlib.deferring_settings(name))
         if not _thread.repeats:
             if threading.active_count() == 1 or is_job:
                 stack.enter_context(generators.around_import(may_seed=not keeps_inherited_settings))

@@ -7,12 +7,13 @@ QuantLib's extension module, so those are wrapped, and the tables are read again
 import contextlib
 import datetime
 import functools
+import gc
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import FrameType
 from typing import Any
 
-from tenure._inspection import declarations
+from tenure._inspection import declarations, modules, reach
 from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
@@ -50,6 +51,7 @@ before_writing: list[Callable[[], None]] = []
 """They are called before the runtime changes the settings, which live objects observe."""
 _deferred: dict[str, Any] | None = None
 _deferring_count = 0
+_write_count = 0
 _exchange_rates: dict[str, list[object]] = {}
 _reversals: Reversals | None = None
 _read: tuple[int, Tables] = -1, {}
@@ -80,16 +82,36 @@ def write_settings(ql: Any, options: dict[str, Any]) -> None:
 
 
 @contextlib.contextmanager
-def deferring_settings() -> Iterator[None]:
-    """In the block, they are written only once QuantLib is used, since a new date resets every curve."""
+def deferring_settings(module: str) -> Iterator[None]:
+    """Surrounds an import that a running task makes.
+
+    The settings are written only once the import uses QuantLib, since a new date resets every curve.
+    """
     global _deferring_count
-    _deferring_count += 1
+    _deferring_count, writes_before = _deferring_count + 1, _write_count
     try:
         yield
     finally:
         _deferring_count -= 1
         if not _deferring_count:
             _write_deferred()
+            if _write_count != writes_before and _has_observers_outside_modules():
+                worker.disturbing_imports.append(module)
+
+
+def _has_observers_outside_modules() -> bool:
+    """The curves of a module saw the same dates in the caller, but those of a task would not in a fork."""
+    gc.collect()
+    variables = (value for it in modules.job_modules().values() for _, value in modules.variables_of(it))
+    of_modules = reach.with_closures(variables)
+    handles = (it for it in vars(library).values() if type(it) is type and hasattr(it, "asObservable"))
+    observers = {library.Observable, *handles}
+    quotes = library.Quote, library.QuoteHandle  # They do not depend on the date.
+    kinds = {id(type(it)): type(it) for it in gc.get_objects() if id(it) not in of_modules}
+    return any(
+        type(kind) is type and not observers.isdisjoint(kind.__mro__) and not issubclass(kind, quotes)
+        for kind in kinds.values()
+    )
 
 
 def _write_before_use(frame: FrameType, event: str, function: Any) -> None:
@@ -108,10 +130,11 @@ def _stop_waiting() -> None:
 
 
 def _write_deferred() -> None:
-    global _deferred
+    global _deferred, _write_count
     options, _deferred = _deferred, None
     _stop_waiting()
     if options is not None:
+        _write_count += 1
         for listener in before_writing:
             listener()
         _set(library, options)
@@ -234,9 +257,20 @@ class Worker:
         self._compared: int | None = None
         """The version of the tables that were last compared."""
         self._is_due = True
+        self.disturbing_imports: list[str] = []
+        """Those for which the settings have moved under the running task's curves."""
 
     def findings(self, callers: Tables | None, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
         """It looks after imports, until a task writes to the tables. What tasks add is their own."""
+        while self.disturbing_imports:
+            module = self.disturbing_imports.pop()
+            explanation = (
+                f"This task holds QuantLib objects, and then imports {module}, which uses QuantLib. "
+                "The caller imported it under other settings, such as the evaluation date, and to repeat "
+                f"those resets the task's curves. Import {module} before making them, or at the top of the "
+                "file."
+            )
+            yield module, explanation
         if library is not None and callers is not None and self._is_due:
             is_first, self._is_due = self._compared is None, False
             self._compared = -1 if may_have_more else version

@@ -1,0 +1,47 @@
+"""The job's modules that only tasks import. **Each import has the settings of its own task.**
+
+A fork of the caller would import such a module anew. A worker keeps it instead, which gives the same values
+as long as neither task had changed anything by the time of its import. So a task that has changed something,
+and then imports a module that an earlier task has loaded, is run again in a fresh worker.
+"""
+
+import sys
+from importlib.machinery import ModuleSpec
+
+from tenure._inspection import declarations, refusal
+from tenure._state.surroundings import leftovers
+from tenure._values import classes
+
+_importers: dict[str, int] = {}
+"""For each of these modules, the lineage of the task that has loaded it."""
+
+
+class _ReportingSpec(ModuleSpec):
+    """Importing a loaded module calls no finder, but Python does ask its spec whether it is still loading."""
+
+    @property
+    def _initializing(self) -> bool:
+        if not str(sys._getframe(1).f_globals.get("__name__")).startswith("tenure."):
+            _check_import(self.name)
+        return bool(vars(self).get("_initializing"))
+
+    @_initializing.setter
+    def _initializing(self, value: bool) -> None:
+        vars(self)["_initializing"] = value
+
+
+def note(spec: ModuleSpec) -> None:
+    """The running task has loaded a module that its caller had not."""
+    if classes.running is not None and type(spec) in (ModuleSpec, _ReportingSpec):
+        _importers[spec.name], spec.__class__ = classes.running.lineage, _ReportingSpec
+
+
+def _check_import(module: str) -> None:
+    task = classes.running
+    if task is None or not task.has_started or task.is_serving or _importers.get(module) == task.lineage:
+        return
+    if not declarations.is_local(module) and (changed := leftovers.check()):
+        # Python may swallow an error from this place, so the refusal waits for the task's end.
+        refusal.note_other(
+            f"An earlier task has imported {module} without this one's {changed[0]}.", [module]
+        )
