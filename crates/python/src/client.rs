@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{
-    Cancellation, Cover, Got, Hint, JobOutcome, NodeId, ReadMode, Reply, Request, RequestId, SiteId,
-    Whereabouts, WorkerGroup,
+    Cancellation, Cover, DormantGroup, DormantRequest, Got, Hint, JobOutcome, NodeId, ReadMode, Reply,
+    Request, RequestId, SiteId, Whereabouts, WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
@@ -27,7 +27,7 @@ use crate::notices::Notices;
 use crate::resources::{self, Amounts};
 use crate::roster::{self, NodeInfo};
 use crate::session::Session;
-use crate::template::{Code, Options, Template};
+use crate::template::{Code, DORMANT_GROUP, Options, Template};
 use crate::value::Encoded;
 use crate::worker::Activity;
 use crate::{disruption, doubt, errors, insight, reads, sites, text};
@@ -306,6 +306,32 @@ impl Client {
     /// Charges what this thread makes to that line, or with `None` to its own again.
     fn act_for(&self, site: Option<u16>) {
         sites::ON_BEHALF_OF.set(site.map(SiteId));
+    }
+
+    /// In a driver: this thread's next tasks join that dormant group, or with `None` run as usual.
+    fn submit_to(&self, group: Option<u64>) {
+        DORMANT_GROUP.set(group.map(DormantGroup));
+    }
+
+    fn wake(&self, group: u64) -> PyResult<()> {
+        self.open_session()?.channel.post(Request::Dormant(DormantRequest::Wake(DormantGroup(group))));
+        Ok(())
+    }
+
+    /// Has the second handle's task make the first handle's result, for each pair, and drops the group's other tasks.
+    /// False if something has used the group meanwhile, so that its own tasks run.
+    fn replace(
+        &self,
+        py: Python<'_>,
+        group: u64,
+        pairs: Vec<(Py<ObjectRef>, Py<ObjectRef>)>,
+    ) -> PyResult<bool> {
+        let seqs =
+            pairs.iter().map(|(original, load)| (original.get().id().seq, load.get().id().seq)).collect();
+        let question =
+            |request| Request::Dormant(DormantRequest::Replace(request, DormantGroup(group), seqs));
+        let reply = self.open_session()?.channel.ask(py, None, question)?;
+        Ok(matches!(reply, Reply::Waited { ready, .. } if !ready.is_empty()))
     }
 
     /// Lets the workers of a stateful group go. It does nothing once the session is over.

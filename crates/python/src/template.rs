@@ -1,5 +1,6 @@
 //! A function and its options, defined to the node for as long as anything here can submit it.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::num::NonZeroU32;
@@ -13,8 +14,8 @@ use pyo3::types::{PyBytes, PyDict, PyList, PyTuple, PyType};
 use rustc_hash::FxHashMap;
 use tenure_codec::{FunctionPickle, Program};
 use tenure_core::{
-    Affinity, BackupRule, Call, Cover, FunctionId, GPU, NodeAffinity, NodeId, Request, ResultId,
-    StreamOptions, TaskSeq, TemplateId, WorkerGroup,
+    Affinity, BackupRule, Call, Cover, DormantGroup, DormantRequest, FunctionId, GPU, NodeAffinity, NodeId,
+    Request, ResultId, StreamOptions, TaskSeq, TemplateId, WorkerGroup,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -37,6 +38,11 @@ const STORED_FUNCTIONS_REMEMBERED: usize = 1024;
 
 /// Forgetting a routed template only costs defining it again.
 const AFFINITIES_REMEMBERED: usize = 1024;
+
+thread_local! {
+    /// The group that this thread's tasks join, if they are to be dormant.
+    pub static DORMANT_GROUP: Cell<Option<DormantGroup>> = const { Cell::new(None) };
+}
 
 /// A pickled function. It holds the handles that the function closes over.
 #[pyclass(frozen, module = "tenure._native")]
@@ -230,6 +236,10 @@ impl Template {
         Arc::ptr_eq(&self.defined.registry, &session.templates)
     }
 
+    fn can_be_dormant(&self) -> bool {
+        self.defined.template.role == tenure_core::Role::Task && self.defined.template.stream.is_none()
+    }
+
     /// The template for a call that is given these per-worker objects.
     fn routed_by(&self, recipes: &[ResultId]) -> Arc<Defined> {
         let Defined { template, registry } = &self.defined;
@@ -295,7 +305,11 @@ impl Template {
             own_calls::add(session.owner.task(seq), &self.defined.template, request, &inputs);
         }
         let call = Call { seq, template, site, args, inputs, carried };
-        session.channel.post_paced(py, Request::Submit(call, caller));
+        let request = match DORMANT_GROUP.get().filter(|_| self.can_be_dormant()) {
+            Some(group) => Request::Dormant(DormantRequest::Submit(group, call)),
+            None => Request::Submit(call, caller),
+        };
+        session.channel.post_paced(py, request);
         drop(handles);
         if let Some(options) = self.defined.template.stream {
             return StreamReader::generator(py, session, session.first_handle(seq.first_output()), options);

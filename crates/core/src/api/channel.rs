@@ -144,6 +144,8 @@ pub enum Request {
     /// For the message of a read that has timed out. Answered at once by `Obstacle`.
     Obstacle(RequestId, Vec<ResultId>),
     Stream(crate::StreamRequest),
+    /// Only a driver makes these.
+    Dormant(crate::DormantRequest),
     Actor(crate::ActorRequest),
     ExitWork(ExitWork),
     /// Comes just before `Done`, if the task returns an item's error as a value. That counts only if no other attempt overlapped it.

@@ -2,12 +2,14 @@
 
 mod actors;
 mod channel;
+mod dormant;
 mod effect;
 mod provenance;
 mod streams;
 
 pub use actors::*;
 pub use channel::*;
+pub use dormant::*;
 pub use effect::*;
 pub use provenance::*;
 pub use streams::*;

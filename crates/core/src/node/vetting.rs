@@ -58,6 +58,7 @@ impl Node {
             }
             Request::Enrol(_)
             | Request::Supply(..)
+            | Request::Dormant(_)
             | Request::CollectUnread(_)
             | Request::FinishRepeats(_) => Err(Violation("a request that only a driver makes")),
             _ => Ok(()),

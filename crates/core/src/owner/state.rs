@@ -21,6 +21,7 @@ use super::results::unread::Unread;
 use super::results::waiters::Waiters;
 use super::seq_map::SeqQueue;
 use super::streams::Streams;
+use super::tasks::dormant::Dormant;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
 use super::tasks::{Phase, Tasks};
@@ -47,6 +48,7 @@ pub(super) struct OwnerState {
     pub inherited_exceptions: InheritedExceptions,
     pub repeats: Repeats,
     pub followers: Followers,
+    pub dormant: Dormant,
     pub copy_requests: Requests,
     pub seconds: Seconds,
     pub fetching: Fetching,
@@ -121,6 +123,7 @@ impl OwnerState {
             inherited_exceptions: InheritedExceptions::default(),
             repeats: Repeats::default(),
             followers: Followers::default(),
+            dormant: Dormant::default(),
             copy_requests: Requests::default(),
             seconds: Seconds::default(),
             fetching: Fetching::default(),

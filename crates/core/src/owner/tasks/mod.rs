@@ -7,6 +7,7 @@
 //! The exception is a task that sleeps while a driver is away (`suspension.rs`), which holds nothing.
 
 pub(super) mod critical;
+pub(super) mod dormant;
 pub(super) mod ending;
 pub(super) mod followers;
 pub(super) mod hints;
@@ -460,6 +461,15 @@ impl Tasks {
         before.iter().for_each(|handle| results.unretain(handle.seq));
         let bytes = task.bytes();
         self.bytes = self.bytes + bytes - bytes_before;
+    }
+
+    /// For two tasks that have never run, and have equally many outputs. Each recipe takes its holds with it.
+    pub fn swap_recipes(&mut self, one: TaskSeq, other: TaskSeq) {
+        let (first, second) = (self.task(one).clone(), self.task(other).clone());
+        for (seq, recipe) in [(one, second), (other, first)] {
+            let task = self.task(seq);
+            *task = Task { dependents: task.dependents, head_start: 0, ..recipe };
+        }
     }
 
     /// Call it once, as its first run succeeds.

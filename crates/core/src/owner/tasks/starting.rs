@@ -149,7 +149,7 @@ pub(in crate::owner) fn begin(state: &mut OwnerState, seq: TaskSeq, services: &m
 
 /// Moves a waiting task on as far as its inputs allow.
 pub(in crate::owner) fn advance(state: &mut OwnerState, seq: TaskSeq, services: &mut Services) {
-    let Some(phase) = state.tasks.phase(seq) else { return };
+    let Some(phase) = state.tasks.phase(seq).filter(|_| !state.dormant.contains(seq)) else { return };
     // One input's answer has woken it, and another's has stalled it since. Asking both again at once would never end.
     if std::mem::take(&mut state.tasks.run(seq).is_woken_by_answer) && phase == Phase::Stalled {
         return;
