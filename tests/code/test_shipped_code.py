@@ -803,7 +803,8 @@ EXPECTED_ERRORS = {
 
 REMEDIES = {
     "test_task_may_look_for_an_output_or_a_cache_that_it_then_makes": send("model.HAS_BOOK"),
-    "test_import_may_miss_a_file_if_what_it_gives_is_declared": send("model.STYLE", "model.SENT")
+    "test_import_may_miss_a_file_if_what_it_gives_is_declared": send("model.SENT")
+    + send("model.STYLE").naming()
     + local("model.RNG", "model.CACHE").naming()
     + send("user.SHADE").naming(),
     "test_import_that_misses_a_file_is_judged_by_its_settings_but_not_their_paths": send(

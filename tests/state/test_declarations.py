@@ -158,9 +158,10 @@ def test_a_change_is_seen_though_it_came_before_tenure_was_imported(script, tmp_
         import tenure
         try: tenure.get(tenure.remote(config.paths).remote())
         except tenure.exceptions.StateError as error: print(*error.variables)
+        tenure.send("config.SETTINGS")
+        print(tenure.get(tenure.remote(lambda: vars(config)["RATE"]).remote()))
         """
-    names = ["config.RATE"] * ("tenure" not in start) + ["config.SETTINGS"]
-    assert script(source).succeed().split() == names
+    assert script(source).succeed().split() == ["config.SETTINGS", "0.05"]
 
 
 def test_a_module_may_hold_an_object_whose_class_has_no_module(project, one_worker):

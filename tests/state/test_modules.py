@@ -472,9 +472,6 @@ WAY = "test_a_task_sees_the_drivers_setting_whichever_way_its_module_keeps_it"
 REMEDIES = {
     "test_a_task_sees_a_change_to_every_row_of_a_modules_book": send("risk.book.BOOK"),
     "test_a_task_sees_a_change_to_a_modules_models_that_have_a_generator_each": send("risk.models.MODELS"),
-    "test_a_modules_list_that_was_made_from_a_set_has_the_drivers_order_in_a_task[list]": send(
-        "risk.factors.CURRENCIES"
-    ),
     f"{WAY}[getattr_of_the_module]": setup("config.configure(RATE=0.05)", "risk.config._values"),
     f"{WAY}[bound_method_of_a_dict]": send("risk.config.RATES"),
     f"{WAY}[attribute_of_a_function]": send("risk.config.current.value").naming("risk.config.current"),

@@ -276,7 +276,7 @@ def test_sharing_is_compared_in_both_directions():
     [
         ("X = {'rows': (n for n in ())}", "generator"),
         ("import sqlite3; X = sqlite3.connect(':memory:')", "sqlite3.Connection"),
-        ("import QuantLib; X = QuantLib.TARGET()", "TARGET"),
+        ("import QuantLib; X = QuantLib.BespokeCalendar('desk')", "its holidays"),
         ("import QuantLib as q; X = q.ActualActual(q.ActualActual.ISMA)", "its dates"),
     ],
 )
@@ -376,7 +376,9 @@ def test_local_takes_an_attribute(name):
 
 def test_local_takes_a_class_and_a_module():
     assert compare(MEMO, change="first.USD.rate = 2", local={"first.Curve"}) == {}
-    assert compare("import QuantLib; X = [QuantLib.TARGET()]", local={"QuantLib.Calendar"}) == {}
+    assert (
+        compare("import QuantLib; X = [QuantLib.BespokeCalendar('desk')]", local={"QuantLib.Calendar"}) == {}
+    )
     change = "first.USD.rate = first._memo[1] = 2"
     assert compare(MEMO, change=change, local={"first"}) == {}
     assert compare(MEMO, change=change, local={"first"}, sent={"first.USD"}).keys() == {"first.USD"}

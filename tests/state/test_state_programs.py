@@ -332,7 +332,7 @@ program("a start time taken at import", 'import audit\nprint("OUT", runner.run(a
 program("a class that counts its instances", """
     import trades
     print("OUT", runner.run(trades.Trade.label, [trades.Trade(5), trades.Trade(7)]))
-    """, "trades.Trade._ids", declare('tenure.local("trades.Trade._ids")'), trades="""
+    """, trades="""
     import itertools
     class Trade:
         _ids = itertools.count(1)
@@ -406,7 +406,6 @@ QUANTLIB = """
     def settle_prepared(days): return prepare() or settle(days)
     """
 program("a QuantLib calendar made at import", 'import dates\nprint("OUT", runner.run(dates.is_open, [1, 2]))',
-    "dates.CALENDAR", declare('tenure.local("dates.CALENDAR")'),
     dates="import QuantLib as ql\nCALENDAR = ql.TARGET()\ndef is_open(day): return CALENDAR.isBusinessDay(ql.Date(day, 1, 2024))")
 program("QuantLib set up once behind a flag", 'import dates\nprint("OUT", dates.settle_prepared(1), runner.run(dates.settle_prepared, [2]))',
     "dates._is_ready", declare('tenure.local("dates._is_ready")'), dates=QUANTLIB)

@@ -5,7 +5,7 @@ import sys
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import edit, local
+from support.remedies import edit
 from support.scenes.other_pythons import environment_of
 from support.sites import running_site
 
@@ -185,9 +185,10 @@ if open(runs.name).read() == "x":  # Or a worker that repeated this would start 
 
 
 # Each plugin draws a number as it is imported, and the script makes one of their models the default.
-PLUGINS = local("usd.NOISE", "euro.NOISE") + edit(
+PLUGINS = edit(
     "registry.DEFAULT, arguments = registry.MODELS[0], []",
     "arguments = tenure.setup(lambda: setattr(registry, 'DEFAULT', registry.MODELS[0])) or []",
+    "registry.DEFAULT",
 )
 REMEDIES = {
     "test_an_entry_point_that_is_found_by_name_has_the_real_plugins": PLUGINS,

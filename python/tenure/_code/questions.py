@@ -28,7 +28,9 @@ _SAFE_SUBJECTS = {
     "has_imported",
     "import_variables",
     "is_on_path",
+    "is_only_advanced",
     "left_changed",
+    "value_of_import",
 }
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""
 

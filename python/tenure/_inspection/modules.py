@@ -126,8 +126,21 @@ def namespace_of(module: object) -> dict[str, Any]:
 
 def roots(modules: dict[str, ModuleType]) -> frozenset[str]:
     """The folders that they were imported from. A worker has its copies in other ones."""
-    found = {_root_of(name, namespace_of(it)["__spec__"].origin) for name, it in modules.items()}
+    found = set[str]()
+    for name, module in modules.items():
+        spec = namespace_of(module)["__spec__"]
+        # A package's `__file__` may be the driver's, while `importlib.resources` gives the node's copy.
+        folders = (
+            it for it in spec.submodule_search_locations or () if it.endswith(f"/{name}".replace(".", "/"))
+        )
+        found |= {root_of(module), *(_root_of(name, f"{it}/__init__.py") for it in folders)}
     return frozenset(found - {"", "/"})
+
+
+def root_of(module: ModuleType) -> str:
+    """The folder that its `__file__` was imported from."""
+    spec = namespace_of(module)["__spec__"]
+    return _root_of(spec.name, spec.origin)
 
 
 def _root_of(name: str, file: str) -> str:

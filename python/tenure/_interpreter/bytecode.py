@@ -5,6 +5,7 @@ It relies only on instructions that every supported Python has.
 
 import dis
 import functools
+import inspect
 import itertools
 from collections.abc import Container, Iterator
 from types import CodeType
@@ -116,3 +117,23 @@ def globals_read_by_class(body: CodeType) -> Iterator[str]:
 def imports_in(code: CodeType) -> list[str]:
     steps = (step for it in with_inner(code) for step in dis.get_instructions(it))
     return [it.argval for it in steps if it.opname == "IMPORT_NAME"]
+
+
+@functools.lru_cache(maxsize=4096)
+def names_read_at_top_level(module: CodeType) -> frozenset[str]:
+    """The variables and attributes that a module's own statements, and the bodies of its classes, read."""
+    blocks = (it for it in with_inner(module) if not it.co_flags & inspect.CO_OPTIMIZED)
+    steps = (step for it in blocks for step in dis.get_instructions(it))
+    return frozenset(it.argval for it in steps if it.opname in ("LOAD_ATTR", "LOAD_NAME"))
+
+
+def only_advances(code: CodeType, name: str) -> bool:
+    """Whether it uses the global or attribute of this name only as in `next(name)` or `name.__next__`."""
+    steps = list(dis.get_instructions(code))
+    calls_of_next = {_start_of(it) for it in steps if it.opname == "LOAD_GLOBAL" and it.argval == "next"}
+    return all(
+        following.argval == "__next__"
+        or ("CALL" in following.opname and _start_of(following) in calls_of_next)
+        for step, following in itertools.pairwise(steps)
+        if step.opcode in dis.hasname and step.argval == name
+    )

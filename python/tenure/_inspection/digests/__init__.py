@@ -5,7 +5,7 @@ only make two equal values look different.
 
 - `scope`: which modules are the job's, and what the user has declared `local` or `constant`.
 - `contents`: what one object consists of, with `built_in_types`, `definitions`, `annotations`, `layouts`,
-  `libraries` and `sql`.
+  `libraries` and `sql`. `built_in_declarations` lists the classes of libraries that need special treatment.
 - `objects`: the graph of those objects, and the exact check that none of them has changed.
 - `reader`: a digest for each variable, from that graph.
 - `slow_checks`: the warning that names a variable which slows every call.

@@ -125,6 +125,7 @@ class Contents:
             or layout.is_of_each_process
             or layout.is_immutable
             or layout.has_a_library_reducer
+            or libraries.reader_for(kind)
         )
         return Plan(
             kind,

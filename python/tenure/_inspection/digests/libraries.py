@@ -1,11 +1,13 @@
 """The parts of objects that only their own library can read. Each call reads those again."""
 
+import contextlib
 import contextvars
 import copyreg
 import functools
 import gc
 import itertools
 import pickle
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -50,6 +52,8 @@ def reader_for(kind: type) -> Callable[[Any], list[object]] | None:
         return _parts_of_frame
     if module_of(kind).startswith("pandas") and peek(kind, "__name__").endswith("Index"):
         return _parts_of_index
+    if "QuantLib.QuantLib.Calendar" in map(name_of_class, peek(kind, "__mro__")):
+        return _parts_of_calendar
     return _READERS.get(name_of_class(kind))
 
 
@@ -234,6 +238,39 @@ def _parts_of_context_variable(variable: contextvars.ContextVar[object]) -> list
 
 def _parts_of_thread_local(local: threading.local) -> list[object]:
     return list(itertools.chain.from_iterable(local.__dict__.copy().items()))
+
+
+def _parts_of_calendar(calendar: Any) -> list[object]:
+    """One of QuantLib's. A market's added holidays belong to the process, and are compared apart."""
+    library, name = sys.modules["QuantLib.QuantLib"], calendar.name()
+    if isinstance(calendar, library.BespokeCalendar) or not _names_only_markets(name):
+        raise TypeError("its name does not show its holidays")
+    changes = (calendar.addedHolidays(), calendar.removedHolidays()) if name.startswith("Join") else ()
+    return [name, *(tuple(date.serialNumber() for date in dates) for dates in changes)]
+
+
+@functools.cache
+def _names_only_markets(name: str) -> bool:
+    """A joint calendar's name lists those of its parts."""
+    markets = sorted((calendar.name() for _, calendar in calendars_of_markets()), key=len, reverse=True)
+    pieces = "|".join([*map(re.escape, markets), "JoinHolidays", "JoinBusinessDays", "[(), ]"])
+    return bool(re.fullmatch(f"({pieces})+", name))
+
+
+@functools.cache
+def calendars_of_markets() -> list[tuple[str, Any]]:
+    """QuantLib's, each with a label. All calendars of one market share their holidays."""
+    found = []
+    for kind in sys.modules["QuantLib.QuantLib"].Calendar.__subclasses__():
+        if kind.__module__.startswith("QuantLib") and kind.__name__ not in (
+            "BespokeCalendar",
+            "JointCalendar",
+        ):
+            markets = {name: [it] for name, it in vars(kind).items() if type(it) is int and name[0] != "_"}
+            for market, arguments in (markets or {"": []}).items():
+                with contextlib.suppress(RuntimeError, TypeError):
+                    found.append((f"{kind.__name__}({market})", kind(*arguments)))
+    return found
 
 
 def _parts_of_bit_generator(bits: Any) -> list[object]:

@@ -14,6 +14,7 @@ from types import FrameType
 from typing import Any
 
 from tenure._inspection import declarations, modules, reach
+from tenure._inspection.digests.libraries import calendars_of_markets
 from tenure._native import checksum
 
 Tables = dict[str, dict[str, str]]
@@ -213,25 +214,9 @@ def _fixings() -> Iterator[tuple[str, list[object]]]:
 
 
 def _holidays() -> Iterator[tuple[str, list[object]]]:
-    for name, calendar in _calendars():
+    for name, calendar in calendars_of_markets():
         added, removed = calendar.addedHolidays(), calendar.removedHolidays()
         yield name, [it.serialNumber() for it in added] + [-it.serialNumber() for it in removed]
-
-
-@functools.cache
-def _calendars() -> list[tuple[str, Any]]:
-    """All calendars of one market share their holidays. A joint or bespoke one has its own."""
-    found = []
-    for kind in library.Calendar.__subclasses__():
-        if kind.__module__.startswith("QuantLib") and kind.__name__ not in (
-            "BespokeCalendar",
-            "JointCalendar",
-        ):
-            markets = {name: [it] for name, it in vars(kind).items() if type(it) is int and name[0] != "_"}
-            for market, arguments in (markets or {"": []}).items():
-                with contextlib.suppress(RuntimeError, TypeError):
-                    found.append((f"{kind.__name__}({market})", kind(*arguments)))
-    return found
 
 
 def _differences(callers: Tables, *, may_have_more: bool) -> Iterator[tuple[str, str]]:
