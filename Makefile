@@ -23,8 +23,8 @@ HOSTILE_SEEDS ?= 20000
 workers = $(shell n=$$(( $$(nproc) / $(1) )); echo $$(( n < 1 ? 1 : n )))
 # Most cases sleep for half their time, so there are more workers than cores. tests/runner/admission.py says which may run.
 QUEUE_WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 16 ? n : n * 5 / 2 )))
-# A fault scenario takes about three cores, and its time limits assume that it has them.
-JOBS ?= $(call workers,3)
+# A fault scenario takes up to three cores, and its time limits assume that it has them.
+JOBS ?= $(call workers,4)
 
 RUNNER := PYTHONPATH=tests $(PYTHON) -m runner
 RESULTS := target/test-results

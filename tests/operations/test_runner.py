@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from runner import durations
-from runner.__main__ import divide, everything, only_failed
+from runner.__main__ import everything, only_failed
 from runner.cpu_time import counting_cpu
 from runner.report import report
 from runner.selection import in_order
@@ -51,17 +51,15 @@ def test_a_failed_stage_stops_only_the_stages_that_need_it(folder, capsys, at_on
     assert failures[-1] == "12 passed, 4 failed"
 
 
-def test_a_run_with_no_failed_stage_passes(folder, capsys):
-    assert report(run_stages([Stage("good"), Stage("later", needs=["good"])], folder, 2))
+def test_a_run_with_no_failed_stage_passes(folder, capsys, monkeypatch):
+    monkeypatch.setattr("runner.stages.LOCK_FILE", folder / "lock")
+    assert report(run_stages([Stage("good"), Stage("later", needs=["good"], reserved=1)], folder, 2))
     assert capsys.readouterr().out.endswith("\n8 passed, 0 failed\n")
 
 
 @pytest.mark.parametrize("count", [1, 2, 15, 16, 32, 128])
-def test_stages_that_measure_time_have_cores_on_any_machine(count):
+def test_a_stage_waits_only_for_earlier_ones_on_any_machine(count):
     cores = list(range(count))
-    shares = divide(cores)
-    assert all(shares)
-    assert shares == (cores, cores, cores) or sorted(core for it in shares for core in it) == cores
     earlier = set()
     for stage in everything(["3.12"], cores):
         assert {*stage.needs, *stage.after} <= earlier
@@ -105,13 +103,12 @@ def test_matrix(number):
 @pytest.mark.parametrize("number", range(30))
 def test_listed(number): ...
 
-@pytest.mark.parametrize("number", range(4))
-def test_few(number): ...
+def test_single(): ...
 """
 ON_VERSION = """
 import sys, types, pytest, runner.plugin
 runner.plugin.sys = types.SimpleNamespace(version_info=types.SimpleNamespace(minor=int(sys.argv[1])))
-runner.plugin.RESULTS = runner.plugin.Path("results")
+runner.plugin.LOCK_FILE = runner.plugin.Path("lock")
 pytest.main(["-v", "-p", "no:cacheprovider", *sys.argv[2:]], plugins=[runner.plugin])
 """
 
@@ -129,10 +126,10 @@ def cases_run(folder, *options, minor=11) -> set[str]:
 def test_the_samples_of_three_pythons_have_every_case_and_each_has_the_expected_failures(folder):
     whole = cases_run(folder)
     samples = [cases_run(folder, "--sample=all", minor=minor) for minor in (12, 13, 14)]
-    assert len(whole) == 95 and set.union(*samples) == whole
+    assert len(whole) == 92 and set.union(*samples) == whole
     for sample in samples:
         assert len(sample) < len(whole) / 2
-        assert {"test_matrix[60]", *(f"test_few[{number}]" for number in range(4))} <= sample
+        assert {"test_matrix[60]", "test_single"} <= sample
     left_out = whole - cases_run(folder, "--sample=matrices")
     assert {durations.function_of(case) for case in left_out} == {"test_matrix"}
 
@@ -164,8 +161,9 @@ with getattr(admission, way)(lock, {0, 1, 2, 3}, int(sys.argv[4])):
 
 
 @pytest.fixture
-def start_case(tmp_path):
+def start_case(tmp_path, monkeypatch):
     """A case on a machine with four cores, of which it is told that so many are idle."""
+    monkeypatch.delenv("SPARE_CORES", raising=False)
 
     def start(idle_cores=0, way="sharing_cores", count=0) -> subprocess.Popen:
         command = [sys.executable, "-c", CASE, tmp_path / "lock", str(idle_cores), way, str(count)]

@@ -4,3 +4,4 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 RESULTS = ROOT / "target/test-results"
+LOCK_FILE = RESULTS / "cores.lock"

@@ -34,24 +34,15 @@ def everything(versions: list[str], cores: list[int]) -> list[Stage]:
         Stage("test-own-process", needs=installed),
         *(Stage(f"test-python-{it}", needs=["build", f"tools-{it}"]) for it in versions),
     ]
-    # These measure promised time limits, so they wait until the machine is quiet and get cores of their own.
-    quiet = [it.target for it in first + queue]
-    alone, chaos, scenarios = divide(cores)
-    return [
-        *first,
-        *queue,
-        Stage("test-scenarios", needs=installed, after=quiet, cores=scenarios),
-        Stage("test-chaos-once", needs=installed, after=quiet, cores=chaos),
-        Stage("test-alone", needs=installed, after=quiet, cores=alone),
+    # These measure promised time limits. They mostly wait, so they run beside the queue, which leaves cores idle for
+    # them. A compiler would take those cores.
+    compilers = [it.target for it in first]
+    faults = [
+        Stage("test-scenarios", needs=installed, after=compilers, reserved=len(cores) // 4),
+        Stage("test-chaos-once", needs=installed, after=[*compilers, "test-scenarios"], reserved=4),
     ]
-
-
-def divide(cores: list[int]) -> tuple[list[int], list[int], list[int]]:
-    """The cores of the `alone` cases, of the chaos run and of the scenarios."""
-    if len(cores) < SIDE_BY_SIDE_CORES:
-        return cores, cores, cores
-    alone = max(4, len(cores) // 8)
-    return cores[:alone], cores[alone : alone + 4], cores[alone + 4 :]
+    others = [*first, *queue, *faults]
+    return [*others, Stage("test-alone", needs=installed, after=[it.target for it in others])]
 
 
 def only_failed(stages: list[Stage], logs: Path) -> list[Stage]:

@@ -6,10 +6,14 @@ that gets a slot starts at once. That keeps a run going on a machine that someth
 
 Slots, and the turn to start, are locks on bytes of one file. The kernel releases such a lock when its process dies,
 and child processes do not inherit it.
+
+As a program, it takes the file, a number of cores and a command, and reserves those cores while the command runs.
 """
 
 import fcntl
 import os
+import subprocess
+import sys
 import time
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
@@ -18,7 +22,6 @@ from typing import IO
 
 POLL_S = 0.01
 CORES_PER_SLOT = 2
-# These stay idle for the cases that wake up, whose time limits must hold.
 SPARE_SHARE = 1 / 12
 FEWEST_SPARE_CORES = 1.25
 # Divided by the number of cores, it is the idle time that starts one case. The fewer cores, the more a case matters.
@@ -35,7 +38,7 @@ def sharing_cores(lock_file: Path, cores: Collection[int], reserved: int = 0) ->
     reservations = range(RESERVATIONS, RESERVATIONS + len(cores))
     with lock_file.open("ab") as file:
         with turn(file):
-            spare = max(FEWEST_SPARE_CORES, len(cores) * SPARE_SHARE) + reserved
+            spare = spare_cores(len(cores)) + reserved
             idle_time = IdleTime(cores)
             taken: set[int] = set()
             while not gather(file, slots, taken, max(1, reserved)):
@@ -60,6 +63,11 @@ def pinned_to_cores(lock_file: Path, cores: Collection[int], count: int) -> Iter
             yield
         finally:
             os.sched_setaffinity(0, cores)
+
+
+def spare_cores(cores: int) -> float:
+    """These stay idle for the cases that wake up, whose time limits must hold. More make a run slower, and calmer."""
+    return float(os.environ.get("SPARE_CORES") or max(FEWEST_SPARE_CORES, cores * SPARE_SHARE))
 
 
 class IdleTime:
@@ -118,3 +126,8 @@ def try_lock(file: IO[bytes], offset: int) -> bool:
     except (BlockingIOError, PermissionError):
         return False
     return True
+
+
+if __name__ == "__main__":
+    with sharing_cores(Path(sys.argv[1]), os.sched_getaffinity(0), int(sys.argv[2])):
+        sys.exit(subprocess.call(sys.argv[3:]))

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from runner import RESULTS
+from runner import LOCK_FILE
 from runner.admission import pinned_to_cores, sharing_cores
 from runner.cpu_time import counting_cpu
 from runner.durations import CPU_PROPERTY, function_of, read_record
@@ -91,13 +91,13 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
 # This is the outermost wrapper, so that the wait for cores does not count against the case's time limit.
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object]:
-    RESULTS.mkdir(parents=True, exist_ok=True)
-    lock_file, cores = RESULTS / "cores.lock", os.sched_getaffinity(0)
+    LOCK_FILE.parent.mkdir(parents=True, exist_ok=True)
+    cores = os.sched_getaffinity(0)
     needed = mark.args[0] if (mark := item.get_closest_marker("cores")) else 0
     if item.get_closest_marker("alone"):
-        admission = pinned_to_cores(lock_file, cores, needed or ALONE_CORES)
+        admission = pinned_to_cores(LOCK_FILE, cores, needed or ALONE_CORES)
     else:
-        admission = sharing_cores(lock_file, cores, needed)
+        admission = sharing_cores(LOCK_FILE, cores, needed)
     with admission, counting_cpu() as item.stash[CPU_COUNTER]:
         try:
             return (yield)

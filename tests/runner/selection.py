@@ -6,8 +6,6 @@ from collections.abc import Callable, Sequence
 
 import pytest
 
-# However small the sample is, a test keeps this many of its cases.
-FEWEST_SAMPLED = 4
 # A case of this length starts at once. A shorter one may start later, in proportion.
 STARTS_AT_ONCE_S = 120
 
@@ -18,17 +16,20 @@ def draw(case: pytest.Item, seed: str = "") -> float:
 
 
 def left_out_of_sample(cases: Sequence[pytest.Item], one_in: int, part: int) -> set[pytest.Item]:
-    """Divides each test's cases into `one_in` parts, and keeps that one. A case that is expected to fail is kept."""
+    """Divides each test's cases into `one_in` parts, and keeps that one, or one case if that part is empty.
+
+    A case that is expected to fail is always kept.
+    """
     by_test: dict[str, list[pytest.Item]] = defaultdict(list)
     for case in cases:
         if not case.get_closest_marker("xfail"):
             by_test[case.nodeid.partition("[")[0]].append(case)
     left_out = set()
     for siblings in by_test.values():
-        # The part's own cases come first, and those that follow them fill up a small sample.
+        # The part's own cases come first.
         siblings.sort(key=lambda case: (draw(case) - part / one_in) % 1)
         in_part = sum(int(draw(case) * one_in) == part for case in siblings)
-        left_out.update(siblings[max(FEWEST_SAMPLED, in_part) :])
+        left_out.update(siblings[max(1, in_part) :])
     return left_out
 
 

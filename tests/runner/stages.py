@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Sequence
@@ -9,6 +10,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from runner import LOCK_FILE, admission
 from runner.cpu_time import counting_cpu
 
 WATCH_S = 1
@@ -23,8 +25,8 @@ class Stage:
     after: Sequence[str] = ()
     """Earlier stages that must have ended, whether they passed or not."""
     niceness: int = 0
-    cores: Sequence[int] = ()
-    """The cores that it is pinned to, if any."""
+    reserved: int = 0
+    """While it runs, the queue of cases leaves this many more cores idle."""
 
 
 @dataclass(frozen=True)
@@ -48,8 +50,8 @@ def clock(seconds: float) -> str:
 def command_of(stage: Stage, plan: str) -> list[str]:
     # Without `--assume-old`, an edit during the run would make several stages rebuild the wheel at once.
     command = ["make", "--keep-going", "--no-print-directory", *(f"--assume-old={it}" for it in stage.needs)]
-    if stage.cores:
-        command = ["taskset", "--cpu-list", ",".join(map(str, stage.cores)), *command]
+    if stage.reserved:
+        command = [sys.executable, "-P", admission.__file__, str(LOCK_FILE), str(stage.reserved), *command]
     return ["nice", f"--adjustment={stage.niceness}", *command, stage.target, f"PLAN={plan}"]
 
 
