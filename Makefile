@@ -102,7 +102,7 @@ test-versions: ## The tests marked `by_version`, on each of OTHER_PYTHONS that i
 test-python-%: build tools-%
 	$(VENV)/python$*/bin/$(PIP_COMMAND) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
 	$(VENV)/python$*/bin/pytest $(QUEUE) $(REPORT) $(call sample,all) -m "$(SHARED) and by_version" \
-		--numprocesses=$(call workers,5) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
+		--numprocesses=$(call workers,4) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
 
 test-acceptance: test-scenarios test-chaos-once ## The 34 fault scenarios, and one short chaos run (needs root)
 

@@ -3,6 +3,7 @@
 import os
 import sys
 from collections.abc import Callable, Generator
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
 import pytest
@@ -94,10 +95,13 @@ def pytest_runtest_protocol(item: pytest.Item) -> Generator[None, object, object
     LOCK_FILE.parent.mkdir(parents=True, exist_ok=True)
     cores = os.sched_getaffinity(0)
     needed = mark.args[0] if (mark := item.get_closest_marker("cores")) else 0
+    admission: AbstractContextManager[None]
     if item.get_closest_marker("alone"):
         admission = pinned_to_cores(LOCK_FILE, cores, needed or ALONE_CORES)
-    else:
+    elif needed or hasattr(item.config, "workerinput"):
         admission = sharing_cores(LOCK_FILE, cores, needed)
+    else:  # A session without workers would wait behind all the workers of the others, for each of its cases.
+        admission = nullcontext()
     with admission, counting_cpu() as item.stash[CPU_COUNTER]:
         try:
             return (yield)
