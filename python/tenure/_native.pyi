@@ -1,6 +1,5 @@
 from collections.abc import Callable, Container, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from contextvars import Context
 from pathlib import Path
 from types import GenericAlias
 from typing import Any, Generic, Self, TypeVar, final
@@ -496,16 +495,10 @@ class ActorServer:
     @staticmethod
     def exit(client: Client) -> None: ...
     @staticmethod
-    def share_failed_reads(context: Context) -> None: ...
-    @staticmethod
-    def confirm_no_fallback(client: Client) -> None: ...
-    @staticmethod
     def was_restarted(client: Client) -> bool: ...
 
 @final
 class IncomingCall:
-    @property
-    def is_disturbed(self) -> bool: ...
     @property
     def turn(self) -> int: ...
     @property

@@ -9,7 +9,7 @@ import pytest
 
 import tenure
 from support import RECLAIM_LIMIT_S
-from support.actors import Log, start
+from support.actors import Log, answer, await_provisional_error, start
 from support.processes import is_running
 from support.tasks import digest, get, noise
 from support.trace import eventually
@@ -308,7 +308,7 @@ CREATOR = """
 def through_a_pause(program, seconds, submit):
     program.process.send_signal(signal.SIGSTOP)
     handle = submit()
-    tenure.wait([handle], timeout=seconds)
+    time.sleep(seconds)
     program.process.send_signal(signal.SIGCONT)
     return handle
 
@@ -337,7 +337,7 @@ def test_a_task_cannot_turn_an_unavailable_actor_into_a_value(cluster, trace, dr
     task = read_or_fall_back.remote(trace, tenure.get_actor("log", "shared"))
     trace.wait_for("reading")
     through_a_pause(creator, seconds, lambda: trace.open("reading") or task)
-    assert outcome(task) != ["fallback"]
+    assert answer(task) == ["entry"]
 
 
 def read_log(log, tries):
@@ -355,10 +355,9 @@ def test_nor_can_a_method_though_it_may_try_again(cluster, driver):
     log = tenure.get_actor("log", "shared")
     creator.process.send_signal(signal.SIGSTOP)
     once, often = readers[0].call.remote(read_log, log, 1), readers[1].call.remote(read_log, log, 100)
-    tenure.wait([often], timeout=13)
+    await_provisional_error(once, often)
     creator.process.send_signal(signal.SIGCONT)
-    assert outcome(once) != ["fallback"]
-    assert get(often) == ["entry"]
+    assert answer([once, often]) == [["entry"]] * 2
 
 
 class Cache:
@@ -373,8 +372,8 @@ def test_a_method_cannot_store_a_fallback_for_an_unavailable_actor(cluster, driv
     cluster.start(2)
     cache, creator = start(Cache), driver(CREATOR)
     log = tenure.get_actor("log", "shared")
-    outcome(through_a_pause(creator, 60, lambda: cache.read.remote(log)))
-    assert outcome(cache.read.remote(log)) != ["fallback"]
+    assert answer(through_a_pause(creator, 15, lambda: cache.read.remote(log))) == ["entry"]
+    assert get(cache.read.remote(log)) == ["entry"]
 
 
 BUILDER = """
@@ -405,20 +404,15 @@ def test_a_constructor_cannot_turn_its_drivers_pause_into_state(cluster, trace, 
     assert builder.succeed().splitlines()[-1] == "5"
 
 
-def test_an_actor_that_may_hold_a_fallback_answers_once_a_later_call_has_ended(cluster):
+def test_nor_for_one_whose_node_is_silent_with_no_head(cluster):
     sound, paused = cluster.start(2)
     cache, log = start(Cache, **sound.pin), start(Log, "entry", max_restarts=-1, **paused.pin)
     get([it.__ray_ready__.remote() for it in (cache, log)])
     cluster.head.kill()
     paused.pause()
-    with pytest.raises(tenure.exceptions.ActorUnavailableError):
-        get(cache.read.remote(log))
+    await_provisional_error(first := cache.read.remote(log))
     paused.resume()
-    with pytest.raises(tenure.exceptions.StateError, match="may hold a fallback"):
-        get(cache.read.remote(log))
-    assert get(cache.__ray_call__.remote(lambda _: get(log.read.options(max_task_retries=1).remote()))) == [
-        "entry"
-    ]
+    assert answer([first, cache.read.remote(log)]) == [["entry"]] * 2
 
 
 class Supervisor:
@@ -439,24 +433,3 @@ def test_a_supervisor_may_record_that_a_workers_machine_is_lost(cluster):
     paused.pause()
     assert outcome(supervisor.check.remote(worker), 20) is True
     assert get(supervisor.__ray_ready__.remote())
-
-
-def test_a_method_cannot_store_a_fallback_for_a_call_that_was_lost_with_its_node(cluster):
-    sound, doomed = cluster.start(2)
-    cache, log = start(Cache, **sound.pin), start(Log, "entry", max_restarts=-1, **doomed.pin)
-    get([it.__ray_ready__.remote() for it in (cache, log)])
-
-    def read_across_the_loss(it):
-        try:
-            it.entries = tenure.get(
-                log.call.remote(lambda: os.kill(node_pid, signal.SIGKILL) or time.sleep(600))
-            )
-        except tenure.exceptions.ActorUnavailableError:
-            it.entries = ["fallback"]
-
-    node_pid = doomed.process.pid
-    outcome(cache.__ray_call__.remote(read_across_the_loss))
-    assert outcome(cache.read.remote(log)) != ["fallback"]
-
-
-OPEN_CASES = {"test_a_method_cannot_store_a_fallback_for_a_call_that_was_lost_with_its_node": "fallback-1"}

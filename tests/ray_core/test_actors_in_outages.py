@@ -15,13 +15,10 @@ OPEN_CASES = {
     "test_a_named_actor_outlasts_the_only_head[machine-shared]": "annals-2",
     "test_a_named_actor_outlasts_the_only_head[process-shared]": "annals-2",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended[ended]": "annals-4",
-    "test_a_consumer_keeps_its_items_through_a_pause_of_its_driver[12]": "annals-9",
-    "test_a_call_that_finishes_while_its_driver_is_cut_off_is_answered[12]": "annals-10",
 }
 EXPECTED_ERRORS = {
     "test_a_named_actor_outlasts_the_only_head": "GetTimeoutError",
     "test_a_name_can_be_claimed_with_no_head_after_another_job_has_ended": "It is not known which actor",
-    "test_a_call_that_finishes_while_its_driver_is_cut_off_is_answered": "ActorUnavailableError",
 }
 
 PAST_A_LEASE_S = 28

@@ -3,23 +3,10 @@
 import pytest
 
 import tenure
-from support.actors import Log, start
+from support.actors import Log, answer, await_provisional_error, start
 from support.clusters import ON_MODEL
-from support.tasks import echo, finish, get
+from support.tasks import echo, get
 from tenure.exceptions import ActorError, ActorUnavailableError
-
-OPEN_CASES = {
-    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again[no head-drops]": "annals-6",
-    "test_an_item_whose_call_is_lost_fails_alone[node]": "annals-8",
-    "test_a_repeat_counts_though_its_input_is_made_again[again]": "encore-4",
-    "test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept[with more]": "encore-5",
-}
-EXPECTED_ERRORS = {
-    "test_a_supervisor_that_has_replaced_a_dead_worker_answers_again": "may hold a fallback",
-    "test_an_item_whose_call_is_lost_fails_alone": "It was raised by item 3",
-    "test_a_repeat_counts_though_its_input_is_made_again": "The task caught this error and went on",
-    "test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept": "may hold a fallback",
-}
 
 
 class Curve:
@@ -83,19 +70,19 @@ class Desk:
 
 
 @pytest.mark.parametrize("route", ["child", "control"])
-def test_an_actor_that_has_repeated_a_child_answers_again(cluster, trace, route):
+def test_an_actor_whose_child_has_waited_for_a_silent_actor_answers(cluster, trace, route):
     safe, node = cluster.start(2)
     curve, desk = start(Curve, **node.pin), start(Desk, **safe.pin)
     refreshed = desk.refresh.remote(trace, curve, route, None, safe.pin)
     trace.wait_for("rate")
     cluster.head.kill()
     node.pause()
-    trace.wait_for("failed")
+    await_provisional_error(refreshed)
     node.resume()
     cluster.head.start()
     trace.open("rate")
-    finish(refreshed)
-    finish(desk.refresh.remote(trace, curve, "control", None, safe.pin))  # The error advises this.
+    answer(refreshed)
+    assert not trace.count("failed")
     assert get(desk.read.remote()) == 5
 
 
@@ -123,7 +110,7 @@ def test_a_supervisor_that_has_replaced_a_dead_worker_answers_again(cluster, has
     if not has_head:
         cluster.head.kill()
     node.kill()
-    finish(supervisor.run.remote())
+    assert answer(supervisor.run.remote()) == 5
     assert get(supervisor.run.remote()) == 5
 
 
@@ -186,10 +173,9 @@ def test_an_actor_answers_again_once_a_later_call_has_sent_what_it_kept(cluster,
     get(outbox.send.remote(trace, 0))
     cluster.head.kill()
     node.pause()
-    finish(outbox.send.remote(trace, 1))
-    trace.wait_for("failed")
+    await_provisional_error(sent := outbox.send.remote(trace, 1))
     node.resume()
     cluster.head.start()
-    get(log.pid.remote())
-    finish(outbox.send.remote(trace, *more))
+    assert answer(sent) == 0
     assert get(outbox.send.remote(trace, *more)) == 0
+    assert get(log.read.remote()) == [[0], [1], more]

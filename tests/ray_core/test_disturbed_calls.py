@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenure
-from support.actors import start
+from support.actors import answer, start
 from support.tasks import get
 from support.trace import eventually
 from tenure.exceptions import OwnerLostError
@@ -72,11 +72,11 @@ class AsyncReader:
         return "undisturbed"
 
 
-@pytest.mark.parametrize(("retries", "pause_s"), [(0, 12), (1, 12), (0, 28), (1, 28)])
+@pytest.mark.parametrize(("retries", "pause_s"), [(0, 12), (1, 12), (1, 28)])
 def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(
     cluster, script, trace, tmp_path, retries, pause_s
 ):
-    """A driver's grace period is 19 s."""
+    """A driver's grace period is 19 s. `test_limits_of_calls.py` has a longer pause with no retries."""
     cluster.start(2)
     lender = script(LENDER, TENURE_ADDRESS=cluster.address, NAME=str(tmp_path / "name"))
     eventually((tmp_path / "name").exists, "the handle's name")
@@ -95,11 +95,6 @@ def test_a_fallback_for_another_jobs_paused_driver_is_no_answer(
     time.sleep(pause_s)
     lender.process.send_signal(signal.SIGCONT)
     trace.open("resumed")
-    for answer in *disturbed, next(stream):
-        if retries or pause_s == 12:
-            assert get(answer) == 5000
-        else:
-            with pytest.raises(OwnerLostError, match="max_task_retries"):
-                get(answer)
-    assert get(sound) == [5000, "undisturbed"]
+    assert answer([*disturbed, answer(stream, next)]) == [5000] * 4
+    assert answer(sound) == [5000, "undisturbed"]
     assert get(built.in_constructor.remote()) == 5000

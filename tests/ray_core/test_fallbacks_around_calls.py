@@ -10,7 +10,7 @@ import pytest
 
 import tenure
 from support import OWNER_LOST_LIMIT_S, PATIENCE_S
-from support.actors import Log, start
+from support.actors import Log, await_provisional_error, start
 from support.tasks import get
 from support.trace import eventually
 from tenure.exceptions import ActorUnavailableError, GetTimeoutError, OwnerLostError, TenureError
@@ -79,23 +79,23 @@ def ask_for_five(trace, actor, childs_options):
     return read_or_fall_back(trace, [call])
 
 
-@pytest.mark.parametrize("case", ["no_pause", "with_a_head", "no_head_and_a_child_reads"])
+@pytest.mark.parametrize("case", ["no_pause", "no_head", "no_head_and_a_child_reads"])
 def test_a_pause_of_an_actors_node_does_not_decide_a_tasks_value(cluster, trace, case):
+    """With a head, the pause would end the actor. See `test_limits_of_calls.py`."""
     sound, paused = cluster.start(2)
     actor = start(Log, max_restarts=-1, **paused.pin)
     get(actor.pid.remote())
     has_child = case == "no_head_and_a_child_reads"
     task = ask_for_five.options(**sound.pin).remote(trace, actor, has_child and sound.pin)
     trace.wait_for("begun")
-    if has_child:
-        cluster.head.kill()
     if case != "no_pause":
+        cluster.head.kill()
         paused.pause()
     trace.open("begun")
     if case != "no_pause":
-        await_note(trace, "caught", 25)
+        await_note(trace, "caught", 14)
         paused.resume()
-    assert settled(task) != FALLBACK
+    assert settled(task) == 5
 
 
 # tally-2
@@ -173,11 +173,11 @@ def test_an_async_actor_serves_on_while_one_call_waits_for_a_lender(cluster, tra
     cluster.start(1)
     lender, five = lend_five(cluster, script)
     service = start(Service, max_task_retries=1)
-    _call = service.read.remote(trace, [five], error == "wrapped")
+    call = service.read.remote(trace, [five], error == "wrapped")
     trace.wait_for("begun")
     os.kill(lender, signal.SIGSTOP)
     trace.open("begun")
-    trace.wait_for("caught")
+    await_provisional_error(call)
     assert is_answered(service.ping.remote(), 30)
 
 
@@ -279,6 +279,4 @@ def test_an_actor_hears_of_a_silent_driver_in_time(cluster, script):
 
 OPEN_CASES = {
     "test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9",
-    "test_an_actor_hears_of_a_silent_driver_in_time": "tally-15",
 }
-EXPECTED_ERRORS = {"test_an_actor_hears_of_a_silent_driver_in_time": "GetTimeoutError"}

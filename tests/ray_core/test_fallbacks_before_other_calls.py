@@ -1,19 +1,19 @@
-"""A fallback for a call that a fault has failed does not count, though another call is answered later."""
+"""A task or a method that would fall back if its call failed gets the answer, however long the actor is silent."""
 
 import dataclasses
+import time
 
 import numpy
 import pytest
 
 import tenure
-from support.actors import Log, start
+from support.actors import Log, answer, await_provisional_error, is_provisional, start
 from support.tasks import get
 from tenure.exceptions import ActorUnavailableError
 from tenure.util.queue import Queue
 
-OPEN_CASES = {"test_a_call_that_only_looks_like_a_repeat_does_not_count": "turns-1"}
-
 TRADES = [1, 10, 100]
+PAST_A_DRIVERS_PATIENCE_S = 11
 
 
 @pytest.mark.parametrize("repeats", [False, True], ids=["skips", "control"])
@@ -31,7 +31,6 @@ def test_a_book_lacks_no_trade_after_its_pricers_node_was_paused(cluster, trace,
             try:
                 return tenure.get(pricer.call.remote(abs, trade))
             except ActorUnavailableError:
-                trace.stop_at("resume")
                 if trade == 10 and not repeats:
                     return 0
 
@@ -43,20 +42,17 @@ def test_a_book_lacks_no_trade_after_its_pricers_node_was_paused(cluster, trace,
     cluster.head.kill()  # Only so that no verdict can race with the pause's end.
     far.pause()
     trace.open("pause")
-    trace.wait_for("resume")
+    time.sleep(PAST_A_DRIVERS_PATIENCE_S)
     far.resume()
-    trace.open("resume")
     try:
-        prices = get(book) if form == "loop" else list(book)
-    except ActorUnavailableError:
-        assert not repeats
-    else:
-        assert prices == TRADES
+        assert (answer(book) if form == "loop" else list(book)) == TRADES
+    except ActorUnavailableError as error:  # A future keeps its first outcome.
+        assert form == "batch" and is_provisional(error)
 
 
 def through_a_pause(cluster, trace, programs, form="task"):
-    """Runs each program at once, and gives its value or "refused". It is passed the pricer, a queue of trades, and a
-    function that reads with a fallback of 0. Their node is paused until each program has had a read fail."""
+    """Runs each program at once, and gives its value. It is passed the pricer, a queue of trades, and a
+    function that reads with a fallback of 0. Their node is paused until each program's reader has been told."""
     near, far = cluster.start(2, cpus=4)
     pricer, trades = start(Log, **far.pin), Queue(actor_options=far.pin)
     get(pricer.pid.remote())
@@ -66,18 +62,11 @@ def through_a_pause(cluster, trace, programs, form="task"):
         try:
             return read()
         except ActorUnavailableError:
-            trace.stop_at("resume")
             return 0
 
     def run(program):
         trace.stop_at("pause")
         return program(pricer, trades, attempt)
-
-    def outcome(handle):
-        try:
-            return get(handle)
-        except ActorUnavailableError:
-            return "refused"
 
     desks = [start(Log, **near.pin) for _ in programs] if form == "method" else []
     handles = [desk.call.remote(run, it) for desk, it in zip(desks, programs.values(), strict=False)]
@@ -86,10 +75,9 @@ def through_a_pause(cluster, trace, programs, form="task"):
     cluster.head.kill()
     far.pause()
     trace.open("pause")
-    trace.wait_for("resume", len(programs))
+    await_provisional_error(*handles)
     far.resume()
-    trace.open("resume")
-    return dict(zip(programs, map(outcome, handles), strict=True))
+    return dict(zip(programs, map(answer, handles), strict=True))
 
 
 def until_answered(attempt, read):
@@ -107,7 +95,7 @@ def calling(first, then=None):
 
 
 @pytest.mark.parametrize("form", ["task", "method"])
-def test_a_repeat_counts_whatever_its_arguments_are(cluster, trace, form):
+def test_both_of_two_equal_calls_are_answered(cluster, trace, form):
     @dataclasses.dataclass
     class Trade:
         size: int
@@ -127,11 +115,11 @@ def test_a_repeat_counts_whatever_its_arguments_are(cluster, trace, form):
         ),
         "queue": lambda _, trades, attempt: until_answered(attempt, lambda: trades.get(timeout=60)),
     }
-    assert through_a_pause(cluster, trace, programs, form) == dict.fromkeys(programs, 10)
+    assert through_a_pause(cluster, trace, programs, form) == dict.fromkeys(programs, 20) | {"queue": 10}
 
 
 @pytest.mark.parametrize("form", ["task", "method"])
-def test_no_other_call_counts_as_a_repeat(cluster, trace, form):
+def test_so_are_both_of_two_different_calls(cluster, trace, form):
     @dataclasses.dataclass
     class Trade:
         size: int
@@ -141,22 +129,27 @@ def test_no_other_call_counts_as_a_repeat(cluster, trace, form):
         return sum(attempt(lambda call=call: tenure.get(call)) for call in calls)
 
     programs = {
-        "method": calling(lambda it: it.read.remote(), lambda it: it.pid.remote()),
+        "method": calling(lambda it: it.call.remote(abs, 10), lambda it: it.__ray_ready__.remote()),
         "stored array": calling(
             lambda it: it.call.remote(numpy.max, numpy.full(100_000, 10)),
             lambda it: it.call.remote(numpy.max, numpy.full(100_000, 100)),
         ),
         "handle": calling(
-            lambda it: it.add.remote(tenure.put(10)), lambda it: it.add.remote(tenure.put(100))
+            lambda it: it.call.remote(abs, tenure.put(10)), lambda it: it.call.remote(abs, tenure.put(100))
         ),
-        "object": calling(lambda it: it.add.remote(Trade(10)), lambda it: it.add.remote(Trade(100))),
+        "object": calling(
+            lambda it: it.call.remote(getattr, Trade(10), "size"),
+            lambda it: it.call.remote(getattr, Trade(100), "size"),
+        ),
         "made beforehand": made_beforehand,
     }
-    assert through_a_pause(cluster, trace, programs, form) == dict.fromkeys(programs, "refused")
+    assert through_a_pause(cluster, trace, programs, form) == dict(
+        zip(programs, [11, 110, 110, 110, 20], strict=True)
+    )
 
 
-def test_a_call_that_only_looks_like_a_repeat_does_not_count(cluster, trace):
+def test_no_call_among_several_equal_ones_is_skipped(cluster, trace):
     def equal_trades(pricer, _, attempt):
         return sum(attempt(lambda: tenure.get(pricer.call.remote(abs, 10))) for _ in range(3))
 
-    assert through_a_pause(cluster, trace, {"book": equal_trades})["book"] in (30, "refused")
+    assert through_a_pause(cluster, trace, {"book": equal_trades})["book"] == 30

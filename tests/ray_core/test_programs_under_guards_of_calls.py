@@ -13,11 +13,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import pytest
 
 import tenure
-from support.actors import Log, start
+from support.actors import Log, answer, await_provisional_error, start
 from support.processes import is_running
 from support.tasks import get
 from support.trace import eventually
-from tenure.exceptions import OwnerLostError, StateError
+from tenure.exceptions import OwnerLostError
 from tenure.util import ActorPool
 
 LENDER = """
@@ -176,6 +176,12 @@ def test_a_pool_gets_back_the_actors_of_a_map_that_was_dropped(local, read):
 # keeping-6
 
 
+def answers_after_the_pause(lender, calls):
+    await_provisional_error(*calls)
+    lender.send_signal(signal.SIGCONT)
+    return answer(calls)
+
+
 class Loader:
     """Calls that overlap share one read. Nothing is kept after it."""
 
@@ -199,13 +205,8 @@ def test_a_fallback_for_a_read_that_another_call_began_is_no_answer(loan, shares
     (lender, handle), loader = loan, start(Loader)
     get(loader.__ray_ready__.remote())
     lender.send_signal(signal.SIGSTOP)
-    answers = []
-    for call in [loader.length.remote([handle], shares) for _ in range(3)]:
-        try:
-            answers.append(get(call))
-        except OwnerLostError:
-            answers.append("failed")
-    assert answers == ["failed"] * 3
+    calls = [loader.length.remote([handle], shares) for _ in range(3)]
+    assert answers_after_the_pause(lender, calls) == [5000] * 3
 
 
 class Sharer:
@@ -244,30 +245,16 @@ class Cache:
         self.found = found if keeps else None
         return found
 
-    def load_again(self, handles):
-        self.found = None
-        return self.length(handles)
-
 
 def test_a_fallback_reaches_no_other_call_through_a_future_or_the_actor(loan):
     (lender, handle), sharer = loan, start(Sharer)
     caches = plain, retrying, forgetful = start(Cache), start(Cache, max_task_retries=-1), start(Cache)
     get([it.__ray_ready__.remote() for it in (sharer, *caches)])
     lender.send_signal(signal.SIGSTOP)
-    retried = retrying.length.remote([handle])
-    failing = [it.length.remote([handle]) for it in (sharer, sharer, plain)]
-    failing += forgetful.length.remote([handle], keeps=False), sharer.in_turn.remote([handle])
-    assert get(sharer.in_turn.remote([])) == []
-    for call in failing:
-        with pytest.raises(OwnerLostError):
-            get(call)
-    lender.send_signal(signal.SIGCONT)
-    for call in retried, plain.length.remote([handle]):
-        with pytest.raises(StateError, match="may hold a fallback"):
-            get(call)
-    assert get(forgetful.__ray_ready__.remote())
-    assert get(plain.load_again.options(max_task_retries=1).remote([handle])) == 5000
-    assert get(plain.length.remote([handle])) == 5000
+    calls = [it.length.remote([handle]) for it in (sharer, sharer, plain, retrying)]
+    calls += forgetful.length.remote([handle], keeps=False), sharer.in_turn.remote([handle])
+    assert answers_after_the_pause(lender, calls) == [None, 5000, 5000, 5000, 5000, [bytes(5000)]]
+    assert get([it.length.remote([handle]) for it in (sharer, *caches)]) == [5000] * 4
 
 
 def length_or_fallback(handles):
@@ -311,13 +298,6 @@ def read_on_a_thread(handles):
         return pool.submit(tenure.get, handles[0]).result()
 
 
-def answer_or_refusal(call):
-    try:
-        return get(call)
-    except (OwnerLostError, StateError):
-        return "refused"
-
-
 def test_nor_through_a_background_task_or_a_future_of_threads(loan, trace):
     (lender, handle), log = loan, start(Log)
     refresher, sharer = start(Refresher), start(ThreadedSharer, max_concurrency=3)
@@ -326,18 +306,13 @@ def test_nor_through_a_background_task_or_a_future_of_threads(loan, trace):
     refresher.begin.remote(trace, [handle])
     sharer.load.remote(trace, [handle])
     early, uncaught = sharer.read.remote(), log.call.remote(read_on_a_thread, [handle])
+    assert answers_after_the_pause(lender, [early, uncaught]) == [5000, bytes(5000)]
     trace.wait_for("refreshed")
-    trace.wait_for("loaded")
-    calls = early, sharer.read.remote(), refresher.read.remote(), uncaught
-    assert [answer_or_refusal(it) for it in calls] == ["refused"] * 4
-    assert get(log.add.remote("an actor that caught nothing goes on")) == 1
+    assert answer([sharer.read.remote(), refresher.read.remote()]) == [5000] * 2
 
 
 def test_nor_through_a_method_that_stores_it_and_raises(loan):
     (lender, handle), sharer = loan, start(Sharer)
     get(sharer.__ray_ready__.remote())
     lender.send_signal(signal.SIGSTOP)
-    assert [answer_or_refusal(sharer.length.remote([handle])) for _ in range(2)] == ["refused"] * 2
-
-
-OPEN_CASES = {"test_nor_through_a_method_that_stores_it_and_raises": "keeping-6"}
+    assert answers_after_the_pause(lender, [sharer.length.remote([handle]) for _ in range(2)]) == [None, 5000]

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 
 import tenure as ray
 from support import PATIENCE_S
@@ -40,6 +41,33 @@ def await_death(actor):
         return False
 
     until(is_reported_dead, "calls to raise ActorDiedError")
+
+
+def is_provisional(error):
+    return "not confirmed" in str(error) or "still pending" in str(error)
+
+
+def answer(source, read=get):
+    """Reads on through provisional errors, as they advise."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return read(source)
+        except ray.exceptions.TenureError as error:
+            if not is_provisional(error) or time.monotonic() > deadline:
+                raise
+        time.sleep(0.1)
+
+
+def await_provisional_error(*handles):
+    """Each is held up by a silent node for long enough that its readers are told."""
+    for handle in handles:
+        try:
+            value = get(handle)
+        except ray.exceptions.TenureError as error:
+            assert is_provisional(error), error
+        else:
+            raise AssertionError(f"{value!r} was answered during the silence")
 
 
 def is_named(name):

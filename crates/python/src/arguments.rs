@@ -10,7 +10,6 @@ use pyo3::types::{IntoPyDict, PyCFunction, PyDict, PyList, PyString, PyTuple};
 use smallvec::SmallVec;
 use tenure_codec::{Arguments, Digesting, Malformed, Rest, Slot};
 use tenure_core::{Blob, INPUTS_LIMIT, ResultId};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::handle::{self, Mention, ObjectRef};
 use crate::session::Session;
@@ -19,12 +18,6 @@ use crate::{errors, holds};
 
 /// Arguments larger than this go through the store, rather than in every message and recipe.
 const MAX_INLINE_BYTES: u64 = 64 * 1024;
-
-/// A keyword that begins so is tenure's own, and may differ between a call and its repeat, as a queue's ticket does.
-const INCIDENTAL: &str = "_tenure_";
-
-/// It is in the name of each function that loads a class or a function with its date.
-const DATED: &[u8] = b"set_state";
 
 pub struct Encoded {
     pub args: Blob,
@@ -36,14 +29,13 @@ pub struct Encoded {
     pub handles: Vec<Py<ObjectRef>>,
 }
 
-/// Calls `lineage` once all is pickled. `hasher` is given the same bytes for the same arguments, however often they are stored.
+/// Calls `lineage` once all is pickled.
 pub fn encode(
     session: &Session,
     task: &str,
     args: &Bound<'_, PyTuple>,
     kwargs: &Bound<'_, PyDict>,
     lineage: impl FnOnce() -> PyResult<Option<u64>>,
-    mut hasher: Option<&mut Xxh3Default>,
 ) -> PyResult<Encoded> {
     let py = args.py();
     let named: Vec<_> = kwargs.iter().collect();
@@ -76,11 +68,6 @@ pub fn encode(
             "{task} was given {count} handles as arguments, and the limit is {most}. Pass them in a list."
         )));
     }
-    if let Some(hasher) = &mut hasher {
-        let names = positional.iter().map(|_| "").chain(keywords.iter().copied());
-        let own: Vec<_> = names.zip(&slots).filter(|(name, _)| !name.starts_with(INCIDENTAL)).collect();
-        hasher.update(&postcard::to_stdvec(&(own, &inputs)).expect("a Vec takes any arguments"));
-    }
     let (mut mentions, mut handles, mut rest) = (Vec::new(), Vec::new(), Rest::Empty);
     if !others.is_empty() {
         let what = || format!("the arguments of {task}");
@@ -88,14 +75,7 @@ pub fn encode(
         let mut pickled = Pickled::value(&others).map_err(|error| errors::unpicklable(py, &what(), error))?;
         handles = std::mem::take(&mut pickled.handles);
         mentions = handle::mentions(&handles)?;
-        // The pickle of one of the script's classes or functions has a date, which a digest leaves out.
-        let is_dated = || memchr::memmem::find(pickled.pickle.as_bytes(py), DATED).is_some();
-        let digest = (hasher.is_some() && is_dated()).then(|| value::digest(&others).ok()).flatten();
         let encoded = value::Encoded::from_pickled(py, pickled)?;
-        if let Some(hasher) = hasher {
-            let contents = (digest.unwrap_or_else(|| encoded.layout(py).hasher().digest()), &mentions);
-            hasher.update(&postcard::to_stdvec(&contents).expect("a Vec takes any arguments"));
-        }
         rest = if encoded.layout(py).size() <= MAX_INLINE_BYTES {
             Rest::Inline(encoded.layout(py).to_blob(Digesting::Bytes).0)
         } else {

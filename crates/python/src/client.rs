@@ -17,7 +17,6 @@ use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
 use tenure_node::wire::Pass;
 
-use crate::actors::disturbances;
 use crate::channel::{Channel, SIGNAL_CHECK, Topic};
 use crate::completions::Completions;
 use crate::driver::{self, Embedded};
@@ -455,7 +454,6 @@ impl Client {
         if matches!(reply, Reply::Got { got: Got::Expired, .. }) {
             // The node is not asked why the value is late, since nobody would see the answer.
             disruption::note_timed_out_read();
-            disturbances::on_got(py, &self.session, request, &handles, &Got::Expired)?;
             return Err(errors::GetTimeoutError::new_err("The future was cancelled."));
         }
         if matches!(reply, Reply::Waited { .. }) {

@@ -12,7 +12,6 @@ use crate::disruption::{self, Disruption};
 use crate::error_context;
 
 import_exception!(tenure.exceptions, ActorDiedError);
-import_exception!(tenure.exceptions, ActorError);
 import_exception!(tenure.exceptions, ActorUnavailableError);
 import_exception!(tenure.exceptions, ActorUnschedulableError);
 import_exception!(tenure.exceptions, ClusterConnectionError);
@@ -38,13 +37,12 @@ pub fn failed(py: Python<'_>, failure: &Failure) -> PyErr {
     note_if_disruptive(py, failure, describe(py, failure))
 }
 
-/// A task's own exception and a time limit that the program has set are the program's doing. Any other error is a
-/// [`disruption`], also when it has escaped from a child.
+/// A task's own exception and a time limit that the program has set are the program's doing, and an actor's death is a
+/// fact that any code may handle. Any other error is a [`disruption`], also when it has escaped from a child.
 fn note_if_disruptive(py: Python<'_>, failure: &Failure, error: PyErr) -> PyErr {
     let is_fault = error.is_instance_of::<ObjectLostError>(py)
         || error.is_instance_of::<WorkerCrashedError>(py)
         || error.is_instance_of::<OutOfMemoryError>(py)
-        || error.is_instance_of::<ActorError>(py)
         || error.is_instance_of::<ObjectStoreFullError>(py)
         || error.is_instance_of::<ClusterConnectionError>(py);
     if failure.is_provisional {
@@ -162,10 +160,15 @@ fn describe_cause(py: Python<'_>, failure: &Failure) -> PyErr {
              resources that the task needs. Choose a live node from nodes(), or give the strategy soft=True."
         )),
         Cause::ActorDied(why) => actor_died(py, failure, why),
-        Cause::ActorUnavailable { may_have_run, .. } => ActorUnavailableError::new_err(format!(
+        Cause::ActorUnavailable { .. } if failure.is_provisional => ActorUnavailableError::new_err(format!(
+            "{subject} has no answer yet, because node {node}, on which its actor depends, does not answer. The call is \
+             still pending, and keeps its place before later ones. Do not make it again: read it again, and that will \
+             succeed if the node returns."
+        )),
+        Cause::ActorUnavailable { may_have_run } => ActorUnavailableError::new_err(format!(
             "{subject} got no answer, because its actor is restarting, or node {node} cannot be reached. The call {}. \
              The actor may answer later calls. To have calls wait for it and run again, set max_task_retries.",
-            if *may_have_run { "may have run, or may yet run ahead of later ones" } else { "has not run" }
+            if *may_have_run { "may have run" } else { "has not run, and never will" }
         )),
         Cause::Cancelled => TaskCancelledError::new_err(format!(
             "{subject} was cancelled, on node {node}. Submit it again if its result is still wanted."

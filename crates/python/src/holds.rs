@@ -10,7 +10,6 @@ use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 use tenure_core::{Cover, Refusal, Reply, Request, RequestId, ResultId};
 
-use crate::actors::disturbances;
 use crate::channel::{Channel, LONGEST_LIST, Topic};
 use crate::errors::ObjectLostError;
 use crate::handle::{self, Mention, ObjectRef};
@@ -36,7 +35,7 @@ pub fn take_arguments(
     channel: &Arc<Channel>,
     mentions: &[Mention],
 ) -> PyResult<Vec<Py<ObjectRef>>> {
-    if mentions.is_empty() || mentions.len() > LONGEST_LIST || !disturbances::is_serving() {
+    if mentions.is_empty() || mentions.len() > LONGEST_LIST || !crate::actors::is_serving() {
         return take(py, channel, mentions, Cover::Attempt);
     }
     match Claim::new(channel, mentions.to_vec(), Cover::Attempt).wait(py)? {

@@ -6,11 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 use tenure_core::{Failure, ResultId};
-
-use crate::actors::own_calls;
 
 #[derive(Default)]
 pub struct Misses {
@@ -25,8 +22,6 @@ struct OfTask {
     latest: Option<Arc<Failure>>,
     /// What the failed reads asked for, less what has been read since.
     unread: FxHashSet<ResultId>,
-    /// The failures of the calls that it has yet to make up for.
-    calls: Vec<Arc<Failure>>,
 }
 
 pub enum Missed {
@@ -38,21 +33,11 @@ pub enum Missed {
 
 impl Misses {
     pub fn begin_task(&self) {
-        own_calls::forget();
         *self.of_task.lock() = Some(OfTask::default());
     }
 
     /// An owner that has had its verdict may be a driver that returns. Only the node knows.
     pub fn on_failed(&self, asked: impl Iterator<Item = ResultId>, failure: &Arc<Failure>) {
-        own_calls::on_failure_read(failure);
-        if let Some(task) = &mut *self.of_task.lock()
-            && !failure.is_provisional
-        {
-            task.calls
-                .retain(|it| it.result != failure.result && !own_calls::makes_up_for(failure.result, it));
-            task.calls.extend(own_calls::must_be_made_up_for(failure).then(|| failure.clone()));
-            self.has_any.fetch_or(!task.calls.is_empty(), Ordering::Relaxed);
-        }
         if (failure.is_provisional || failure.lost_owner().is_some())
             && let Some(task) = &mut *self.of_task.lock()
         {
@@ -68,21 +53,8 @@ impl Misses {
         {
             for result in asked {
                 task.unread.remove(&result);
-                task.calls.retain(|it| !own_calls::makes_up_for(result, it));
             }
         }
-    }
-
-    /// Raises if the task may have made a fallback for a call. It is not run again, which would repeat the calls that did run.
-    pub fn confirm_calls(&self, py: Python<'_>) -> PyResult<()> {
-        const NOTE: &str = "The task caught this error and went on. What it made does not count, because a fault would then have \
-                            decided it. Make the call again, with the same arguments, until it is answered. Or give it \
-                            max_task_retries, or make a fallback in the driver instead.";
-        let unanswered = || self.of_task.lock().as_ref()?.calls.last().cloned();
-        let Some(failure) = self.has_any.load(Ordering::Relaxed).then(unanswered).flatten() else {
-            return Ok(());
-        };
-        Err(crate::actors::answers::with_note(py, &failure, NOTE))
     }
 
     pub fn end_task(&self) -> Missed {

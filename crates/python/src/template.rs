@@ -19,7 +19,6 @@ use tenure_core::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::actors::{disturbances, own_calls};
 use crate::channel::Channel;
 use crate::handle::{self, Mention, ObjectRef};
 use crate::holds::Claim;
@@ -278,9 +277,8 @@ impl Template {
             is_outdated = !is_current.call0()?.is_truthy()?;
             Ok(if is_outdated { None } else { activity.next_child() })
         };
-        let mut hasher = disturbances::is_serving().then(xxhash_rust::xxh3::Xxh3Default::new);
         let arguments::Encoded { args, mut inputs, mut carried, recipes, handles } =
-            arguments::encode(session, &self.name, args, kwargs, lineage, hasher.as_mut())?;
+            arguments::encode(session, &self.name, args, kwargs, lineage)?;
         if is_outdated {
             return Ok(py.NotImplemented().into_bound(py));
         }
@@ -295,15 +293,6 @@ impl Template {
         let routed = (!recipes.is_empty()).then(|| self.routed_by(&recipes));
         let template = routed.as_deref().unwrap_or(&self.defined).template.id;
         let caller = activity.caller();
-        if own_calls::are_recorded(caller) {
-            let request = hasher.map(|mut hasher| {
-                // A template has a date, and so differs each time that its function is wrapped.
-                let function = (self.defined.template.function, &self.carried);
-                hasher.update(&postcard::to_stdvec(&function).expect("a Vec takes any function"));
-                (None, hasher.digest())
-            });
-            own_calls::add(session.owner.task(seq), &self.defined.template, request, &inputs);
-        }
         let call = Call { seq, template, site, args, inputs, carried };
         let request = match DORMANT_GROUP.get().filter(|_| self.can_be_dormant()) {
             Some(group) => Request::Dormant(DormantRequest::Submit(group, call)),

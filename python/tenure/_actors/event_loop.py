@@ -9,7 +9,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any
 
-from tenure._actors import fallbacks
 from tenure._native import ActorServer, IncomingCall
 
 if TYPE_CHECKING:
@@ -21,7 +20,7 @@ _TASKS_END_WITHIN_S = 2
 
 def serve(actor: "Actor", build: Callable[[], ActorServer], concurrency: int) -> None:
     """Returns when the actor is to end."""
-    loop = fallbacks.loop = asyncio.new_event_loop()
+    loop = asyncio.new_event_loop()
     asyncio.set_event_loop(loop)
     actor.end_tasks = lambda: loop.run_until_complete(_end_tasks(loop))
     loop.run_until_complete(_Calls(actor, loop, concurrency).serve(build))

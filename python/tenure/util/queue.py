@@ -102,8 +102,7 @@ class Queue(Generic[T]):
     def _call(self, method: Any, argument: object, patience: float | None) -> Iterator[ObjectRef[Any]]:
         """If the wait for this call is interrupted, it stops waiting, and gives back what it has taken."""
         ticket = os.urandom(16)
-        # The prefix marks what may differ in the repeat of a call that a fault has failed.
-        call = method.remote(argument, _tenure_patience=patience, _tenure_ticket=ticket)
+        call = method.remote(argument, patience, ticket)
         try:
             yield call
         except (Empty, Full, ActorDiedError, GeneratorExit):
@@ -154,19 +153,17 @@ class _Items:
     async def size(self) -> int:
         return len(self._items)
 
-    async def add(self, items: list[object], _tenure_patience: float | None, _tenure_ticket: bytes) -> bool:
+    async def add(self, items: list[object], patience: float | None, ticket: bytes) -> bool:
         def fits() -> bool:
             return not 0 < self._maxsize < len(self._items) + len(items)
 
         async with self._changed:
-            if has_room := await self._until(fits, _tenure_patience, _tenure_ticket):
+            if has_room := await self._until(fits, patience, ticket):
                 self._items += items
                 self._changed.notify_all()
             return has_room
 
-    async def take(
-        self, count: int, _tenure_patience: float | None, _tenure_ticket: bytes
-    ) -> list[object] | None:
+    async def take(self, count: int, patience: float | None, ticket: bytes) -> list[object] | None:
         """A call that has waited takes nothing, since its reader may have died. The reader asks again."""
         async with self._changed:
             if len(self._items) >= count:
@@ -174,11 +171,9 @@ class _Items:
                     self._offers.popleft().cancel()
                 self._changed.notify_all()
                 return [self._items.popleft() for _ in range(count)]
-            if _tenure_patience == 0:
+            if patience == 0:
                 return None
-            if await self._until(
-                lambda: len(self._items) >= count + len(self._offers), _tenure_patience, _tenure_ticket
-            ):
+            if await self._until(lambda: len(self._items) >= count + len(self._offers), patience, ticket):
                 self._offers.append(asyncio.create_task(self._end_offer()))
             return [] if len(self._items) >= count else None
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::timing::DISK_OUTAGE_LIMIT;
 use crate::{
-    ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, OwnerId, Reply, RequestId, StoreFull,
-    TaskId, View,
+    ActorId, ActorName, Blob, Ending, Killing, NameHolder, NamedActor, Reply, RequestId, StoreFull, TaskId,
+    View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,10 +27,7 @@ pub enum ActorRequest {
     },
     /// Asks for leave to call this turn's method again. Answered as `WasRestarted` is.
     Retry(RequestId, u64),
-    /// Asks whether an owner that has been declared lost may yet come back. Answered as `WasRestarted` is.
-    MayReturn(RequestId, OwnerId),
     /// As [`Request::Done`](crate::Request::Done), for the call of this turn. It has returned, raised or had no room.
-    /// Its `retry` says that a fault may have caused the exception.
     Done(u64, Ending),
 }
 

@@ -145,6 +145,10 @@ impl Suspicion {
         self.last_heard.contains_key(&node)
     }
 
+    pub fn has_heard_within(&self, node: NodeId, span: Duration, now: Time) -> bool {
+        self.last_heard.get(&node).is_some_and(|&heard| now - heard < span)
+    }
+
     pub fn is_late(&self, node: NodeId, now: Time) -> bool {
         self.is_suspect(node) || self.silence(node, now) >= LATE_AFTER
     }

@@ -1,8 +1,7 @@
 //! Routes what processes and nodes say about actors.
 
 use super::Node;
-use crate::owner::may_return;
-use crate::signal::SlotId;
+use crate::signal::{ReadId, SlotId};
 use crate::{
     ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
     Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
@@ -15,17 +14,22 @@ impl Node {
         match request {
             ActorRequest::Kill(actor, how) => {
                 if self.runner.allows_submit(process, Caller::Other, &mut services.cx)
-                    && self.runner.allows_use_of_actors(process, &mut services.cx)
+                    && self.allows_use_of_actors(process)
                 {
+                    let services = &mut self.services;
                     services.cx.send(actor.owner.node, Message::Actor(ActorMessage::Kill(actor, how)));
                     self.owners.of(process).expect("it is alive").forget_actors_address(actor, services);
                 }
             }
             ActorRequest::Name(request, question) => {
-                if self.runner.allows_use_of_actors(process, &mut services.cx) {
+                if self.allows_use_of_actors(process) {
                     let ((name, claim), asker) = (*question, Wanter { worker, request });
                     let driver = self.owners.job_of(process).expect("it is alive").driver();
-                    super::names::send(driver, NameMessage::Ask { asker, name, claim }, &mut services.cx);
+                    super::names::send(
+                        driver,
+                        NameMessage::Ask { asker, name, claim },
+                        &mut self.services.cx,
+                    );
                 }
             }
             ActorRequest::WasRestarted(request) => match self.runner.actor_of(process) {
@@ -35,11 +39,7 @@ impl Node {
                 }
                 None => services.cx.reply(process, Reply::whether(request, false)),
             },
-            ActorRequest::MayReturn(request, owner) => {
-                services.cx.reply(process, Reply::whether(request, may_return(owner, &services.cx)))
-            }
             ActorRequest::Serve { concurrency, shared_name } => {
-                self.reads.on_serving(process);
                 self.runner.on_serving(process, concurrency, shared_name.map(|it| *it), &mut services.cx)
             }
             ActorRequest::Retry(request, turn) => {
@@ -178,12 +178,26 @@ impl Node {
         }
     }
 
+    /// From then on the process has state, and so have the reads that it has open.
+    pub(super) fn allows_use_of_actors(&mut self, process: ProcessId) -> bool {
+        let had_state = self.runner.has_state(process);
+        let is_allowed = self.runner.allows_use_of_actors(process, &mut self.services.cx);
+        if is_allowed && !had_state {
+            self.runner
+                .open_reads(process)
+                .for_each(|request| self.reads.note_state(ReadId { process, request }));
+        }
+        is_allowed
+    }
+
     /// Call it before the process's owner submits a call of this actor.
     pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId, caller: Caller) {
         let (attempt, task) = self.runner.running_attempt(process).unzip();
         let task = task.filter(|_| caller == Caller::Task);
         let left_calls = attempt.map_or(&[][..], |it| self.runner.calls_before(it));
-        if self.owners.of(process).expect("it is alive").note_caller(actor, attempt, task, left_calls) {
+        let owner = self.owners.of(process).expect("it is alive");
+        owner.note_kind_of_caller(process != ProcessId::DRIVER && !self.runner.is_actor(process));
+        if owner.note_caller(actor, attempt, task, left_calls) {
             self.report_use_of_actor(process, actor);
         }
     }

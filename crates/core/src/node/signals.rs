@@ -38,9 +38,11 @@ impl Node {
                 Signal::ShownProvisionalLoss { read, loss, has_waited } => {
                     self.runner.on_told(read, &loss, has_waited, &services.cx)
                 }
-                Signal::PassingFailure(read, lender) => self.runner.on_passing_failure(read, lender),
-                Signal::FaultedCall { read, is_unsettled } => {
-                    self.runner.on_faulted_call(read.process, is_unsettled)
+                Signal::PassingFailure(read, failure) => {
+                    self.runner.on_passing_failure(read, failure, &services.cx)
+                }
+                Signal::WithheldFailure { item, failure, since } => {
+                    self.on_withheld_failure(item, &failure, since)
                 }
                 Signal::LenderLost => self.owners.withdraw_attempts_with_lost_inputs(services),
                 Signal::Kill(process, reason) => self.kill(process, reason),

@@ -21,14 +21,14 @@ use super::results::unread::Unread;
 use super::results::waiters::Waiters;
 use super::seq_map::SeqQueue;
 use super::streams::Streams;
+use super::tasks::Tasks;
 use super::tasks::dormant::Dormant;
 use super::tasks::followers::Followers;
 use super::tasks::repeats::Repeats;
-use super::tasks::{Phase, Tasks};
 use super::timers::Timers;
 use crate::diagnostics::Sites;
 use crate::policy::{ChainLengths, Replication};
-use crate::{JobId, NodeId, OwnerId, ResultId, Seq, TaskSeq, Time};
+use crate::{JobId, NodeId, OwnerId, Seq, TaskSeq, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct OwnerState {
@@ -91,8 +91,7 @@ pub(super) struct OwnerState {
     pub suspended_until: Option<Time>,
     /// The pass that suspends or resumes its tasks, and how far that has got.
     pub suspension_pass: Option<(super::suspension::Pass, Seq)>,
-    /// Tasks whose attempts have given up on the job's driver, each with that attempt and what it could not read.
-    pub shelved_for_driver: BTreeMap<TaskSeq, (Phase, ResultId)>,
+    pub shelved: BTreeMap<TaskSeq, super::tasks::shelving::Report>,
     pub has_used_other_platforms: bool,
     /// Why all that this owner's worker makes is doubted, if its children are the cause.
     pub inherited_doubt: Option<Box<str>>,
@@ -154,7 +153,7 @@ impl OwnerState {
             apart_on_hearsay: Timers::default(),
             suspended_until: None,
             suspension_pass: None,
-            shelved_for_driver: BTreeMap::new(),
+            shelved: BTreeMap::new(),
             has_used_other_platforms: false,
             inherited_doubt: None,
             unread: Unread::default(),

@@ -9,7 +9,7 @@
 //!
 //! A `wait` goes on through the failure that a stalled task shows, or its program would take that task for finished.
 //! A driver's does so only for a silent driver's grace period, since nothing else would tell it of a death.
-//! An actor's `get` goes on through a driver's grace period, since an actor cannot be run again as a task can.
+//! A read by code with state goes on through any failure that may pass (`runner/actors/state.rs`).
 //!
 //! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
 //! and only so many of its results are fetched at once.
@@ -65,8 +65,6 @@ pub(crate) struct Reads {
     confirming: VecDeque<(Time, ReadId)>,
     /// Those that have put off a loss.
     postponing: BTreeSet<ReadId>,
-    /// The processes that are actors, and have finished their constructors.
-    actors: BTreeSet<ProcessId>,
 }
 
 #[derive(Clone, Debug)]
@@ -85,9 +83,8 @@ struct Read {
     /// The items whose tasks show a failure and have not ended, and when to ask for them again.
     stalled: Vec<u32>,
     ask_for_stalled_at: Time,
-    is_actors: bool,
-    /// The loss that an actor is waiting out, and its item. A timeout shows it, so that a fallback for it is seen to be one.
-    withheld: Option<(u32, Arc<Failure>)>,
+    has_state: bool,
+    /// When it first went on through a failure.
     withheld_since: Option<Time>,
     /// The items that wait for their turn to be fetched.
     unfetched: VecDeque<(u32, Location)>,
@@ -145,28 +142,26 @@ impl Reads {
     pub fn new(steps_per_poll: usize) -> Self {
         let (open, closing, last_serial, busy, expiring, confirming, postponing) = Default::default();
         let bite = steps_per_poll * BITE_FACTOR;
-        Self {
-            bite,
-            open,
-            closing,
-            last_serial,
-            busy,
-            expiring,
-            confirming,
-            postponing,
-            actors: BTreeSet::new(),
-        }
+        Self { bite, open, closing, last_serial, busy, expiring, confirming, postponing }
     }
 
-    pub fn on_serving(&mut self, actor: ProcessId) {
-        self.actors.insert(actor);
+    /// Its task has used an actor since it was opened.
+    pub fn note_state(&mut self, id: ReadId) {
+        self.open.entry(id).and_modify(|read| read.has_state = true);
+    }
+
+    /// Leaves out the reads that will not show their programs what they have been told.
+    pub fn shown(&self, mut told: Vec<(Asker, ResultId)>) -> Vec<(Asker, ResultId)> {
+        let has_state = |item: Item| self.open.get(&item.read).is_some_and(|read| read.has_state);
+        told.retain(|&(asker, _)| !matches!(asker, Asker::Read(item) if has_state(item)));
+        told
     }
 
     /// Returns how it has ended, if it has ended at once.
     pub fn open(
         &mut self,
         id: ReadId,
-        mode: ReadMode,
+        (mode, has_state): (ReadMode, bool),
         results: Vec<ResultId>,
         enough: usize,
         mut known: impl Known,
@@ -187,8 +182,7 @@ impl Reads {
             postponed_borrowed: Vec::new(),
             stalled: Vec::new(),
             ask_for_stalled_at: now,
-            is_actors: self.actors.contains(&id.process),
-            withheld: None,
+            has_state,
             withheld_since: None,
             unfetched: VecDeque::new(),
             fetching: 0,
@@ -330,8 +324,7 @@ impl Reads {
     /// Answers a read that has ended, unless that has been done.
     pub fn answer(&mut self, id: ReadId, services: &mut Services) {
         if let Some(mut read) = self.open.remove(&id) {
-            let failure =
-                read.failure.take().or(read.withheld.take().filter(|_| read.short > 0).map(|(_, it)| it));
+            let failure = read.failure.take();
             self.close(read.answer(id, failure, &mut services.cx), services);
         }
     }
@@ -419,7 +412,6 @@ impl Reads {
 
     /// The process is dead or being killed, and gets no answers.
     pub fn forget(&mut self, process: ProcessId, services: &mut Services) {
-        self.actors.remove(&process);
         self.closing.iter_mut().filter(|it| it.id.process == process).for_each(|it| it.reply = None);
         for (id, read) in self.open.extract_if(|id, _| id.process == process).collect::<Vec<_>>() {
             self.close(Closing::new(id, read, None), services);
@@ -468,8 +460,24 @@ impl Read {
         !self.postponed_own.is_empty() || !self.postponed_borrowed.is_empty() || !self.stalled.is_empty()
     }
 
-    fn waits_out(&mut self, loss: &Failure, cx: &Context) -> bool {
-        self.is_actors && self.mode == ReadMode::Get && self.is_in_grace(loss, cx)
+    /// Returns whether the answer is a failure that may pass, and has been kept from code with state.
+    fn withhold(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
+        let failure = match answer {
+            Answer::Failed(failure) if self.has_state => failure.clone(),
+            Answer::Refused(refusal) if self.has_state => {
+                refusal.into_failure(self.items[item.index as usize].0)
+            }
+            _ => return false,
+        };
+        let may_pass = may_pass(&failure, cx);
+        if may_pass {
+            cx.signal(Signal::WithheldFailure {
+                item,
+                failure,
+                since: *self.withheld_since.get_or_insert(cx.now),
+            });
+        }
+        may_pass
     }
 
     /// With no head there is no verdict. The limit on the silence then spares each of many reads a grace period of its own.
@@ -482,11 +490,7 @@ impl Read {
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
     fn postpone(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
         let owner = self.items[item.index as usize].0.owner;
-        self.withheld.take_if(|(index, _)| *index == item.index);
-        if let Answer::Failed(loss) = answer
-            && self.waits_out(loss, cx)
-        {
-            self.withheld = Some((item.index, loss.clone()));
+        if self.withhold(item, answer, cx) {
             self.stalled.push(item.index);
             return true;
         }
@@ -620,7 +624,7 @@ impl Read {
             || self.mode == ReadMode::Get && answer == Answer::Finished;
         if is_confirmation {
             match answer {
-                Answer::Failed(loss) if self.waits_out(&loss, &services.cx) => self.note_witness(item),
+                _ if self.withhold(item, &answer, &mut services.cx) => self.note_witness(item),
                 Answer::Refused(Refusal::OwnerLost) => return Err(Refusal::OwnerLost.into_failure(result)),
                 Answer::Failed(loss) if loss.cause == Cause::OwnerLost && loss.result == result => {
                     return Err(loss);
@@ -716,13 +720,8 @@ impl Read {
                 Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
             (ReadMode::Get, failure) => {
-                if let Some(failure) = failure.as_ref().filter(|it| it.is_of_faulted_call()) {
-                    cx.signal(Signal::FaultedCall { read: id, is_unsettled: failure.is_of_unsettled_call() });
-                } else if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
-                    cx.signal(Signal::PassingFailure(
-                        id,
-                        failure.awaited().filter(|&it| cx.roster.is_dead(it)),
-                    ));
+                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
+                    cx.signal(Signal::PassingFailure(id, failure.clone()));
                 }
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }

@@ -19,23 +19,16 @@ pub struct Failure {
     pub cause: Cause,
     /// Its cause may pass, so a later read may succeed, and no task that needs the value fails for good yet.
     pub is_provisional: bool,
-    /// An attempt that gave up on an owner shows it, and will have an outcome once its runner has that owner's verdict.
+    /// If it is provisional, the task that shows it has an attempt that waits for the cause to pass.
     pub is_shelved: bool,
     /// If it is provisional, the task that shows it has not ended, and is to be tried again.
     pub is_stalled: bool,
-    /// Set once a fault has ended an actor's call with it, or a task that read such a call. That never runs again, though the cause may pass.
-    pub ended_call: Option<EndedCall>,
+    /// Its cause may pass, but that would change nothing: the call that it has ended never runs, or its reader waits no longer.
+    pub is_final: bool,
     /// The task has raised for want of a value of this driver's, which has had its verdict and may return.
     pub absent_lender: Option<NodeId>,
     /// For the error's message. The task's owner adds it as the task fails for good.
     pub call: Option<Box<FailedCall>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum EndedCall {
-    /// A fault has failed a call of a task's or a method's, which could make that call again.
-    Faulted,
-    Final,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,11 +80,10 @@ pub enum Cause {
     /// It may run only on the failure's node, which has gone, is not known or does not fit it.
     Unschedulable,
     ActorDied(crate::ActorEnd),
-    /// The actor was silent or restarting for too long, or its process ended under the call. It may answer later calls.
+    /// The actor's process has ended under the call, or a driver has withdrawn it. The actor may answer later calls.
+    /// If it is provisional, the call is still pending and the failure's node is silent.
     ActorUnavailable {
         may_have_run: bool,
-        /// The caller gave up on a silent node, with no word that the actor's process has ended.
-        is_guess: bool,
     },
 }
 
@@ -292,19 +284,9 @@ impl Warning {
 }
 
 impl Failure {
-    /// Whether a call has failed for good for a fault, though its caller might succeed with another.
-    pub fn is_of_faulted_call(&self) -> bool {
-        self.ended_call == Some(EndedCall::Faulted)
-    }
-
-    /// The same, unless all that happened is that the actor's process is known to have ended.
-    pub fn is_of_unsettled_call(&self) -> bool {
-        self.is_of_faulted_call() && !matches!(self.cause, Cause::ActorUnavailable { is_guess: false, .. })
-    }
-
     /// The owner whose return would give its result a value after all.
     pub fn lost_owner(&self) -> Option<OwnerId> {
-        (self.cause == Cause::OwnerLost && self.ended_call.is_none()).then_some(self.result.owner)
+        (self.cause == Cause::OwnerLost && !self.is_final).then_some(self.result.owner)
     }
 
     /// A failure that the result's own node is the place of, and no task the cause.
@@ -317,7 +299,7 @@ impl Failure {
             is_provisional: false,
             is_shelved: false,
             is_stalled: false,
-            ended_call: None,
+            is_final: false,
             absent_lender: None,
             call: None,
         }
@@ -327,9 +309,16 @@ impl Failure {
         Self { is_provisional: true, ..self }
     }
 
+    pub(crate) fn into_final(self) -> Self {
+        Self { is_provisional: false, is_final: true, ..self }
+    }
+
     /// The node whose return would end it, if there is one.
     pub(crate) fn awaited(&self) -> Option<NodeId> {
-        if self.cause == Cause::OwnerLost { Some(self.node) } else { self.absent_lender }
+        match self.cause {
+            Cause::OwnerLost | Cause::ActorUnavailable { .. } => Some(self.node),
+            _ => self.absent_lender,
+        }
     }
 
     pub fn exception(&self) -> Option<ResultId> {

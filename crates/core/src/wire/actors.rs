@@ -128,6 +128,8 @@ pub enum ActorStatus {
     /// It has never been up, and calls wait for as long as that takes.
     Starting,
     Up(ActorAddress),
+    /// It is being killed so that it restarts, and its process may not have ended yet.
+    Stopping,
     /// It has died and is to start again, or its start has met a failure that may pass.
     Restarting,
     Dead(Arc<Failure>),

@@ -60,6 +60,10 @@ impl Message {
             Self::Ended { outcome: Outcome::Raised { exception: Some(exception), .. }, .. } => {
                 exception.check_limits()
             }
+            Self::Shelved(_, failure) => require(
+                failure.is_provisional && failure.exception().is_none(),
+                "a wait for a failure that cannot pass",
+            ),
             Self::Located { answer: Answer::Failed(failure), .. } => require(
                 failure.exception().is_none_or(|exception| {
                     exception.seq.kind() == ResultKind::InputSnapshot

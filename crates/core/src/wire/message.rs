@@ -75,15 +75,9 @@ pub enum Message {
         attempt: AttemptId,
         outcome: Outcome,
     },
-    /// The attempt is void, because its task could not read this result while that node was silent. It will be handed back
-    /// when there is a verdict or an answer.
-    Shelved {
-        attempt: AttemptId,
-        missed: ResultId,
-        node: NodeId,
-    },
-    /// That owner no longer seems lost, so the error is withdrawn. Unlike the attempt's outcome, this waits for no listing.
-    Unshelved(AttemptId),
+    /// The attempt or call waits for this provisional failure to pass, and its readers are to be shown it meanwhile.
+    /// It is said again for as long as it is true.
+    Shelved(AttemptId, Arc<Failure>),
     /// The owner's node is listed for the handles in this attempt's outputs, or does not want them.
     Settled(AttemptId),
     Stop {
@@ -548,8 +542,6 @@ pub enum Outcome {
         is_provisional: bool,
         /// The silent driver whose value it could not read, if that is why.
         absent_lender: Option<NodeId>,
-        /// It has read a call that failed for good, for a fault that may pass.
-        met_unsettled_call: bool,
     },
     WorkerDied(Exit),
     /// Several workers in a row died before they could begin it, the last of them so.

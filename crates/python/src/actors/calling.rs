@@ -10,7 +10,7 @@ use tenure_core::{
     ActorEnd, BackupRule, Call, Cause, Failure, FunctionId, Request, Resources, Role, StreamOptions, TaskSeq,
     Template, TemplateId,
 };
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::client::Client;
 use crate::handle::{Mention, ObjectRef};
@@ -23,8 +23,6 @@ pub struct MethodTemplate {
     #[pyo3(get)]
     client: Py<Client>,
     defined: Defined,
-    /// A hash of the method's name, which its options do not change.
-    method: u64,
     num_returns: u32,
 }
 
@@ -61,12 +59,7 @@ impl MethodTemplate {
         };
         template.id =
             TemplateId(xxh3_128(&postcard::to_stdvec(&template).expect("a Vec takes any template")));
-        Ok(Self {
-            defined: session.templates.define(template),
-            method: xxh3_64(name.as_bytes()),
-            client,
-            num_returns,
-        })
+        Ok(Self { defined: session.templates.define(template), client, num_returns })
     }
 
     /// Calls it on the actor that has this life. Returns `None`, a handle or a list of them, as `num_returns` asks.
@@ -87,21 +80,11 @@ impl MethodTemplate {
             ));
         };
         let caller = activity.caller();
-        let mut hasher = super::own_calls::are_recorded(caller).then(Xxh3Default::new);
         let arguments::Encoded { args, inputs, mut carried, handles, .. } =
-            arguments::encode(session, &template.name, args, kwargs, || Ok(None), hasher.as_mut())?;
+            arguments::encode(session, &template.name, args, kwargs, || Ok(None))?;
         carried.insert(0, actor);
         let site = session.sites.current(py, Some(&template.name), &session.channel)?;
         let seq = TaskSeq::of_first_output(session.number(template.numbers()));
-        if let Some(hasher) = &mut hasher {
-            hasher.update(&self.method.to_le_bytes());
-            super::own_calls::add(
-                session.owner.task(seq),
-                template,
-                Some((Some(actor), hasher.digest())),
-                &inputs,
-            );
-        }
         let call = Call { seq, template: template.id, site, args, inputs, carried };
         session.channel.post_paced(py, Request::Submit(call, caller));
         drop(handles);

@@ -2,9 +2,9 @@
 
 pub mod answers;
 mod calling;
-pub mod disturbances;
-pub mod own_calls;
 mod serving;
+
+pub use serving::is_serving;
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -46,9 +46,6 @@ fn kill_actor(py: Python<'_>, client: &Client, life: &ObjectRef, may_restart: bo
     note_use_of_actor();
     if let Mention::Live(life) = life.mention()? {
         let how = if may_restart { Killing::AllowingRestart } else { Killing::ForGood };
-        if !may_restart {
-            disturbances::on_killed(life);
-        }
         let kill = ActorRequest::Kill(ActorId::of_first_output(life), how);
         py.detach(|| client.session.channel.send(Request::Actor(kill)));
     }

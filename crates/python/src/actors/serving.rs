@@ -3,6 +3,7 @@
 //! A call's answer is written before its thread starts another call, so a crash in that one does not lose it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use pyo3::IntoPyObjectExt;
@@ -10,18 +11,16 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString};
 use smallvec::SmallVec;
 use tenure_codec::Method;
-use tenure_core::timing::CALL_AWAITS_FAULT_FOR;
 use tenure_core::{
     ActorName, ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
 };
 
-use super::{answers, disturbances};
+use super::answers;
 use crate::arguments::{self, Decoded};
 use crate::channel::Topic;
 use crate::client::Client;
 use crate::errors::{self, ObjectLostError};
 use crate::handle::ObjectRef;
-use crate::misses::Missed;
 use crate::session::Unsent;
 use crate::streams::ItemSender;
 use crate::value::{self, Encoded, Source};
@@ -30,6 +29,20 @@ use crate::worker::{self, COLLECT_WITHIN};
 
 /// A cancel that has been on its way for this long is seen before the call that it is for starts.
 const READ_EVERY: Duration = Duration::from_millis(1);
+
+static IS_SERVING: AtomicBool = AtomicBool::new(false);
+
+/// How many calls have started and not ended.
+static STARTED: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether this process is an actor that has finished its constructor.
+pub fn is_serving() -> bool {
+    IS_SERVING.load(Ordering::Relaxed)
+}
+
+fn is_any_running() -> bool {
+    STARTED.load(Ordering::Relaxed) > 0
+}
 
 #[pyclass(module = "tenure._native")]
 pub struct ActorServer {
@@ -46,7 +59,7 @@ pub struct ActorServer {
 
 #[pymethods]
 impl ActorServer {
-    /// Tells the node that the actor takes calls from now on. It raises if the constructor may have kept a fallback.
+    /// Tells the node that the actor takes calls from now on.
     #[new]
     fn new(
         py: Python<'_>,
@@ -55,12 +68,8 @@ impl ActorServer {
         shared_name: Option<(String, String)>,
     ) -> PyResult<Self> {
         let session = &client.get().session;
-        session.misses.confirm_calls(py)?;
-        if let Missed::ToTheEnd(failure) = session.misses.end_task()
-            && disturbances::may_pass(py, session, &failure)?
-        {
-            return Err(errors::failed(py, &failure));
-        }
+        session.misses.end_task();
+        IS_SERVING.store(true, Ordering::Relaxed);
         exit_work::after_task(py, true)?;
         worker::await_shutdown(py, Duration::ZERO, || ());
         let channel = &session.channel;
@@ -86,7 +95,7 @@ impl ActorServer {
         loop {
             let now = Instant::now();
             let is_collection_due = self.collect_at.is_some_and(|due| due <= now);
-            if (self.has_objects || is_collection_due) && !disturbances::is_any_running() {
+            if (self.has_objects || is_collection_due) && !is_any_running() {
                 let had_objects = std::mem::replace(&mut self.has_objects, self.sweeper.sweep_if_due(py)?);
                 if had_objects && !self.has_objects {
                     self.collect_at = Some(now);
@@ -94,7 +103,7 @@ impl ActorServer {
             }
             // Handles in garbage cycles last until the collector runs, which in a quiet actor is never.
             if self.collect_at.is_some_and(|due| due <= now) {
-                self.collect_at = disturbances::is_any_running().then(|| now + COLLECT_WITHIN);
+                self.collect_at = is_any_running().then(|| now + COLLECT_WITHIN);
                 if channel.has_leases() {
                     py.import("gc")?.call_method0("collect")?;
                 }
@@ -138,18 +147,6 @@ impl ActorServer {
         }
     }
 
-    /// The running call is waking this context's, which may then see whatever it has made of a failed read.
-    #[staticmethod]
-    fn share_failed_reads(context: &Bound<'_, PyAny>) -> PyResult<()> {
-        disturbances::share_with(context)
-    }
-
-    /// Raises if a method may have stored a fallback in the actor.
-    #[staticmethod]
-    fn confirm_no_fallback(py: Python<'_>, client: &Client) -> PyResult<()> {
-        answers::confirm_actor(py, &client.session)
-    }
-
     #[staticmethod]
     fn was_restarted(py: Python<'_>, client: &Client) -> PyResult<bool> {
         super::ask(py, &client.session, ActorRequest::WasRestarted)
@@ -170,12 +167,9 @@ pub struct IncomingCall {
     args: Blob,
     /// `None` if one was unreadable.
     inputs: Option<Vec<Source>>,
-    /// When it stops waiting for faults to pass, once it has met one.
-    gives_up_at: Option<Instant>,
     unfinished: Option<worker::footprint::UnfinishedCall>,
     running: Option<RunningCall>,
-    /// It has waited in vain to be retried.
-    has_given_up: bool,
+    has_started: bool,
     has_ended: bool,
 }
 
@@ -194,7 +188,9 @@ impl IncomingCall {
         on_loaded: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         self.running.get_or_insert_with(RunningCall::begin);
-        disturbances::begin(function.py(), self.turn)?;
+        if !std::mem::replace(&mut self.has_started, true) {
+            STARTED.fetch_add(1, Ordering::Relaxed);
+        }
         let Some(inputs) = &mut self.inputs else {
             return Err(ObjectLostError::new_err(format!(
                 "Call {} has not run, because its actor's node could not read an input from its disk. Check that \
@@ -222,7 +218,7 @@ impl IncomingCall {
         Ok(ItemSender::new(self.client.clone_ref(py), name, has_retries, self.turn))
     }
 
-    /// If the value cannot be pickled or must not count, this raises and the call has not ended.
+    /// If the value cannot be pickled, this raises and the call has not ended.
     fn succeed(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
         self.note_end_of_code(value.py())?;
         let (py, session, method) = (value.py(), &self.client.get().session, self.method()?);
@@ -235,7 +231,6 @@ impl IncomingCall {
         let mut inner = SmallVec::new();
         let ending = match values.map(seal).collect::<PyResult<Result<SmallVec<[_; 1]>, _>>>()? {
             Ok(unsent) => {
-                answers::confirm(py, self.turn)?;
                 let outputs = unsent.into_iter().map(|it| send(it, &mut inner)).collect();
                 Ending::Returned { outputs, loaded_names: false, ran_us: 0, build_us: 0 }
             }
@@ -245,35 +240,18 @@ impl IncomingCall {
         Ok(())
     }
 
-    /// Whether a fault has failed one of this try's reads.
-    #[getter]
-    fn is_disturbed(&self) -> bool {
-        disturbances::failure_of(self.turn).is_some()
-    }
-
     /// Call it when a try has ended with this error. Returns whether that try is one to repeat.
     fn wants_retry(&self, error: &Bound<'_, PyAny>) -> bool {
         let report = |it: &PyErr| it.clone_ref(error.py()).write_unraisable(error.py(), None);
-        _ = disturbances::on_raised(self.turn, error).inspect_err(report);
-        self.retries > 0
-            && (disturbances::failure_of(self.turn).is_some()
-                || self.is_retried(error).inspect_err(report).unwrap_or(false))
+        self.retries > 0 && self.is_retried(error).inspect_err(report).unwrap_or(false)
     }
 
-    /// Waits for the end of any fault that has disturbed the last try, and for the caller's leave. Returns whether it has both.
+    /// Asks for the caller's leave to call the method again. Returns whether it has that.
     fn await_retry(&mut self, py: Python<'_>) -> PyResult<bool> {
         let session = &self.client.get().session;
         session.channel.check_open()?;
-        self.has_given_up = true;
-        for miss in disturbances::end(self.turn) {
-            let deadline = *self.gives_up_at.get_or_insert(Instant::now() + CALL_AWAITS_FAULT_FOR);
-            if !miss.await_end(py, session, deadline)? {
-                return Ok(false);
-            }
-        }
         self.retries -= u32::from(self.retries < u32::MAX);
-        self.has_given_up = !super::ask(py, session, |request| ActorRequest::Retry(request, self.turn))?;
-        Ok(!self.has_given_up)
+        super::ask(py, session, |request| ActorRequest::Retry(request, self.turn))
     }
 
     fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
@@ -282,8 +260,9 @@ impl IncomingCall {
         let (py, session) = (error.py(), &self.client.get().session);
         session.channel.check_open()?;
         let (summary, exception) = worker::pack(py, session, PyErr::from_value(error))?;
-        let (mut inner, retry) = (SmallVec::new(), self.has_given_up || self.is_disturbed());
-        self.end(py, Ending::Raised { summary, exception: exception.map(|it| send(it, &mut inner)), retry });
+        let mut inner = SmallVec::new();
+        let exception = exception.map(|it| send(it, &mut inner));
+        self.end(py, Ending::Raised { summary, exception, retry: false });
         Ok(())
     }
 
@@ -311,10 +290,9 @@ impl IncomingCall {
             retries,
             args,
             inputs,
-            gives_up_at: None,
             unfinished: Some(worker::footprint::UnfinishedCall::begin()),
             running: Some(RunningCall::begin()),
-            has_given_up: false,
+            has_started: false,
             has_ended: false,
         }
     }
@@ -342,7 +320,8 @@ impl IncomingCall {
             worker::await_shutdown(py, Duration::ZERO, || ());
             let channel = &session.channel;
             channel.cork();
-            drop((self.inputs.take(), self.unfinished.take(), disturbances::end(self.turn)));
+            drop((self.inputs.take(), self.unfinished.take()));
+            STARTED.fetch_sub(usize::from(self.has_started), Ordering::Relaxed);
             answers::report_subprocesses(session);
             channel.post(Request::Actor(ActorRequest::Done(self.turn, ending)));
             py.detach(|| channel.flush_outcome());

@@ -72,7 +72,6 @@ impl Producer {
                 "A generator may yield at most {ITEMS_LIMIT} items."
             )));
         }
-        session.misses.confirm_calls(py)?;
         let (item, inner) = item.send();
         let is_inline = matches!(&item.payload, Payload::Bytes(bytes) if (bytes.len() as u64) < INLINE_BYTES);
         let has_handles = !item.inner.is_empty();

@@ -15,19 +15,12 @@ pub struct ItemSender {
     method: String,
     /// Whether the call has retries, whose items are compared with these by their digests.
     may_repeat: bool,
-    turn: u64,
     producer: Producer,
 }
 
 impl ItemSender {
     pub fn new(client: Py<Client>, method: &str, may_repeat: bool, turn: u64) -> Self {
-        Self {
-            client,
-            method: method.to_owned(),
-            may_repeat,
-            turn,
-            producer: Producer::new(Generator::Call(turn)),
-        }
+        Self { client, method: method.to_owned(), may_repeat, producer: Producer::new(Generator::Call(turn)) }
     }
 }
 
@@ -50,7 +43,6 @@ impl ItemSender {
         let unpicklable = |error| errors::unpicklable(py, &format!("what {method} yielded"), error);
         let unsent = answers::seal(py, session, || encode(item).map_err(unpicklable))?
             .map_err(|full| errors::store_full(&format!("Could not store what {method} yielded"), &full))?;
-        answers::confirm(py, self.turn)?;
         crate::worker::await_shutdown(py, std::time::Duration::ZERO, || ());
         answers::report_subprocesses(session);
         self.producer.send(py, session, unsent, false)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_core::{
     ActorEnd, ActorId, ActorMessage, ActorName, AttemptId, Blob, CallEnd, Cause, Failure, Incarnation, JobId,
-    Message, NodeId, Outcome, OwnerId, ResultId, TaskId, Time,
+    Message, NodeId, Outcome, OwnerId, ProcessId, ResultId, TaskId, Time,
 };
 
 const FAILS_WITHIN: Duration = Duration::from_secs(10);
@@ -23,6 +23,10 @@ pub struct History {
     pub verdicts: BTreeMap<Incarnation, Time>,
     /// The processes that other nodes had at their verdicts. They never reach their drivers again.
     pub expelled: BTreeSet<OwnerId>,
+    /// When a driver was last shown a provisional error.
+    pub provisional_error_at: Option<Time>,
+    /// The processes that have exited, or whose nodes have crashed.
+    exited: BTreeSet<OwnerId>,
     pub seen: BTreeMap<&'static str, u64>,
     attempts: BTreeMap<(NodeId, AttemptId), TaskId>,
     /// The calls whose hosts have sent an answer with a handle inside, and the node of that handle's owner.
@@ -40,6 +44,8 @@ pub struct Actor {
     pub name: Option<ActorName>,
     pub max_restarts: Option<u32>,
     pub process: Option<OwnerId>,
+    /// All that it has had.
+    pub processes: Vec<OwnerId>,
     /// The processes that have run any of its calls.
     pub servers: BTreeSet<OwnerId>,
     /// When the last of those died, unless it has a new process.
@@ -81,10 +87,12 @@ impl History {
         is_restart.then(|| self.count("restarted"));
         let actor = self.actors.get_mut(&id).expect("it was created");
         (actor.process, actor.down_since) = (Some(process), None);
+        actor.processes.push(process);
     }
 
     pub fn on_exited(&mut self, process: OwnerId, actor: Option<ActorId>, now: Time) {
         self.unanswered.retain(|call, _| call.owner != process);
+        self.exited.insert(process);
         if let Some(actor) = actor.and_then(|it| self.actors.get_mut(&it)) {
             (actor.process, actor.down_since) = (None, actor.servers.contains(&process).then_some(now));
         }
@@ -135,7 +143,9 @@ impl History {
 
     pub fn on_sent(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
-            Message::Actor(ActorMessage::Call(call)) => _ = self.attempts.insert((from, call.id), call.task),
+            Message::Actor(ActorMessage::Call(call)) => {
+                self.attempts.insert((from, call.id), call.task);
+            }
             Message::Actor(ActorMessage::Ended(attempt, CallEnd::Finished(outcome))) => {
                 let call = self.attempts[&(to, *attempt)];
                 let handles = match outcome {
@@ -160,6 +170,33 @@ impl History {
         self.unanswered.remove(&id);
     }
 
+    /// Every worker that reads a call has made it, and so has state.
+    pub fn on_provisional_error(&mut self, id: TaskId, now: Time) {
+        assert_eq!(
+            id.owner.process,
+            ProcessId::DRIVER,
+            "code with state is shown a provisional error for {id:?}"
+        );
+        self.unanswered.remove(&id);
+        self.provisional_error_at = Some(now);
+        self.count("told of a silence");
+    }
+
+    /// Silence ends no call of a worker's. The process that had it must have ended, or a verdict must have dropped its answer.
+    fn check_process_has_ended(&self, id: TaskId, host: NodeId) {
+        let Call { actor, runs, .. } = &self.calls[&id];
+        let has_had_verdict = |node| self.verdicts.keys().any(|it| it.node == node);
+        let has_ended = match runs.last() {
+            Some((process, _)) => self.exited.contains(process),
+            None => self.actors[actor].processes.iter().any(|it| it.node == host && self.exited.contains(it)),
+        };
+        let nodes = [id.owner.node, actor.owner.node, host];
+        assert!(
+            has_ended || nodes.into_iter().any(has_had_verdict),
+            "{id:?} fails, and {actor:?} has not ended"
+        );
+    }
+
     pub fn on_failed(&mut self, id: TaskId, failure: &Failure) {
         self.unanswered.remove(&id);
         let is_of_its_actor = failure.result == self.calls[&id].actor.first_output();
@@ -171,6 +208,9 @@ impl History {
             Cause::ActorUnavailable { may_have_run, .. } => {
                 let has_run = failure.result == id.first_output() && !self.calls[&id].runs.is_empty();
                 assert!(may_have_run || !has_run, "{id:?} is said not to have run");
+                if id.owner.process != ProcessId::DRIVER && failure.result == id.first_output() {
+                    self.check_process_has_ended(id, failure.node);
+                }
                 self.count("unavailable");
             }
             Cause::Raised { .. } | Cause::Cancelled | Cause::WorkerDied { .. } | Cause::NodesCrashed(_) => {}
@@ -178,6 +218,8 @@ impl History {
         }
     }
 
+    /// A driver hears of each call to a dead actor in time. A worker's call waits for a restart, unless it has run.
+    ///
     /// `is_excused` is given a caller, the nodes of the actor's owner and of a handle's in the answer, and the start of the time in which the call should have failed.
     pub fn check_waits(&self, now: Time, is_excused: impl Fn(OwnerId, NodeId, Option<NodeId>, Time) -> bool) {
         for (id, &made) in &self.unanswered {
@@ -185,7 +227,8 @@ impl History {
             let Some(since) = self.actors[&call.actor].down_since.map(|died| died.max(made)) else {
                 continue;
             };
-            let is_late = call.max_retries == Some(0) && now - since > FAILS_WITHIN;
+            let must_end = id.owner.process == ProcessId::DRIVER || !call.runs.is_empty();
+            let is_late = call.max_retries == Some(0) && must_end && now - since > FAILS_WITHIN;
             let start = Time { micros: now.micros.saturating_sub(FAILS_WITHIN.as_micros() as u64) };
             assert!(
                 !is_late || is_excused(id.owner, call.actor.owner.node, self.lenders.get(id).copied(), start),

@@ -20,12 +20,13 @@ use std::time::Duration;
 use world::{Faults, World};
 
 /// What the rules would hold for nothing without.
-const MUST_BE_SEEN: [&str; 10] = [
+const MUST_BE_SEEN: [&str; 11] = [
     "answered",
     "answered after a retry",
     "restarted",
     "died",
     "unavailable",
+    "told of a silence",
     "name taken",
     "name passed on",
     "handed back",
@@ -40,7 +41,7 @@ fn seeds(default: Range<u64>) -> Range<u64> {
 }
 
 fn run_all(seeds: Range<u64>, faults: Faults) -> BTreeMap<&'static str, u64> {
-    let mut seen = BTreeMap::new();
+    let (mut seen, mut failed) = (BTreeMap::new(), Vec::new());
     for seed in seeds {
         let run = panic::catch_unwind(|| {
             let mut world = World::new(seed, faults);
@@ -48,11 +49,16 @@ fn run_all(seeds: Range<u64>, faults: Faults) -> BTreeMap<&'static str, u64> {
             world.finish();
             world.history.seen
         });
-        for (what, count) in run.unwrap_or_else(|_| panic!("seed {seed} fails with {faults:?} faults")) {
+        if run.is_err() {
+            eprintln!("seed {seed} fails");
+            failed.push(seed);
+        }
+        for (what, count) in run.unwrap_or_default() {
             *seen.entry(what).or_default() += count;
         }
     }
     println!("{seen:#?}");
+    assert!(failed.is_empty(), "seeds {failed:?} fail with {faults:?} faults");
     seen
 }
 

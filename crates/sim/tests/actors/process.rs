@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::history::History;
 
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(400);
+
 /// What a process can touch.
 pub struct Scene<'a> {
     pub now: Time,
@@ -43,6 +45,8 @@ pub struct Process {
     pub actors: Vec<ResultId>,
     pub values: Vec<ResultId>,
     pub questions: BTreeMap<RequestId, Question>,
+    /// The calls that have shown a provisional error, and when to read them again.
+    rereads: Vec<(Time, TaskId)>,
     pub steps_left: u32,
     pub numbers: u64,
     templates: BTreeMap<TemplateId, Role>,
@@ -69,6 +73,7 @@ impl Process {
             actors,
             values,
             questions,
+            rereads: Vec::new(),
             steps_left,
             numbers,
             templates,
@@ -111,7 +116,16 @@ impl Process {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.task.is_none() && self.questions.is_empty() && self.actors.is_empty() && self.values.is_empty()
+        self.task.is_none() && !self.is_waiting() && self.actors.is_empty() && self.values.is_empty()
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.questions.is_empty() || !self.rereads.is_empty()
+    }
+
+    pub fn read_answer(&mut self, call: TaskId, scene: &mut Scene) {
+        let results = vec![call.first_output()];
+        self.ask(Question::Answer(call), |request| Request::Get { request, results }, scene);
     }
 
     fn on_answer(&mut self, question: Question, reply: Reply, scene: &mut Scene) {
@@ -129,6 +143,12 @@ impl Process {
                 self.requests.push(hold(None));
                 self.actors.extend(inner);
                 self.requests.push(Request::Release(vec![result]));
+            }
+            (Question::Answer(call), Reply::Got { got: Got::Failed(failure), .. })
+                if failure.is_provisional =>
+            {
+                scene.history.on_provisional_error(call, scene.now);
+                self.rereads.push((scene.now + READ_AGAIN_AFTER, call));
             }
             (Question::Answer(call), Reply::Got { got: Got::Failed(failure), .. }) => {
                 scene.history.on_failed(call, &failure);
@@ -184,18 +204,22 @@ impl Process {
             self.requests.push(Request::Actor(ActorRequest::Serve { concurrency: 1, shared_name }));
         }
         while self.serve(scene) {}
+        for (_, call) in self.rereads.extract_if(.., |(due, _)| *due <= scene.now).collect::<Vec<_>>() {
+            self.read_answer(call, scene);
+        }
         if self.steps_left > 0 && scene.is_working && may_step {
             self.steps_left -= 1;
             self.take_step(scene);
         }
-        if (self.steps_left == 0 || !scene.is_working) && self.questions.is_empty() {
+        if (self.steps_left == 0 || !scene.is_working) && !self.is_waiting() {
             self.end_program(scene);
         }
         let is_building = self.life.is_some() && !self.is_serving;
         let is_busy =
             is_building || !self.assignments.is_empty() || (self.steps_left > 0 && scene.is_working);
         let next_step = is_busy.then(|| Duration::from_millis(scene.rng.u64(..600)));
-        next_step.into_iter().chain(self.call_ends.map(|end| end - scene.now)).min()
+        let due = self.call_ends.into_iter().chain(self.rereads.iter().map(|&(due, _)| due));
+        next_step.into_iter().chain(due.map(|due| due - scene.now)).min()
     }
 
     fn claim(&mut self, Assignment { turn, task, template, inputs, .. }: Assignment, scene: &mut Scene) {

@@ -43,9 +43,16 @@ impl Process {
             ..self.template(Role::Actor { is_named: name.is_some() }, max_restarts)
         };
         let actor = self.submit(template, self.any_input(scene), Vec::new(), None, scene);
-        let (process, servers, down_since) = Default::default();
-        let record =
-            Actor { job: self.job.id, name: name.clone(), max_restarts, process, servers, down_since };
+        let (process, processes, servers, down_since) = Default::default();
+        let record = Actor {
+            job: self.job.id,
+            name: name.clone(),
+            max_restarts,
+            process,
+            processes,
+            servers,
+            down_since,
+        };
         scene.history.actors.insert(actor, record);
         let Some(name) = name else { return self.actors.push(actor.first_output()) };
         let question = Box::new((name, Some(NamedActor { actor, description: Blob::default() })));
@@ -71,10 +78,10 @@ impl Process {
             Recorded { actor, max_retries, made_at: scene.now, callers_turn: self.claims, runs: Vec::new() },
         );
         scene.history.unanswered.insert(call, scene.now);
-        let result = call.first_output();
-        self.ask(Question::Answer(call), |request| Request::Get { request, results: vec![result] }, scene);
+        self.read_answer(call, scene);
         if scene.rng.u8(..30) == 0 {
-            self.requests.push(Request::Cancel(result, Cancellation { force: false, recursive: true }));
+            self.requests
+                .push(Request::Cancel(call.first_output(), Cancellation { force: false, recursive: true }));
         }
     }
 

@@ -14,6 +14,7 @@ const BUSY_POLL: Duration = Duration::from_micros(20);
 
 pub struct Machine {
     pub core: Node,
+    pub has_cpus: bool,
     pub processes: BTreeMap<ProcessId, Process>,
     store: BTreeMap<u64, Blob>,
     due: Time,
@@ -84,7 +85,10 @@ impl World {
         let processes = BTreeMap::from_iter(has_driver.then_some((ProcessId::DRIVER, driver)));
         let (store, due, wakes, kills_all_at, connection) = Default::default();
         let core = Node::new(config, self.now);
-        self.machines.insert(id, Machine { core, processes, store, due, wakes, kills_all_at, connection });
+        self.machines.insert(
+            id,
+            Machine { core, has_cpus: cpus > 0, processes, store, due, wakes, kills_all_at, connection },
+        );
         self.send(HEAD, id, Action::Dial(id));
     }
 
@@ -231,6 +235,15 @@ impl World {
 
     fn tell(&mut self, node: NodeId, event: Event) {
         self.trace(node, format_args!("<- {event:?}"));
+        let is_answer = match &event {
+            Event::FromHead(_) => true,
+            Event::Received { from, messages, .. } => {
+                messages.contains(&Message::Pong)
+                    && self.machines.get(&from.incarnation.node).is_some_and(|it| it.has_cpus)
+            }
+            _ => false,
+        };
+        self.answered_at.extend(is_answer.then_some((node, self.now)));
         if let Some(machine) = self.machines.get_mut(&node) {
             machine.core.handle(self.now, event);
             self.poll_by(node, self.now + BUSY_POLL);

@@ -14,6 +14,9 @@ use crate::shell::{Action, Machine, Transfer};
 pub const HEAD: NodeId = NodeId(0);
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// No provisional error is shown this long after the last fault has ended.
+const ERRORS_PASS_WITHIN: Duration = Duration::from_secs(3);
+const HEARS_NOBODY_AFTER: Duration = Duration::from_secs(2);
 const GOES_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,10 @@ pub struct World {
     pub transfers: BTreeMap<TransferId, Transfer>,
     /// Numbers actions, nodes, connections and transfers.
     pub serial: u64,
+    /// When the head, or a node with CPUs, last answered each node.
+    pub answered_at: BTreeMap<NodeId, Time>,
+    /// When each had last gone without such an answer for [`HEARS_NOBODY_AFTER`].
+    heard_nobody_at: BTreeMap<NodeId, Time>,
     troubles: Vec<(Trouble, Range<Time>)>,
 }
 
@@ -74,6 +81,8 @@ impl World {
             agenda,
             routes,
             transfers,
+            answered_at: BTreeMap::new(),
+            heard_nobody_at: BTreeMap::new(),
             troubles,
         };
         let drivers_cpus = if world.rng.u8(..4) == 0 { 4 } else { 0 };
@@ -133,12 +142,33 @@ impl World {
                 self.act(action);
             }
             self.now = next_check;
+            self.note_who_hears_nobody();
             self.check();
         }
         self.machines.values().for_each(|it| it.core.validate());
     }
 
+    fn note_who_hears_nobody(&mut self) {
+        let unanswered = self.answered_at.iter().filter(|&(_, &at)| self.now - at >= HEARS_NOBODY_AFTER);
+        self.heard_nobody_at.extend(unanswered.map(|(&node, _)| (node, self.now)));
+    }
+
+    /// A crash ends as a fault with its verdict.
+    fn check_errors_have_passed(&self) {
+        let verdict =
+            |node: &NodeId| self.history.verdicts.iter().rfind(|(it, _)| it.node == *node).map(|(_, &at)| at);
+        let crashes = self.crashed.keys().map(|node| verdict(node).unwrap_or(self.now));
+        let healed =
+            self.troubles.iter().map(|(_, during)| during.end).chain(crashes).max().unwrap_or_default();
+        let shown = self.history.provisional_error_at;
+        assert!(
+            shown.is_none_or(|at| at <= healed + ERRORS_PASS_WITHIN),
+            "an error at {shown:?} outlives {healed:?}"
+        );
+    }
+
     fn check(&self) {
+        self.check_errors_have_passed();
         self.history.check_waits(self.now, |caller, owner, lender, since| {
             let driver = self.machines[&caller.node].processes[&caller.process].job.id.driver();
             // A job waits for its own driver.
@@ -158,7 +188,16 @@ impl World {
                     && verdicts.next_back().is_some_and(|(_, &at)| at < since)
                     && !is_out_of_reach(HEAD)
             };
-            is_out_of_reach(other) || lender.is_some_and(|it| is_out_of_reach(it) && !is_known_dead(it))
+            // Only a verdict or the end of a lease ends a worker's call, and a driver that hears nobody waits.
+            let must_wait = if caller.process == ProcessId::DRIVER {
+                self.heard_nobody_at.get(&caller.node).is_some_and(|&at| at > since)
+            } else {
+                let mut troubles = self.troubles.iter();
+                troubles.any(|(it, during)| during.end > since && it.parts(caller.node, HEAD))
+            };
+            must_wait
+                || is_out_of_reach(other)
+                || lender.is_some_and(|it| is_out_of_reach(it) && !is_known_dead(it))
         });
     }
 

@@ -3,8 +3,6 @@
 //! Its outputs could never be made again, so they are fetched to the caller's node before they are ready. **A call that may have
 //! run is sent again only if it has a retry left**, which [the rule](crate::owner::retries::rule) decides.
 
-use std::sync::Arc;
-
 use super::calls;
 use crate::owner::copies::securing;
 use crate::owner::results::exceptions;
@@ -12,15 +10,12 @@ use crate::owner::retries::failing;
 use crate::owner::retries::rule::Reason;
 use crate::owner::state::OwnerState;
 use crate::owner::streams;
-use crate::owner::tasks::{Phase, ending, starting};
+use crate::owner::tasks::{Phase, ending, shelving, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Keeping, Unavailable};
 use crate::timing::DISK_REST;
-use crate::{
-    AttemptId, CallEnd, Cause, EndedCall, Failure, Happening, NodeId, Outcome, ProcessId, Reach, Role, Seq,
-    TaskSeq, Time,
-};
+use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time};
 
 /// An output whose download has failed. Its host may only have paused, or room may yet be freed.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +83,7 @@ fn on_finished(
 ) {
     let call = ended.task.seq;
     calls::wake_line_of(state, call);
+    shelving::withdraw(state, call);
     services.cx.note_task(ended.task, Happening::ended(host, outcome));
     state.tasks.run(call).phase = Phase::Securing { runner: host, attempt: ended.id, pending: 0 };
     let (cause, exception) = match outcome {
@@ -100,20 +96,11 @@ fn on_finished(
         Outcome::NoRoom(full) => (Cause::StoreFull(full.clone()), None),
         _ => unreachable!("{outcome:?} does not pass the check of limits"),
     };
-    let mut failure = failing::failure(state, call, host, cause);
-    if matches!(outcome, Outcome::Raised { retry: true, .. }) {
-        mark_as_faulted(&mut failure, state);
-    }
+    let failure = failing::failure(state, call, host, cause);
     match exception {
         Some(exception) => exceptions::secure(state, host, ended, exception, failure, services),
         None => failing::fail(state, call, failure, services),
     }
-}
-
-/// A fault has failed one of this owner's calls. Nothing would make a driver's call again, so its readers may handle the error.
-pub(in crate::owner) fn mark_as_faulted(failure: &mut Arc<Failure>, state: &OwnerState) {
-    let is_drivers = state.results.owner.process == ProcessId::DRIVER;
-    Arc::make_mut(failure).ended_call = Some(if is_drivers { EndedCall::Final } else { EndedCall::Faulted });
 }
 
 fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, services: &mut Services) {
@@ -125,13 +112,7 @@ fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, ser
     }
     if end == Some(CallEnd::Unread) {
         let host = line.sent_to.map_or(line.actor.owner.node, |it| it.host);
-        let mut failure = failing::failure(
-            state,
-            call,
-            host,
-            Cause::ActorUnavailable { may_have_run: true, is_guess: true },
-        );
-        mark_as_faulted(&mut failure, state);
+        let failure = failing::failure(state, call, host, Cause::ActorUnavailable { may_have_run: true });
         return failing::fail(state, call, failure, services);
     }
     if end == Some(CallEnd::HandedBack) {

@@ -1,8 +1,11 @@
 //! When a call is sent to its actor, and when it fails for want of one.
 //!
-//! A call waits for its inputs as any task does, and then for its turn in its [line](super::line). It waits for an actor's first
-//! start for as long as that takes. It waits for a silent or restarting actor only so long, unless it has a retry left.
+//! A call waits for its inputs as any task does, and then for its turn in its [line](super::line).
+//!
+//! Invariant: **a call ends only with its answer, or with its actor's process.** A call to a silent actor stays pending, and its
+//! results show a provisional error. The one exception is that a driver withdraws an unsent call that has waited too long.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::line::{ASK_EVERY, Line};
@@ -13,12 +16,12 @@ use crate::owner::retries::rule::{self, Reason};
 use crate::owner::state::OwnerState;
 use crate::owner::streams;
 use crate::owner::tasks::stalling::may_return;
-use crate::owner::tasks::{Phase, Tasks, starting};
+use crate::owner::tasks::{Phase, shelving, starting};
 use crate::services::Services;
 use crate::timing::{DRIVER_GRACE_PERIOD, OWN_PAUSE, PRESUME_LOST_AFTER, SUSPECT_AFTER};
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, Cause, Happening, JobId, Life, Message,
-    MethodCall, NodeId, Precedence, Rank, TaskSeq,
+    MethodCall, NodeId, Precedence, ProcessId, Rank, TaskSeq,
 };
 
 /// It counts from when a silent node is suspected.
@@ -185,18 +188,9 @@ fn fail(state: &mut OwnerState, actor: ActorId, call: TaskSeq, services: &mut Se
         run.is_acknowledged |= matches!(failure.cause, Cause::ActorDied(ActorEnd::Killed | ActorEnd::Exited));
         failure.clone()
     } else {
-        let node = line.address().or(line.sent_to).map_or(actor.owner.node, |it| it.host);
-        let hosts = line.address().into_iter().chain(line.sent_to).map(|it| it.host);
-        let is_guess =
-            line.unavailable_for >= UNAVAILABLE_AFTER && line.status != Some(ActorStatus::Restarting);
-        let is_faulted = line.unavailable_for >= UNAVAILABLE_AFTER
-            || hosts.chain([node]).any(|it| is_silent(it, &services.cx));
-        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent, is_guess };
-        let mut failure = failing::failure(state, call, node, cause);
-        if is_faulted {
-            answers::mark_as_faulted(&mut failure, state);
-        }
-        failure
+        let node = line.sent_to.filter(|_| run.was_sent).map_or(line.node_to_blame(), |it| it.host);
+        let cause = Cause::ActorUnavailable { may_have_run: run.was_sent };
+        failing::failure(state, call, node, cause)
     };
     failing::fail(state, call, failure, services);
 }
@@ -206,10 +200,11 @@ pub(super) fn tick(state: &mut OwnerState, gap: Duration, cx: &mut Context) {
         return;
     }
     let OwnerState { actors: Actors { lines, due, .. }, tasks, results, .. } = state;
+    let mut overdue = Vec::new();
     lines.retain(|&actor, line| {
         if !line.is_empty() {
             line.last_used = cx.now;
-            watch(line, gap, (tasks, results.job), cx);
+            overdue.extend(watch(line, gap, results.job, cx).then_some(actor));
             hurrying::tick(line, tasks, results, cx);
             if !std::mem::replace(&mut line.is_due, true) {
                 due.push_back(actor);
@@ -217,10 +212,11 @@ pub(super) fn tick(state: &mut OwnerState, gap: Duration, cx: &mut Context) {
         }
         line.is_due || cx.now - line.last_used < ADDRESS_KEPT_FOR
     });
+    overdue.into_iter().for_each(|actor| on_overdue(state, actor, cx));
 }
 
-/// Keeps track of whether a line's actor is within reach, and gives up on the calls that have waited for long enough.
-fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut Context) {
+/// Keeps track of whether a line's actor is within reach. Returns true, now and then, once its calls have waited too long.
+fn watch(line: &mut Line, gap: Duration, job: JobId, cx: &mut Context) -> bool {
     let owner = line.actor.owner;
     if cx.roster.is_dead(owner.node) && !may_return(owner, cx) {
         line.status = Some(lives::dead(line.actor, ActorEnd::OwnerLost));
@@ -233,7 +229,7 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
         if line.sent.is_empty() && line.ask_at <= cx.now && !is_silent(owner.node, cx) {
             line.ask(cx);
         }
-        return;
+        return false;
     }
     cx.expect_owner(owner.node);
     let is_owner_silent = is_silent(owner.node, cx);
@@ -246,31 +242,55 @@ fn watch(line: &mut Line, gap: Duration, (tasks, job): (&Tasks, JobId), cx: &mut
     line.unavailable_for =
         if is_worth_waiting { Duration::ZERO } else { line.unavailable_for + gap.min(OWN_PAUSE) };
     if cx.now < line.ask_at {
-        return;
+        return false;
     }
     if is_owner_silent {
         line.ask_at = cx.now + ASK_EVERY;
     } else {
         line.ask(cx);
     }
-    if line.unavailable_for >= UNAVAILABLE_AFTER {
-        // A retry is of use only if the owner is there to restart the actor, or if only its address is lacking.
-        let lacks_address =
-            line.address().or(line.sent_to).is_none() && line.unavailable_for < DRIVER_GRACE_PERIOD;
-        let may_retry = !is_owner_silent || owner.node == job.driver() || lacks_address;
-        let is_last_try =
-            |&call: &TaskSeq| !may_retry || tasks.get(call).is_none_or(|it| rule::retries_left(it) == 0);
-        line.failing.extend(line.sent.iter().map(|&(_, call)| call).filter(is_last_try));
-        // One that has been given its last retry has yet to use it.
-        let gives_up = |&call: &TaskSeq| {
-            !may_retry || tasks.get(call).is_none_or(|it| it.template.max_retries == Some(0))
-        };
-        line.failing.extend(line.unsent.iter().copied().filter(gives_up));
-        line.unsent.retain(|call| !gives_up(call));
+    // A driver that hears nobody is probably the one that is cut off.
+    line.unavailable_for >= UNAVAILABLE_AFTER && cx.suspicion.is_in_touch(cx.now)
+}
+
+/// The actor has long been silent or restarting. Fails the unsent calls that may fail, and shows the others' readers the silence.
+fn on_overdue(state: &mut OwnerState, actor: ActorId, cx: &Context) {
+    let OwnerState { actors, tasks, results, .. } = state;
+    let (line, owner) = (actors.lines.get_mut(&actor).expect("it has calls"), actor.owner.node);
+    // A retry is of use only if the owner is there to restart the actor, or if only its address is lacking.
+    let lacks_address =
+        line.address().or(line.sent_to).is_none() && line.unavailable_for < DRIVER_GRACE_PERIOD;
+    let may_retry = !is_silent(owner, cx) || owner == results.job.driver() || lacks_address;
+    // One that has been given its last retry has yet to use it.
+    let has_retries = |call| tasks.get(call).is_some_and(|it| it.template.max_retries != Some(0));
+    let is_awaited = |call: TaskSeq| {
+        tasks.get(call).is_some_and(|it| it.run.is_some() && it.outputs(call).any(|it| results.is_held(it)))
+    };
+    let is_drivers = results.owner.process == ProcessId::DRIVER;
+    // A verdict on the actor's driver has ended its process, and nobody is there to restart it.
+    let ends =
+        |&call: &TaskSeq| cx.roster.is_dead(owner) || (is_drivers && !has_retries(call) && is_awaited(call));
+    line.failing.extend(line.unsent.iter().copied().filter(ends));
+    line.unsent.retain(|call| !ends(call));
+
+    let node = line.node_to_blame();
+    if !is_silent(node, cx) {
+        return;
+    }
+    let sent = line.sent.iter().map(|&(_, call)| call);
+    let sent =
+        sent.filter(|&call| !may_retry || tasks.get(call).is_some_and(|it| rule::retries_left(it) == 0));
+    let unsent = line.unsent.iter().copied().filter(|&call| !may_retry || !has_retries(call));
+    let shown =
+        sent.chain(unsent).filter(|&call| is_awaited(call) && tasks.phase(call) != Some(Phase::Stalled));
+    for call in shown.collect::<Vec<_>>() {
+        let cause = Cause::ActorUnavailable { may_have_run: state.tasks.run(call).was_sent };
+        let failure = Arc::unwrap_or_clone(failing::failure(state, call, node, cause));
+        shelving::show(state, call, &failure.provisional(), cx.now);
     }
 }
 
-/// A driver that is cut off suspects nobody, but its calls must end in time all the same.
+/// A driver that hears nobody suspects nobody, so this does not rely on suspicion alone.
 fn is_silent(node: NodeId, cx: &Context) -> bool {
     cx.roster.is_dead(node)
         || cx.suspicion.is_suspect(node)

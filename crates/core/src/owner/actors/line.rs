@@ -120,6 +120,12 @@ impl Line {
         if let Some(ActorStatus::Up(address)) = self.status { Some(address) } else { None }
     }
 
+    /// The node on which the calls wait: the actor's host, or its owner's if they have none.
+    pub fn node_to_blame(&self) -> crate::NodeId {
+        let sent_to = self.sent_to.filter(|_| !self.sent.is_empty());
+        sent_to.or(self.address()).map_or(self.actor.owner.node, |it| it.host)
+    }
+
     /// Where the first unsent call may go now, if it has its inputs.
     pub fn open_address(&self, cx: &Context) -> Option<ActorAddress> {
         let address = self.address().filter(|it| !cx.suspicion.is_suspect(it.host))?;
@@ -132,7 +138,7 @@ impl Line {
 
     /// Whether the owner has said that the sent calls' epoch is over, and their host is not there to end them.
     pub fn has_lost_host(&self, cx: &Context) -> bool {
-        self.status.is_some()
+        self.status.as_ref().is_some_and(|status| *status != ActorStatus::Stopping)
             && self.address() != self.sent_to
             && self.sent_to.is_some_and(|it| cx.suspicion.is_suspect(it.host))
     }

@@ -256,14 +256,16 @@ pub(super) fn find(
     cx: &mut Context,
 ) {
     let actor = state.results.owner.task(seq);
+    let is_held_up =
+        state.results.get(seq.first_output()).is_some_and(|it| matches!(it.value, Value::Failed(_)));
     let Some(life) = state.actors.lives.get_mut(&seq) else {
         unread::acknowledge(state, seq.first_output());
         return tell(caller, actor, cause_of_death(state, actor), cx);
     };
     let status = match life.stage {
         Stage::Up(address) => ActorStatus::Up(address),
-        Stage::Stopping => ActorStatus::Restarting,
-        _ if life.restarts > 0 || state.tasks.phase(seq) == Some(Phase::Stalled) => ActorStatus::Restarting,
+        Stage::Stopping => ActorStatus::Stopping,
+        _ if life.restarts > 0 || is_held_up => ActorStatus::Restarting,
         Stage::Unnamed | Stage::Starting => ActorStatus::Starting,
     };
     if !matches!(status, ActorStatus::Up(address) if address.epoch > ended) {

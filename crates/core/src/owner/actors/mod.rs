@@ -46,6 +46,8 @@ pub(super) struct Actors {
     lives_end_at: Option<Time>,
     /// That of the owner's latest call.
     origin: line::Origin,
+    /// Whether its process runs tasks, and so is neither a driver nor an actor.
+    pub are_calls_of_tasks: bool,
 }
 
 impl Actors {
@@ -129,6 +131,10 @@ impl Owner {
         let left_calls = left_calls.iter().copied().filter(|it| it.actor == actor).collect();
         self.state.actors.origin = line::Origin { attempt, task, left_calls };
         self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
+    }
+
+    pub fn note_kind_of_caller(&mut self, runs_tasks: bool) {
+        self.state.actors.are_calls_of_tasks = runs_tasks;
     }
 
     /// Cancels the attempt's calls from the first that is held up. Those that only lack an address still go.

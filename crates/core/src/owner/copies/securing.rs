@@ -140,8 +140,11 @@ pub(in crate::owner) fn on_secured(
     undo(state, seq, services);
     let may_run_again = starting::restart(state, seq, Reason::OutputsLost);
     match why {
-        Insecure::Freed(handle) if !may_run_again => {
-            failing::fail(state, seq, crate::Failure::of(handle, Cause::Freed).into(), services)
+        // It is a call, whose actor has kept a handle through a verdict on its node.
+        Insecure::Freed(_) if !may_run_again => {
+            let failure =
+                failing::failure(state, seq, runner, Cause::ActorUnavailable { may_have_run: true });
+            failing::fail(state, seq, failure, services)
         }
         Insecure::Unavailable(Unavailable::NoSource) => {}
         Insecure::Unavailable(Unavailable::NoRoom(full)) => {

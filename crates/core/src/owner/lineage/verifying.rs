@@ -142,7 +142,7 @@ pub(in crate::owner) fn failure(
         is_provisional,
         is_shelved: false,
         is_stalled: false,
-        ended_call: None,
+        is_final: false,
         absent_lender: None,
         call: None,
     })

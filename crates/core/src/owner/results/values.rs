@@ -47,6 +47,11 @@ impl Results {
     /// What a reader should be told, if the result has got as far as it needs.
     pub fn answer(&mut self, seq: Seq, need: Need, cx: &mut Context) -> Option<Answer> {
         let entry = self.entries.get_mut(seq)?;
+        if !entry.is_finished()
+            && let Some(failure) = self.overdue.get(&seq)
+        {
+            return Some(Answer::Failed(failure.clone()));
+        }
         // A result whose task has stalled has a failure, though it is not finished.
         if !need.wants_bytes() {
             entry.is_seen |=

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use super::rule::{self, Reason};
-use crate::owner::actors::answers;
 use crate::owner::copies::{seconds, securing};
 use crate::owner::results::entry::{Entry, Stage, Value};
 use crate::owner::results::{exceptions, unread};
@@ -63,11 +62,7 @@ pub(in crate::owner) fn on_setback(
         Arc::make_mut(&mut failure).absent_lender = *absent_lender;
         return Some(failure);
     }
-    let is_faulted = matches!(outcome, Outcome::Raised { met_unsettled_call: true, .. });
-    let mut failure = count(state, seq, runner, outcome, services);
-    if let Some(failure) = failure.as_mut().filter(|it| is_faulted && !it.is_provisional) {
-        answers::mark_as_faulted(failure, state);
-    }
+    let failure = count(state, seq, runner, outcome, services);
     if failure.is_none() && state.tasks.phase(seq).is_some() {
         retries::keep_last_try(state, seq, services);
     }
@@ -262,9 +257,8 @@ pub(in crate::owner) fn fail(
     if stalling::stall(state, seq, &failure, services) {
         return;
     }
-    let is_faulted = stalling::may_pass(&failure, &services.cx) || failure.is_of_faulted_call();
-    if is_faulted && state.tasks.task(seq).template.role == Role::Method {
-        answers::mark_as_faulted(&mut failure, state);
+    if state.tasks.task(seq).template.role == Role::Method && stalling::may_pass(&failure, &services.cx) {
+        Arc::make_mut(&mut failure).is_final = true;
     }
     if failure.is_provisional && !state.tasks.run(seq).is_rebuild {
         Arc::make_mut(&mut failure).is_provisional = false;
@@ -474,7 +468,7 @@ pub(in crate::owner) fn failure(
         is_provisional,
         is_shelved: false,
         is_stalled: false,
-        ended_call: None,
+        is_final: false,
         absent_lender: None,
         call: None,
     })

@@ -66,6 +66,7 @@ pub(super) fn fail_as_different(
 
 fn add(state: &mut OwnerState, runner: NodeId, item: &StreamItem, services: &mut Services) {
     let (task, outputs) = (item.task.seq, slice::from_ref(&item.output));
+    crate::owner::tasks::shelving::withdraw(state, task);
     doubted::on_outputs(state, outputs, item.reach);
     verifying::note_platform(state, runner, outputs, item.reach, services);
     if item.index == 0 {

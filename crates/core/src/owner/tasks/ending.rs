@@ -182,6 +182,7 @@ pub(in crate::owner) fn accept(
     services: &mut Services,
 ) {
     let (seq, attempt) = (ended.task.seq, ended.id);
+    super::shelving::withdraw(state, seq);
     verifying::note_platform(state, runner, outputs, reach, services);
     let task = state.tasks.get(seq).expect("it has a run");
     assert_eq!(outputs.len(), task.template.returns as usize, "{:?} returned the wrong number", ended.task);
@@ -348,6 +349,7 @@ pub(in crate::owner) fn make_ready(
 
 /// Stops the attempts that are still out, and counts the run.
 pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEnd, services: &mut Services) {
+    super::shelving::withdraw(state, seq);
     let task = state.tasks.task(seq);
     let (run, site, role) = (task.run.take().expect("it has a run"), task.site, task.template.role);
     task.is_hedged = false;

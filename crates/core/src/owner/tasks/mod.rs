@@ -13,6 +13,7 @@ pub(super) mod followers;
 pub(super) mod hints;
 mod past;
 pub(super) mod repeats;
+pub(super) mod shelving;
 pub(super) mod stalling;
 pub(super) mod starting;
 
@@ -151,8 +152,6 @@ pub(super) struct Run {
     pub held_back_in: Option<Phase>,
     /// If it fails, the driver need not be warned that nobody read the failure.
     pub is_acknowledged: bool,
-    /// Its current attempt is void, and waits on its runner for a silent owner.
-    pub is_shelved: bool,
     /// The latest backup attempt to have been sent.
     pub backup: Option<AttemptId>,
     /// Whether any attempt has been sent to a node, even one that has ended since.
@@ -545,7 +544,6 @@ impl Tasks {
             awaits_revocations: false,
             held_back_in: None,
             is_acknowledged: false,
-            is_shelved: false,
             was_sent: false,
             has_leave: true,
             is_to_race: false,

@@ -7,12 +7,12 @@
 //! If the driver that it waits for has had its verdict, that may really be dead. So unless something holds the task's results,
 //! it [sleeps](crate::owner::suspension) until the driver is back, and keeps nothing in shared memory.
 //!
-//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`], or its attempt is shelved.
+//! Invariant: a pending result has a failure only while its task is in [`Phase::Stalled`], or is [shelved](super::shelving).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Phase;
+use super::{Phase, shelving};
 use crate::context::Context;
 use crate::owner::results::entry::{Stage, Value};
 use crate::owner::results::holders::Departure;
@@ -50,14 +50,22 @@ pub(crate) fn may_pass(failure: &Failure, cx: &Context) -> bool {
     failure.is_provisional || failure.lost_owner().is_some_and(|owner| may_return(owner, cx))
 }
 
-/// Whether it comes of a driver's silence that has had no verdict. Actors and their calls wait a grace period for that,
-/// since they could not take back what they made of the error.
+/// Whether it comes of a driver's silence that has had no verdict.
 pub(crate) fn is_of_silent_driver(failure: &Failure, cx: &Context) -> bool {
     let profile = cx.roster.get(failure.node).and_then(|it| it.profile.as_ref());
     failure.is_provisional
         && failure.cause == Cause::OwnerLost
         && profile.is_none_or(|it| it.has_driver)
         && !is_away(failure.node, cx)
+}
+
+/// Whether the node has had its verdict, and may be a driver that returns.
+///
+/// A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
+/// With no head, a driver may instead never have been known.
+pub(crate) fn has_had_verdict(node: NodeId, cx: &Context) -> bool {
+    let is_forgotten = cx.roster.get(node).is_none() && (cx.is_roster_current || cx.roster.was_silent(node));
+    is_forgotten || is_away(node, cx)
 }
 
 /// Stalls a task on a provisional failure. Returns false if the task should fail for good instead.
@@ -92,11 +100,13 @@ pub(in crate::owner) fn stall(
         state.stalled.push(due, seq);
     }
     state.have_stalled.insert(seq);
+    shelving::withdraw(state, seq);
     let run = state.tasks.run(seq);
     run.phase = Phase::Stalled;
     run.stall = Some(Box::new(Stall { since, next_look, failure: failure.clone() }));
-    // A program that saw a call fail would make it again, and both would then change the actor.
-    if state.tasks.task(seq).template.role != Role::Method {
+    // A driver that saw its call fail would make it again, and both would then change the actor.
+    if state.tasks.task(seq).template.role != Role::Method || state.results.owner.process != ProcessId::DRIVER
+    {
         show(state, seq, &Value::Failed(Arc::new(Failure { is_stalled: true, ..(**failure).clone() })));
     }
     sleep_if_unheld(state, seq, failure, services);
@@ -104,13 +114,7 @@ pub(in crate::owner) fn stall(
 }
 
 fn sleep_if_unheld(state: &mut OwnerState, seq: TaskSeq, failure: &Failure, services: &mut Services) {
-    // A node forgets its verdict on a driver that has lent it nothing, though its tasks may wait for that one through others.
-    // With no head, a driver may instead never have been known. Its handles would then be retained for nothing.
-    let Context { roster, is_roster_current, .. } = &services.cx;
-    let is_forgotten =
-        roster.get(failure.node).is_none() && (*is_roster_current || roster.was_silent(failure.node));
-    let has_had_verdict =
-        failure.cause == Cause::OwnerLost && (is_forgotten || is_away(failure.node, &services.cx));
+    let has_had_verdict = failure.cause == Cause::OwnerLost && has_had_verdict(failure.node, &services.cx);
     // A shelved attempt may yet make the input though the driver never returns, and nothing would then wake the task.
     if has_had_verdict && !failure.is_shelved && !is_held(state, seq) && state.tasks.task(seq).may_sleep() {
         suspension::put_to_sleep(state, seq, services);
@@ -151,23 +155,9 @@ pub(in crate::owner) fn resume(state: &mut OwnerState, seq: TaskSeq) {
     }
 }
 
-/// The task's attempt has met a provisional loss, which its readers are shown until that is over.
-pub(in crate::owner) fn on_shelved(state: &mut OwnerState, seq: TaskSeq, loss: Arc<Failure>) {
-    state.tasks.run(seq).is_shelved = true;
-    show(state, seq, &Value::Failed(loss));
-}
-
 pub(in crate::owner) fn on_restart(state: &mut OwnerState, seq: TaskSeq) {
     resume(state, seq);
-    on_unshelved(state, seq);
-}
-
-/// The attempt no longer waits for the owner that seemed lost. Its outcome may be withheld for long yet.
-pub(in crate::owner) fn on_unshelved(state: &mut OwnerState, seq: TaskSeq) {
-    state.shelved_for_driver.remove(&seq);
-    if std::mem::take(&mut state.tasks.run(seq).is_shelved) {
-        show(state, seq, &Value::Absent);
-    }
+    shelving::withdraw(state, seq);
 }
 
 /// The task's inputs can all be read. If it stalled on one, that is over, and any failure to come is news.
@@ -219,7 +209,7 @@ fn current(state: &OwnerState, seq: TaskSeq) -> Option<&Stall> {
     state.tasks.get(seq)?.run.as_ref().filter(|run| run.phase == Phase::Stalled)?.stall.as_deref()
 }
 
-fn show(state: &mut OwnerState, seq: TaskSeq, value: &Value) {
+pub(super) fn show(state: &mut OwnerState, seq: TaskSeq, value: &Value) {
     for result in state.tasks.task(seq).outputs(seq).chain(state.streams.next_item(seq)) {
         if let Some(entry) = state.results.get_mut(result).filter(|entry| entry.stage == Stage::Pending) {
             entry.value = value.clone();
@@ -258,12 +248,21 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
     let is_call = task.template.role == Role::Method;
     let was_read = task.run.as_ref().is_some_and(|run| run.is_acknowledged);
     match failure.cause {
-        _ if is_call && is_of_silent_driver(failure, cx) => DRIVER_GRACE_PERIOD,
-        Cause::Nondeterministic { was_kept: true, .. } if is_call => CALL_AWAITS_FAULT_FOR,
-        // Its caller's later calls wait behind it.
-        _ if is_call => Duration::ZERO,
-        // Only a head may decide that an owner is lost.
-        Cause::OwnerLost if !is_away(failure.node, cx) => Duration::MAX,
+        // Only a driver may withdraw a call, and only if it can be told. Its later calls wait behind that one.
+        _ if is_call && is_held && state.results.owner.process == ProcessId::DRIVER => match failure.cause {
+            _ if is_of_silent_driver(failure, cx) => DRIVER_GRACE_PERIOD,
+            Cause::Nondeterministic { was_kept: true, .. } => CALL_AWAITS_FAULT_FOR,
+            _ => Duration::ZERO,
+        },
+        // So do an actor's, which a dead client of its must not hold up.
+        _ if is_call
+            && !state.actors.are_calls_of_tasks
+            && failure.awaited().is_some_and(|node| has_had_verdict(node, cx)) =>
+        {
+            Duration::ZERO
+        }
+        // Only a head may decide that an owner is lost, and silence ends no call.
+        Cause::OwnerLost | Cause::ActorUnavailable { .. } if !is_away(failure.node, cx) => Duration::MAX,
         // The program has seen the error and let go, so it would not expect the task to run again.
         Cause::Raised { .. } if !is_held && was_read => Duration::ZERO,
         Cause::OwnerLost if is_held || is_retained || !was_read => DORMANCY,

@@ -13,7 +13,7 @@ use crate::placement::calls::position;
 use crate::runner::Producer;
 use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
-use crate::timing::{DISK_REST, DRIVER_GRACE_PERIOD};
+use crate::timing::{DISK_REST, LEASE_WITH_SLACK, REPORT_WAIT_EVERY};
 use crate::{
     ActorMessage, ActorName, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, LeftCalls,
     Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId,
@@ -23,8 +23,9 @@ use crate::{
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
 const SENT_AHEAD: usize = 512;
 
-/// With a head, a silent caller has had its verdict by then. With none, it must not hold up the actor for ever.
-const CALLER_AWAITED_FOR: Duration = DRIVER_GRACE_PERIOD;
+/// With a head, a silent caller has had its verdict by then. With none, it must not hold up the actor for ever, and a worker
+/// that has been paused for so long has lost its lease.
+const CALLER_AWAITED_FOR: Duration = LEASE_WITH_SLACK;
 
 /// The inputs of calls that have yet to start are fetched early while they take less than one part in this many of the store.
 const STORE_PARTS: u64 = 16;
@@ -73,6 +74,7 @@ struct Waiting {
     /// One for each input once they have been asked for. It has a pin on each that is stored.
     views: Vec<Option<View>>,
     missing: usize,
+    arrived: Time,
     failure: Option<Unavailable>,
     /// When an input first found no room.
     shortage_since: Option<Time>,
@@ -85,6 +87,8 @@ pub(super) struct Assigned {
     pub job: JobId,
     pub returns: u32,
     rank: Rank,
+    arrived: Time,
+    has_retries: bool,
     /// If not, the caller's node has died.
     pub has_caller: bool,
     /// See [`CallEnd::Unread`].
@@ -164,7 +168,14 @@ impl Inbox {
         }
         self.arrivals += 1;
         let (number, bytes) = (self.arrivals, input_bytes(&call));
-        let mut call = Waiting { call, views: Vec::new(), missing: 0, failure: None, shortage_since: None };
+        let mut call = Waiting {
+            call,
+            views: Vec::new(),
+            missing: 0,
+            arrived: services.cx.now,
+            failure: None,
+            shortage_since: None,
+        };
         if self.has_room_for(bytes, services) {
             self.input_bytes += bytes;
             call.ask(self.life, number, services);
@@ -328,6 +339,21 @@ impl Inbox {
         }
     }
 
+    /// The calls that may be waiting for one of the actor's reads. The node cannot tell which do, so it leaves out only new ones.
+    pub fn held_up_calls(&self, now: Time) -> impl Iterator<Item = SlotId> {
+        let assigned =
+            self.assigned.iter().filter(|(_, it)| it.has_caller).map(|(_, it)| (it.id, it.arrived));
+        let waiting = self.waiting.values().flatten().map(|(_, it)| (id_of(&it.call), it.arrived));
+        assigned
+            .chain(waiting)
+            .filter(move |&(_, arrived)| now - arrived >= REPORT_WAIT_EVERY)
+            .map(|(id, _)| id)
+    }
+
+    pub fn has_running_call_with_retries(&self) -> bool {
+        self.assigned.iter().take(self.concurrency).any(|(_, call)| call.has_retries && call.has_caller)
+    }
+
     pub fn has_all_callers(&self) -> bool {
         self.assigned.iter().all(|(_, call)| call.has_caller)
     }
@@ -477,6 +503,8 @@ impl Inbox {
                 job,
                 rank,
                 returns,
+                arrived: waiting.arrived,
+                has_retries: retries > 0,
                 has_caller: true,
                 is_unread: false,
                 may_have_handles,

@@ -6,6 +6,7 @@
 mod inbox;
 mod lending;
 mod shared_name;
+pub(super) mod state;
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use super::slot::Stage;
 use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
-use crate::signal::{Gate, KillReason, Signal, SlotId, Unavailable};
+use crate::signal::{Gate, SlotId, Unavailable};
 use crate::timing::{DORMANCY, SUSPECT_AFTER};
 use crate::{
     ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, LeftCalls, Life,
@@ -151,14 +152,6 @@ impl Runner {
         self.slots.get(attempt).is_some_and(|it| it.met_passing_failure)
     }
 
-    /// A constructor that now raises starts again. A task does not, but its readers may then make no fallback either.
-    pub fn on_faulted_call(&mut self, process: ProcessId, is_unsettled: bool) {
-        let Some((id, _)) = self.running_attempt(process) else { return };
-        let (is_actor, slot) = (self.is_actor(process), self.slots.slot(id));
-        slot.met_passing_failure |= is_actor;
-        slot.met_unsettled_call |= is_unsettled;
-    }
-
     /// The actor whose life the worker is running.
     pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
         self.running_attempt(process).filter(|_| self.is_actor(process))
@@ -205,20 +198,6 @@ impl Runner {
             cx.reply(process, Reply::Finish);
         }
         Some(process)
-    }
-
-    /// Whether a process may create, call or kill an actor. That changes the world outside its task, so a confined attempt is
-    /// ended instead, as if it had written a file. Any other attempt's outputs will be kept, since a rebuild would do it again.
-    pub fn allows_use_of_actors(&mut self, process: ProcessId, cx: &mut Context) -> bool {
-        let Some(id) = self.pool.get(process).and_then(|worker| worker.running()) else { return true };
-        let slot = self.slots.slot(id);
-        slot.has_used_actors = true;
-        let is_confined = slot.attempt.terms.is_confined && !slot.has_free_children;
-        if is_confined {
-            slot.halt = slot.halt.max(Some(Halt::Unconfinable));
-            cx.signal(Signal::Kill(process, KillReason::Stopped));
-        }
-        !is_confined
     }
 
     pub fn on_call(&mut self, call: MethodCall, services: &mut Services) {
