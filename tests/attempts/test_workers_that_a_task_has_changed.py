@@ -4,9 +4,6 @@ import textwrap
 
 import pytest
 
-OPEN_CASES = {"test_a_pool_whose_initializer_takes_a_slot_needs_one_for_each_worker": "quants-11"}
-EXPECTED_ERRORS = {"test_a_pool_whose_initializer_takes_a_slot_needs_one_for_each_worker": "_queue.Empty"}
-
 WRITERS = {
     "thread": "threading.Thread(target=save, args=[row], daemon=True).start()",
     "queue": "ROWS.put(row)",

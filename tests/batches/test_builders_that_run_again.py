@@ -126,8 +126,3 @@ def test_a_builder_that_loads_a_submodule_runs_once(check, module):
 
         report(["price", "hedge"], lambda: run(tenure.per_worker(build)))
     """)
-
-
-OPEN_CASES = {
-    "test_a_second_build_spoils_nothing_of_the_first[Scratch-tasks count]": "traders-1",
-}

@@ -6,6 +6,7 @@ import sqlite3
 import pytest
 
 from tenure._inspection import digests
+from tenure._state.surroundings import leftovers
 
 
 def test_a_per_worker_writer_that_counts_its_rows_keeps_them(script, tmp_path):
@@ -85,12 +86,12 @@ def test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done(script, 
 @pytest.mark.parametrize(("library", "make"), [("pyarrow", "table"), ("polars", "DataFrame")])
 def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     table = getattr(pytest.importorskip(library), make)({"pnl": [1.0, 2.0]})
-    watched = digests.WatchedValue([table], digests.Scope(lambda _: False)._replace(is_for_calls=False))
+    watched = leftovers.ledger_for("build", [table])
     read, reads = digests.contents.Contents.of_node, []
     monkeypatch.setattr(
         digests.contents.Contents, "of_node", lambda *it, **at: reads.append(1) or read(*it, **at)
     )
-    assert not watched.has_changed()
+    assert not watched.changes()
     assert not reads
 
 

@@ -153,8 +153,6 @@ def test_a_task_may_follow_as_long_a_chain_of_cached_properties_as_one_process(c
 
 
 OPEN_CASES = {
-    "test_every_worker_has_the_same_cached_result_after_a_task_has_changed_it": "known-25",
-    "test_a_task_with_no_per_worker_object_sees_no_builders_change_to_a_cached_result": "desk-2",
     "test_a_shared_set_that_items_return_has_one_order_whatever_the_parts": "callers-12",
     "test_an_operand_of_reduce_is_the_object_that_its_class_knows": "callers-12",
 }

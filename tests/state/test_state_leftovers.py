@@ -191,7 +191,6 @@ OPEN_CASES = {
     "test_a_dict_that_keeps_growing_while_it_is_pickled_can_be_sent": "W37",
     "test_assignments_to_a_module_that_no_task_loads_start_no_workers": "R41",
     "test_a_change_to_one_variable_does_not_have_a_large_table_read_again": "New",
-    "test_functions_that_leave_quantlibs_date_changed_can_alternate_without_new_workers": "New",
 }
 
 EXPECTED_ERRORS = {

@@ -120,7 +120,9 @@ def test_a_caught_timeout_leaves_no_half_filled_global_of_the_script(script):
 
 
 def test_the_driver_names_a_variable_that_keeps_costing_workers(script, tmp_path):
-    (tmp_path / "rates.py").write_text("_memo = {}\ndef rate(day): return _memo.setdefault(day, 1)")
+    (tmp_path / "rates.py").write_text(
+        "_memo = []\ndef rate(day):\n    if day not in _memo: _memo.append(day)\n    return 1"
+    )
     program = script("""
         import tenure, rates
         tenure.init(num_cpus=2)
@@ -211,7 +213,7 @@ USES = "payoff([1]), money.divide(1, 3), calendar.holidays('2020', '2021'), desk
             marks=OPEN,
         ),
         pytest.param(
-            "dict(fx=collections.defaultdict(int))", "fx[1]", "fx[1] = 2", id="defaults", marks=OPEN
+            "dict(fx=collections.defaultdict(int))", "fx[1]", "import os; os.umask(0)", id="defaults"
         ),
     ],
 )
@@ -242,7 +244,7 @@ def test_an_initializer_may_set_a_variable_to_an_equal_value(script, tmp_path):
         "model.RATE",
         "model.TABLE['usd'][0]",
         "built[at][0]",
-        pytest.param("model.CURVE", marks=pytest.mark.xfail(strict=True, reason="quants-16")),
+        "model.CURVE",
     ],
 )
 def test_an_undone_bump_costs_no_digest_of_all_the_objects(script, tmp_path, bumped):

@@ -30,6 +30,7 @@ mod loading;
 mod misses;
 mod native_files;
 mod notices;
+mod observed;
 mod offers;
 mod output;
 mod parts;
@@ -82,6 +83,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<listing_watch::ListingWatch>()?;
     module.add_class::<native_files::NativeFiles>()?;
     module.add_class::<parts::Parts>()?;
+    module.add_function(wrap_pyfunction!(observed::observe_misses, module)?)?;
     module.add_class::<signs::Signs>()?;
     module.add_class::<graph::Encoder>()?;
     module.add_class::<graph::Graph>()?;

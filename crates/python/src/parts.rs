@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 
 use self::layout::Layouts;
 pub use self::pages::{Look, stop_watching as stop_watching_pages};
@@ -32,6 +32,8 @@ pub struct Parts {
     scan: Mutex<Option<Box<Scan>>>,
 }
 
+type Former<'a> = (usize, &'a Py<PyAny>, usize, Vec<&'a Py<PyAny>>);
+
 struct Holder {
     object: Py<PyAny>,
     class: Py<PyAny>,
@@ -41,6 +43,8 @@ struct Holder {
     traverse: Option<ffi::traverseproc>,
     /// The positions of its own among the parts.
     parts: Range<usize>,
+    /// How many items it had, if it is a dict, a list or a set.
+    length: usize,
     /// `unset_slots` of it. The collector skips those, and so would miss a value's move from one slot to another.
     unset_slots: usize,
     /// For an array or the like, its memory with the hashes that that had.
@@ -130,6 +134,14 @@ impl Parts {
         self.holders.iter().filter(|it| it.has_changed(py, &self.parts)).map(|it| it.tag).collect()
     }
 
+    /// Each holder that has changed, with its tag, and the length and the parts that it had.
+    fn changed(&self, py: Python<'_>) -> Vec<Former<'_>> {
+        let changed = self.holders.iter().filter(|it| it.has_changed(py, &self.parts));
+        changed
+            .map(|it| (it.tag, &it.object, it.length, self.parts[it.parts.clone()].iter().collect()))
+            .collect()
+    }
+
     /// A copy without the holders that have one of these tags.
     fn without(&self, py: Python<'_>, tags: Vec<usize>) -> Self {
         let tags: rustc_hash::FxHashSet<usize> = tags.into_iter().collect();
@@ -206,6 +218,7 @@ impl Holder {
                 traverse: std::mem::transmute::<*mut c_void, Option<ffi::traverseproc>>(slot)
                     .filter(|_| has_more),
                 parts: 0..0,
+                length: length_of(object),
                 memory: None,
                 unset_slots: unset_slots(object),
             }
@@ -250,6 +263,13 @@ impl Holder {
                 .is_none_or(|traverse| traverse(object, forward::<F>, ptr::from_mut(visit).cast()) == 0)
         }
     }
+}
+
+/// It runs no `__len__` of a subclass.
+fn length_of(object: &Bound<'_, PyAny>) -> usize {
+    let of_dict = object.cast::<PyDict>().map(PyDictMethods::len);
+    let of_list = || object.cast::<PyList>().map(PyListMethods::len).ok();
+    of_dict.ok().or_else(of_list).or_else(|| object.cast::<PySet>().map(PySetMethods::len).ok()).unwrap_or(0)
 }
 
 /// A hash of the offsets of an object's slots that have no value, or 0 if all have one.

@@ -71,8 +71,7 @@ def _run_batch(batch: Any, lengths: list[int]) -> pool_worker.Results:
 
     def calls(items: Iterator[object]) -> Iterator[object]:
         for number, length in enumerate(lengths):
-            if number and (changed := leftovers.check()):
-                leftovers.report(changed[0], changed[0])
+            if number and not leftovers.undo():
                 return
             yield from itertools.islice(items, length)
 

@@ -3,14 +3,18 @@
 It relies only on instructions that every supported Python has.
 """
 
+import collections
 import dis
 import functools
 import inspect
 import itertools
 from collections.abc import Container, Iterator
 from types import CodeType
+from typing import NamedTuple
 
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
+_FILLERS = frozenset({*_MUTATORS, "discard", "insert", "remove", "setattr"})
+_OF_A_MISS = frozenset({"AttributeError", "IndexError", "KeyError", "LookupError", "NameError"})
 _WRITES_TO_A_PART = ("DELETE_ATTR", "DELETE_SUBSCR", "STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")
 
 
@@ -89,6 +93,53 @@ def attributes_of_self(code: CodeType) -> set[str] | None:
                 return None
             found.add(following.argval)
     return found
+
+
+class Guarded(NamedTuple):
+    """By the names of variables, attributes, functions and keys."""
+
+    tested: frozenset[str]
+    """What a condition depends on."""
+    filled: frozenset[str]
+    """What the function may assign or add to after that."""
+    mentioned: frozenset[str]
+    """All that it mentions after that, such as the functions that it calls."""
+
+
+@functools.lru_cache(maxsize=4096)
+def conditions_in(code: CodeType) -> list[Guarded]:
+    """One for each test, and a first one with no test that stands for the whole function."""
+    found: list[tuple[set[str], set[str], set[str]]] = [(set(), set(), set())]
+    statement, sources = set[str](), dict[str, set[str]]()
+    by_start = collections.defaultdict[object, set[str]](set)
+    action = ""
+    for step in dis.get_instructions(code):
+        last, action, filled = action, step.opname, set[str]()
+        is_named = step.opcode in (*dis.hasname, *dis.haslocal, *dis.hasfree, *dis.hasconst)
+        arguments = step.argval if "FAST" in action and type(step.argval) is tuple else [step.argval]
+        names = [it for it in arguments if type(it) is str] if is_named else []
+        if action.startswith("STORE_FAST"):  # From Python 3.13, it may also store or load a second one.
+            stored, names = (names[:1], names[1:]) if "LOAD" in action else (names, [])
+            sources |= dict.fromkeys(stored, statement)
+            statement = set(statement) if last == "COPY" else set()  # As in `if (it := TABLE.get(key))`.
+        loaded = set(names).union(*(sources.get(it, ()) for it in names if "FAST" in action))
+        if action.startswith(("STORE_", "DELETE_")) and "FAST" not in action:
+            filled = set(names) or by_start[_start_of(step)] | statement.intersection(code.co_consts)
+        else:
+            statement |= loaded
+            by_start[_start_of(step)] |= loaded
+            if not _FILLERS.isdisjoint(names):
+                filled = by_start[_start_of(step)] | (strings_in(code) if "setattr" in names else set())
+        for _, later_filled, later_mentioned in found:
+            later_filled |= filled
+            later_mentioned.update(names)
+        if "JUMP" in action and "_IF_" in action and statement:
+            found.append((statement, set(), set()))
+        elif action == "CHECK_EXC_MATCH" and not _OF_A_MISS.isdisjoint(statement):
+            found.append((set(found[0][2]), set(), set()))
+        if "JUMP" in action or action.startswith(("POP_TOP", "RETURN")) or (filled and "STORE" in action):
+            statement = set()
+    return [Guarded(*map(frozenset, it)) for it in found]
 
 
 def _start_of(instruction: dis.Instruction) -> object:

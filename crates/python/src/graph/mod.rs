@@ -195,6 +195,15 @@ impl Graph {
         self.shape.reachable(&roots, &barriers)
     }
 
+    /// Its label and its children, as they were when it was last read.
+    fn content_of(&self, node: NodeId) -> (u64, Vec<(u64, NodeId)>) {
+        self.shape.content_of(node)
+    }
+
+    fn parents_of(&self, node: NodeId) -> Vec<NodeId> {
+        self.shape.parents_of(node).collect()
+    }
+
     fn nearest(&self, roots: Vec<NodeId>, targets: Vec<NodeId>) -> Vec<Option<NodeId>> {
         self.shape.nearest(roots, targets)
     }

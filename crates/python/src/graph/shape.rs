@@ -56,7 +56,7 @@ impl Shape {
         (label, children)
     }
 
-    fn parents_of(&self, child: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn parents_of(&self, child: NodeId) -> impl Iterator<Item = NodeId> {
         let edges = self.upward_edges.get_or_init(|| {
             let mut edges = Vec::with_capacity(self.nodes.iter().map(|it| it.children.len()).sum());
             for (parent, node) in self.nodes.iter().enumerate() {

@@ -7,7 +7,8 @@ only make two equal values look different.
 - `contents`: what one object consists of, with `built_in_types`, `definitions`, `annotations`, `layouts`,
   `libraries` and `sql`. `built_in_declarations` lists the classes of libraries that need special treatment.
 - `objects`: the graph of those objects, and the exact check that none of them has changed.
-- `reader`: a digest for each variable, from that graph.
+- `variables` and `reader`: a module's variables, and a digest for each, from that graph.
+- `ledger` and `restoring`: what a task has changed in that graph, and how it is undone.
 - `slow_checks`: the warning that names a variable which slows every call.
 - `comparison` and `descriptions`: which variables differ between two processes, and how.
 - `properties`: assignments to the cached properties, which the digests leave out.
@@ -19,7 +20,6 @@ from tenure._inspection.digests.comparison import Difference, ModuleDigest, Vari
 from tenure._inspection.digests.definitions import BOOKKEEPING
 from tenure._inspection.digests.reader import (
     Reader,
-    WatchedValue,
     are_signs_due,
     digest_of,
     mutable_objects_in,
@@ -33,7 +33,6 @@ __all__ = [
     "Reader",
     "Scope",
     "Variable",
-    "WatchedValue",
     "are_signs_due",
     "clearings",
     "describe",

@@ -32,6 +32,12 @@ _HEAP_TYPE = 1 << 9
 _DISPATCHER = functools.singledispatch(abs).__code__  # type: ignore[attr-defined]
 
 
+def is_variable(name: object) -> bool:
+    """Whether this key of a module's or a class's namespace is the program's."""
+    is_name = type(name) is str and name.isidentifier() and name not in BOOKKEEPING
+    return is_name and not str(name).startswith(("__pydantic_", "__tenure_"))
+
+
 def is_definition(kind: type) -> bool:
     return kind is FunctionType or kind is Cached or issubclass(kind, type | ModuleType)
 

@@ -142,6 +142,10 @@ def is_read_only(obj: Any) -> bool:
     return not (obj.flags.writeable or Memory(obj).owner.flags.writeable or obj.dtype.hasobject)
 
 
+def is_array(kind: type) -> bool:
+    return kind is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
 def is_frame(kind: type) -> bool:
     return reader_for(kind) is _parts_of_frame
 

@@ -7,7 +7,7 @@ import collections
 import functools
 import sys
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from tenure._inspection.digests import footprints, libraries
@@ -15,7 +15,7 @@ from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
 from tenure._inspection.digests.definitions import home_of, is_definition
 from tenure._inspection.digests.libraries import Memory
-from tenure._inspection.digests.scope import peek
+from tenure._inspection.digests.scope import peek, resolve
 from tenure._inspection.reach import Cached, with_parts_of_keys
 from tenure._native import Graph, Parts, Signs
 
@@ -122,14 +122,38 @@ class Objects:
         return not self._watched_volatile
 
     def has_changed(self) -> bool:
-        return self._parts.have_changed() or (bool(self._watched_volatile) and bool(self._changed_volatile()))
+        return self._parts.have_changed() or (bool(self._watched_volatile) and bool(self.changed_volatile()))
 
-    def _changed_volatile(self) -> list[Node]:
+    def have_parts_changed(self) -> bool:
+        return self._parts.have_changed()
+
+    def changed_volatile(self) -> list[Node]:
         try:
             read = functools.partial(self.contents.of_node, hold=hold_nothing)
             return [node for node, obj, known in self._watched_volatile if _signature_of(read(obj)) != known]
         finally:
             self.contents.forget_values()
+
+    def changed_holders(self) -> list[tuple[Node, Any, int, list[Any]]]:
+        """The objects whose parts differ, each with its node, and the length and the parts that it had."""
+        return self._parts.changed()
+
+    def differs(self, node: Node) -> bool:
+        """Whether an object now has another content than the graph has for it."""
+        content = self.contents.of_node(self.graph[node], hold_nothing)
+        self.contents.forget_values()
+        label, children = self.graph.content_of(node)
+        return content.label != label or {(at, self.node_of(it)) for at, it in content.children} != {
+            *children
+        }
+
+    def constants(self, variables: Mapping[str, Node]) -> list[Node]:
+        """The arrays that NumPy keeps from changing. Any other part may change despite its declaration."""
+        scope = self.contents.scope
+        named = [node for name, node in variables.items() if scope.is_constant(name)]
+        inner = (self.node_of(resolve(it, scope.script)[2]) for it in scope.constant)
+        nodes = self.graph.reachable(named + [it for it in inner if it is not None], [])
+        return [it for it in nodes if libraries.is_read_only(self.graph[it])]
 
     def costs_ns(self) -> dict[Node, int]:
         """The least that each object adds to `has_changed`. It goes by sizes, and reads no clock."""
@@ -145,11 +169,11 @@ class Objects:
 
     def read_changed(self) -> bool:
         """Returns false if every change has been undone. Then no digest differs, and `keep` is not needed."""
-        changed = {*self._parts.changed_tags(), *self._changed_volatile()}
+        changed = {*self._parts.changed_tags(), *self.changed_volatile()}
         self._parts = self._parts.without([*changed]) if changed else self._parts
         with_footprints = changed & self._with_footprints
         for node in changed:
-            self._drop_notes(node)
+            self.drop_notes(node)
         differs = self.graph.read_again(self, [*changed], self._parts if self._watches else None)
         self.contents.forget_values()
         # A frame's content does not show which arrays share its memory.
@@ -160,7 +184,7 @@ class Objects:
         """Lets go of what the roots no longer lead to, and stops watching what only a constant leads to."""
         dropped, self._parts = self.graph.keep(roots, constants, self._parts)
         for node in dropped:
-            self._drop_notes(node)
+            self.drop_notes(node)
         self._watched_volatile = [
             (node, self.graph[node], known)
             for node, known in self.volatile.items()
@@ -170,7 +194,7 @@ class Objects:
         others = (it for _, it, _ in self._watched_volatile if libraries.reader_for(type(it)) is None)
         self.contents.remember_values_in(others)
 
-    def _drop_notes(self, node: Node) -> None:
+    def drop_notes(self, node: Node) -> None:
         for notes in self.unreadable, self.caches, self.keys, self.volatile:
             notes.pop(node, None)
         self._with_footprints.discard(node)

@@ -3,12 +3,14 @@
 import contextlib
 import functools
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from tenure._inspection.digests.caches import Cache
-from tenure._inspection.digests.contents import ATOMS, Contents
+from tenure._inspection.digests.contents import Contents
 from tenure._inspection.digests.layouts import name_of_class
 from tenure._inspection.digests.objects import Objects
+from tenure._inspection.digests.restoring import is_same
 from tenure._inspection.digests.scope import module_of, namespace_of, peek
 from tenure._native import Parts
 
@@ -26,16 +28,9 @@ class _Holder:
     def read(self) -> dict[str, object]:
         return {it: self.attributes.get(it, _ABSENT) for it in self.names}
 
-    def assigned(self) -> list[str]:
-        return [
-            self.names[name]
-            for name, it in self.read().items()
-            if it is not _ABSENT and not _is_same(it, self.known[name])
-        ]
-
-
-def _is_same(one: object, other: object) -> bool:
-    return one is other or (type(one) is type(other) and id(type(one)) in ATOMS and one == other)
+    def assigned(self) -> dict[str, object]:
+        present = ((name, it) for name, it in self.read().items() if it is not _ABSENT)
+        return {name: it for name, it in present if not is_same(it, self.known[name])}
 
 
 _holders = weakref.WeakValueDictionary[int, _Holder]()
@@ -57,15 +52,37 @@ class Assignments:
                 self._parts.add(len(self._holders), holder.attributes)
                 self._holders.append(holder)
 
-    def found(self) -> list[str]:
-        """The dotted names of those that have a value which they did not compute."""
+    def found(self) -> list[tuple[str, object]]:
+        """The dotted names of those that have a value which they did not compute, each with that value."""
         if not self._holders or not (changed := self._parts.changed_tags()):
             return []
-        if not (names := {it for tag in changed for it in self._holders[tag].assigned()}):
+        holders = map(self._holders.__getitem__, changed)
+        if not (
+            found := [(it.names[name], value) for it in holders for name, value in it.assigned().items()]
+        ):
             self._parts = self._parts.without(changed)
             for tag in changed:
                 self._parts.add(tag, self._holders[tag].attributes)
-        return sorted(names)
+        return found
+
+    def undo(self) -> None:
+        for holder in map(self._holders.__getitem__, self._parts.changed_tags()):
+            for name in holder.assigned():
+                if holder.known[name] is _ABSENT:
+                    del holder.attributes[name]
+                else:
+                    holder.attributes[name] = holder.known[name]
+
+
+def forget(obj: object, name: str) -> None:
+    """Removes a value that a property has computed."""
+    object.__getattribute__(obj, "__dict__").pop(name, None)
+    if (holder := _holders.get(id(obj))) is not None and name in holder.known:
+        holder.known[name] = _ABSENT
+
+
+on_result: Callable[[object, str, str, object], None] | None = None
+"""It is given a watched object, its property's name, that one's dotted name, and the value just computed."""
 
 
 def _names_of(cache: Cache, contents: Contents) -> dict[str, str]:
@@ -95,4 +112,6 @@ def _look_up_and_note(self: Any, instance: Any, owner: type | None = None) -> An
                 holder.known.update(
                     (name, it) for name, it in holder.read().items() if it is not before[name]
                 )
+                if on_result is not None and self.attrname in holder.names:
+                    on_result(instance, self.attrname, holder.names[self.attrname], value)
     return value

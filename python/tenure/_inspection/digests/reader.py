@@ -1,38 +1,27 @@
 """Makes a digest for each variable and class attribute of some modules, and tells when one has changed."""
 
 import functools
-import gc
 import time
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Collection, Container, Mapping
 from types import ModuleType
 from typing import Any, NamedTuple
 
-from tenure._inspection.digests import definitions, slow_checks
+from tenure._inspection.digests import slow_checks
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.comparison import CacheKey, Difference, ModuleDigest, Place, Variable
-from tenure._inspection.digests.contents import Contents, Hold
+from tenure._inspection.digests.contents import Contents
 from tenure._inspection.digests.descriptions import Outline, outline_of
-from tenure._inspection.digests.libraries import Memory, is_read_only
+from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.digests.objects import Node, Objects
-from tenure._inspection.digests.properties import Assignments
 from tenure._inspection.digests.results import CacheCheck, keys_in, results_in
-from tenure._inspection.digests.scope import Scope, namespace_of, peek, resolve
+from tenure._inspection.digests.scope import Scope, namespace_of
+from tenure._inspection.digests.variables import Root, Search
 from tenure._native import Parts, Signs
-
-
-class _Root(NamedTuple):
-    """A variable, before its digest is known."""
-
-    value: object
-    node: Node | None
-    label: int
-    """The digest of a value that is no node."""
-    needs: frozenset[str]
 
 
 class _Listing(NamedTuple):
     modules: list[tuple[str, ModuleType]]
-    roots: dict[str, dict[str, _Root]]
+    roots: dict[str, dict[str, Root]]
     local_values: dict[str, set[tuple[str, int]]]
     """By module, the name of each local variable, with the `id` of its value."""
 
@@ -66,7 +55,7 @@ class Reader:
         objects, start_ns = self._objects, time.perf_counter_ns()
         if objects is None or self._namespaces.have_changed() or objects.has_changed():
             return True
-        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS or not objects.contents.scope.is_for_calls:
+        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS:
             self._slow_checks = 0
         else:
             self._slow_checks += 1
@@ -83,9 +72,6 @@ class Reader:
             signs.include(native)
         else:
             signs.add_call(False, self.has_changed)
-
-    def watch_properties(self) -> Assignments:
-        return Assignments(self._objects)
 
     def variable_with_key(self, key: object, other_than: Container[int]) -> str | None:
         """One that leads to a table with this key. `other_than` has the `id`s of tables that do not count."""
@@ -141,29 +127,25 @@ class Reader:
         """`modules` are in the order of their imports. A variable that is as in `like` gets its outline."""
         namespaces, listed, like = self._namespaces, self._listed, like or self._last
         objects, contents, cached_before = self._objects, Contents(scope), set(self._cached)
-        last, last_keys = self._last, self.keys
         self.clear()  # An interrupted reading must not be built upon.
         if objects is None or not _can_build_on(objects.contents, contents):
             objects, listed = Objects(contents, self._watches), None
-        may_differ = objects.read_changed() or scope.is_for_calls  # A call also compares cached results.
-        known, listed = listed, self._list(objects, [*modules.items()], listed, namespaces)
+        objects.read_changed()
+        listed = self._list(objects, [*modules.items()], listed, namespaces)
         roots, self._last = listed.roots, like
         self._nodes = {
             (name, path): it.node for name in roots for path, it in roots[name].items() if it.node is not None
         }
-        if not (may_differ or objects.contents.has_met_finalizers) and _is_same(known, listed):
-            self._objects, self._listed, self._last, self.keys = objects, listed, last, last_keys
-            return dict(last)
         kept = [*self._nodes.values()]
         digests = self._digests(roots, objects, kept)
         self._last = digests
         self._newly_cached = self._cached.keys() - cached_before
         if self._watches:
-            if objects.graph.has_left_a_constant(kept, constants := self._constants(objects, scope)):
+            named = {".".join(place): it for place, it in self._nodes.items()} if scope.constant else {}
+            if objects.graph.has_left_a_constant(kept, constants := objects.constants(named)):
                 return self.read(modules, scope)
             objects.keep(kept, constants)
-            would_delay = objects.contents.has_met_finalizers and not scope.is_for_calls
-            if not would_delay and not objects.keeps_alive(kept):  # Otherwise each check reads all again.
+            if not objects.keeps_alive(kept):  # Otherwise each check reads all again.
                 self._objects, keys = objects, dict[int, list[Node]]()
                 for table, each in objects.keys.items():
                     for key in each:
@@ -189,8 +171,8 @@ class Reader:
         listing, local_values = _Listing(modules, {}, {}), set[tuple[str, int]]()
         for number, (name, module) in enumerate(modules):
             if known is None or number in changed:
-                search = _Search(objects, functools.partial(self._namespaces.add, number), local_values)
-                roots, own = dict(search.roots_in(name, module)), search.local_values
+                search = Search(objects, functools.partial(self._namespaces.add, number), local_values)
+                roots, own = dict(search.roots_in(name, namespace_of(module))), search.local_values
                 if known is not None and own != known.local_values[name]:  # Later modules depend on those.
                     return self._list(objects, modules, None, namespaces)
             else:
@@ -199,23 +181,15 @@ class Reader:
             local_values |= own
         return listing
 
-    def _constants(self, objects: Objects, scope: Scope) -> list[Node]:
-        """The arrays that NumPy keeps from changing. Any other part may change despite its declaration."""
-        named = [node for place, node in self._nodes.items() if scope.is_constant(".".join(place))]
-        inner = (objects.node_of(resolve(it)[2]) for it in scope.constant)
-        nodes = objects.graph.reachable(named + [it for it in inner if it is not None], [])
-        return [it for it in nodes if is_read_only(objects.graph[it])]
-
     def _digests(
-        self, roots: Mapping[str, Mapping[str, _Root]], objects: Objects, kept: list[Node]
+        self, roots: Mapping[str, Mapping[str, Root]], objects: Objects, kept: list[Node]
     ) -> dict[str, ModuleDigest]:
         variables, caches = self._survey(roots, objects)
         digests, beside = {}, frozenset(roots)
         for module, each in roots.items():
             nodes = [it.node for it in each.values() if it.node is not None]
             needs = {*objects.graph.needs(nodes), *(it.needs for it in each.values())}
-            has_results = self._watches and objects.contents.scope.is_for_calls
-            results = results_in(caches[module], objects, kept) if has_results else {}
+            results = results_in(caches[module], objects, kept) if self._watches else {}
             needed = frozenset[str]().union(*needs) - {module}
             digests[module] = ModuleDigest(variables[module], needed, beside, results)
             if own := {key: objects.caches[node] for key, node in caches[module].items()}:
@@ -225,7 +199,7 @@ class Reader:
         return digests
 
     def _survey(
-        self, roots: Mapping[str, Mapping[str, _Root]], objects: Objects
+        self, roots: Mapping[str, Mapping[str, Root]], objects: Objects
     ) -> tuple[dict[str, dict[str, Variable]], dict[str, dict[CacheKey, Node]]]:
         """Each module's variables, and the caches that they lead to."""
         places = [[(name, path) for path in roots[name] if (name, path) in self._nodes] for name in roots]
@@ -271,80 +245,11 @@ class Reader:
         return {place: node for place, node in zip(self._nodes, found, strict=True) if node is not None}
 
 
-class _Search:
-    """Lists one module's variables that are compared, and adds their objects to the graph."""
-
-    def __init__(self, objects: Objects, hold: Hold, earlier: set[tuple[str, int]]) -> None:
-        """`earlier` has the local values of the modules before this one."""
-        self._objects, self._hold, self._scope = objects, hold, objects.contents.scope
-        self._earlier, self.local_values = earlier, set[tuple[str, int]]()
-
-    def roots_in(self, module: str, owner: ModuleType) -> Iterator[tuple[str, _Root]]:
-        """Sorted, since the first variable that leads to an object stands for it in every process."""
-        namespace = namespace_of(owner)
-        if not self._scope.is_local(module) or any(it.startswith(f"{module}.") for it in self._scope.sent):
-            self._hold(namespace)
-        variables = {name: it for name, it in dict(namespace).items() if str(name).isidentifier()}
-        for name in sorted(variables.keys() - definitions.BOOKKEEPING):
-            value, dotted = variables[name], f"{module}.{name}"
-            if issubclass(type(value), ModuleType) and namespace_of(value).get("__name__") == dotted:
-                continue  # An import adds a submodule to its package, and the worker may not need it.
-            if self._scope.is_local(dotted):
-                self.local_values.add((name, id(value)))
-            elif (name, id(value)) in self._earlier and self._objects.contents.of_parts([value]).children:
-                continue  # After `from rates import _memo`, this is as local as the first.
-            yield from self._roots_at(module, name, value)
-
-    def _roots_at(self, module: str, path: str, value: Any) -> Iterator[tuple[str, _Root]]:
-        is_home = definitions.is_definition(type(value)) and definitions.home_of(value) == (module, path)
-        is_local = self._scope.is_local(f"{module}.{path}")
-        compared, needs = value, frozenset[str]()
-        if is_home and issubclass(type(value), type) and (self._scope.sent or not is_local):
-            yield from self._members(module, path, value)
-            compared = type(value), peek(value, "__bases__")
-            homes = map(definitions.home_of, type.__subclasses__(value))
-            needs = frozenset(it[0] for it in homes if it and "<" not in it[1] and self._scope.is_job(it[0]))
-        if is_local:
-            self._objects.contents.note_finalizer(value)
-            return
-        content = self._objects.contents.of_parts([compared])
-        is_node = content.children or (is_home and compared is value)
-        node = self._objects.add(compared) if is_node else None
-        yield path, _Root(value, node, content.label, needs | content.needs)
-
-    def _members(self, module: str, path: str, cls: type) -> Iterator[tuple[str, _Root]]:
-        for part in cls, *gc.get_referents(namespace_of(cls)):
-            self._hold(part)
-        members = definitions.members_of(
-            cls, self._objects.contents.exemptions.names_in(peek(cls, "__mro__")), self._hold
-        )
-        for name in sorted(members, key=str):
-            yield from self._roots_at(module, f"{path}.{name}", members[name])
-
-
 def digest_of(value: object, scope: Scope) -> Variable:
     """What a variable with this value would have, apart from what it shares."""
     contents = Contents(scope)
     [(digest, unreadable, _)] = Objects(contents, watches=False).digests_of([value], [])
     return Variable(digest, outline_of("", value, contents), unreadable)
-
-
-class WatchedValue:
-    """Tells whether a value still has its first digest, as it does after a change has been undone."""
-
-    def __init__(self, value: object, scope: Scope) -> None:
-        self._value, self._objects = value, Objects(Contents(scope), watches=True)
-        self._digest, self._assignments = self._read(), Assignments(self._objects)
-
-    def _read(self) -> int:
-        [found] = self._objects.digests_of([self._value], roots := list[Node]())
-        self._objects.keep(roots, [])
-        return found.digest
-
-    def has_changed(self) -> bool:
-        if self._assignments.found():
-            return True
-        return self._objects.has_changed() and self._objects.read_changed() and self._read() != self._digest
 
 
 def mutable_objects_in(value: object) -> list[object]:
@@ -357,14 +262,6 @@ def mutable_objects_in(value: object) -> list[object]:
 def are_signs_due(check_count: int) -> bool:
     """Signs cost several full checks and may not last, so they are made ever more rarely."""
     return check_count > 1 and (check_count.bit_count() == 1 or check_count % 64 == 0)
-
-
-def _is_same(old: _Listing | None, new: _Listing) -> bool:
-    def contents(listing: _Listing) -> list[object]:
-        roots = ((name, *it) for name, each in listing.roots.items() for it in each.items())
-        return [(name, path, it.node, it.label) for name, path, it in roots]
-
-    return old is not None and old.modules == new.modules and contents(old) == contents(new)
 
 
 def _can_build_on(old: Contents, new: Contents) -> bool:

@@ -22,6 +22,9 @@ class Scope(NamedTuple):
     is_for_calls: bool = True
     """False for the check of what a task has left, which lets the caches of `functools` grow."""
 
+    script: object = None
+    """In a worker, an object whose attributes are the running task's globals and classes of the script."""
+
     def is_local(self, name: str) -> bool:
         """The most specific declaration decides."""
         while self.local and name:
@@ -52,7 +55,7 @@ class Exemptions(NamedTuple):
         attributes: dict[int, frozenset[str]] = {}
         classes = set()
         for name in scope.local:
-            owner, last, value = resolve(name)
+            owner, last, value = resolve(name, scope.script)
             if issubclass(type(value), type) and peek(value, "__name__") == last:
                 classes.add(id(value))
             if owner is not ABSENT:
@@ -63,11 +66,13 @@ class Exemptions(NamedTuple):
         return frozenset[str]().union(*(self.attributes.get(id(it), ()) for it in owners))
 
 
-def resolve(name: str) -> tuple[Any, str, Any]:
+def resolve(name: str, script: object = None) -> tuple[Any, str, Any]:
     """The owner of the last part, that part, and its value. It imports nothing and calls no hook."""
     parts = name.split(".")
     for length in range(len(parts) - 1, 0, -1):
-        if issubclass(type(owner := sys.modules.get(".".join(parts[:length]))), ModuleType):
+        module = ".".join(parts[:length])
+        owner = script if module == "__main__" and script is not None else sys.modules.get(module)
+        if owner is not None and (owner is script or issubclass(type(owner), ModuleType)):
             for part in parts[length:-1]:
                 owner = namespace_of(owner).get(part, ABSENT)
             return owner, parts[-1], namespace_of(owner).get(parts[-1], ABSENT)

@@ -130,6 +130,11 @@ def filters_apart_from_imports() -> list[Any]:
     return _up_to_the_last_error(it for it in warnings.filters if it not in _of_imports)
 
 
+def put_back_filters(filters: list[Any]) -> None:
+    """Those that imports have added since then stay, as the imports will not run again."""
+    _set_filters([it for it in warnings.filters if it in _of_imports and it not in filters] + filters)
+
+
 def _up_to_the_last_error(all_filters: Iterable[Any]) -> list[Any]:
     filters = [it for it in all_filters if not isinstance(it[3], _WhileImporting)]
     while filters and filters[-1][0] != "error":

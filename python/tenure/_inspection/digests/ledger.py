@@ -1,0 +1,450 @@
+"""What some variables led to at one moment, so that a task's changes to them can be found, named and undone.
+
+It reads the same graph as the digests do, so both agree on what a change is. The graph remembers each
+container's old parts, and only arrays are copied. **An undo is never trusted:** `undo` checks its own work.
+"""
+
+import argparse
+import collections
+import functools
+import gc
+from collections.abc import Iterable, Iterator, Mapping
+from types import CellType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from tenure._inspection.digests import definitions, libraries
+from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.contents import Content, Contents, hold_nothing
+from tenure._inspection.digests.objects import Node, Objects
+from tenure._inspection.digests.properties import Assignments
+from tenure._inspection.digests.restoring import Former, is_same
+from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
+from tenure._inspection.digests.variables import Root, Search
+from tenure._inspection.modules import ABSENT
+from tenure._native import Parts, Signs
+
+_MOST_COPIED_BYTES = 64 << 20
+"""Of a ledger's arrays in all. A change to any other array cannot be undone."""
+_LARGEST_COPIED_ARRAY = 8 << 20
+_MOST_ATTRIBUTES = 1000
+"""A larger dict is data, whose keys are not searched for the name of one of its values."""
+_PLAIN_CLASSES = argparse.Namespace, collections.ChainMap, collections.Counter, collections.UserDict
+
+
+class Change(NamedTuple):
+    name: str
+    """The dotted variable that leads to it, as a declaration would name it."""
+    old: object
+    new: object
+    """Either may be `ABSENT`. Both are the same object if that has changed inside itself."""
+    words: frozenset[str] = frozenset()
+    """The variables, attributes and keys on the way to it, by which code may refer to it."""
+    can_undo: bool = True
+
+
+class _Table:
+    """The variables of a module or of the script, or the attributes of one of their classes."""
+
+    def __init__(self, module: str, path: str, owner: Any, roots: Mapping[str, Root]) -> None:
+        """`owner` is a namespace or a class. `path` is empty for the first, and otherwise ends with a dot."""
+        self.module, self.path, self.owner = module, path, owner
+        self.namespace: dict[str, Any] = gc.get_referents(namespace_of(owner))[0] if path else owner
+        present = self.namespace.copy()
+        self.saved = {key: it for key, it in present.items() if f"{path}{key}" in roots}
+        self.others = present.keys() - self.saved.keys()
+        self.bases = peek(owner, "__bases__") if path else ()
+
+    def write(self, key: str, value: object) -> None:
+        if value is ABSENT:
+            type.__delattr__(self.owner, key) if self.path else self.namespace.pop(key)
+        elif self.path:
+            type.__setattr__(self.owner, key, value)
+        else:
+            self.namespace[key] = value
+
+
+class _Listing(NamedTuple):
+    namespace: dict[str, Any]
+    roots: dict[str, Root]
+    tables: list[_Table]
+    local_values: set[tuple[str, int]]
+
+
+class _Copying(Objects):
+    """It also keeps what small writable arrays hold."""
+
+    def __init__(self, contents: Contents) -> None:
+        super().__init__(contents, watches=True)
+        self.copies: dict[Node, Any] = {}
+        self._copied_bytes = 0
+
+    def read_other(self, node: Node, obj: Any) -> Content:
+        content = super().read_other(node, obj)
+        room = min(_LARGEST_COPIED_ARRAY, _MOST_COPIED_BYTES - self._copied_bytes)
+        if (
+            libraries.is_array(type(obj))
+            and obj.flags.writeable
+            and obj.nbytes <= room
+            and not content.unreadable
+        ):
+            self.copies[node] = obj.copy()
+            self._copied_bytes += obj.nbytes
+        return content
+
+    def drop_notes(self, node: Node) -> None:
+        super().drop_notes(node)
+        if (copy := self.copies.pop(node, None)) is not None:
+            self._copied_bytes -= copy.nbytes
+
+
+class Ledger:
+    def __init__(self, scope: Scope, apart_from: "Ledger | None" = None) -> None:
+        """It leaves out the variables whose values `apart_from` has."""
+        self.scope, self._apart_from = scope, apart_from
+        self.version = object()
+        """It is another whenever the ledger may cover other objects."""
+        self._objects = _Copying(Contents(scope))
+        self._namespaces: Mapping[str, dict[str, Any]] = {}
+        self._listings: dict[str, _Listing] = {}
+        self._values: dict[tuple[str, object], list[Node]] = {}
+        self._names: dict[Node, list[str]] = {}
+        self._local_ids = set[int]()
+        self._tables: list[_Table] = []
+        self._table_parts, self._table_signs = Parts(()), Signs()
+        self._with_signs: dict[int, Signs] = {}
+        self._assignments = Assignments(None)
+        self._digests: dict[str, int] | None = None
+        """If it must hold no object, those of the variables. It then reads them all at each check."""
+
+    # What it covers
+
+    def open(self, namespaces: Mapping[str, dict[str, Any]]) -> None:
+        """Takes these modules' variables as they are now. It reads only what has changed since last time."""
+        self._namespaces = namespaces
+        if self._digests is None:
+            changed = {self._tables[it].module for it in self._changed_tables()}
+            self._objects.read_changed()
+            self._list(changed)
+            self._keep()
+            # To hold such an object would put off its `__del__`, or the flushing of a file, past the task.
+            if not self._objects.contents.has_met_finalizers and not self._objects.keeps_alive(
+                [*self._names]
+            ):
+                return
+            self._objects, self._listings, self._values = _Copying(Contents(self.scope)), {}, {}
+            self._watch_tables([])
+            self._keep()
+        self._digests = {name: digest for name, _, digest in self._read_digests()}
+
+    def add(self, name: str, values: Iterable[object], *, key: object = None, replaces: bool = False) -> None:
+        """Takes objects that are no variables, as a group with this name and key. `accept` must follow."""
+        children = self._objects.contents.of_parts([*values]).children
+        known = [] if replaces else self._values.get((name, key), [])
+        self._values[name, key] = known + [self._objects.add(it) for _, it in children]
+        if not self._values[name, key]:
+            del self._values[name, key]
+
+    def accept(self) -> None:
+        """Takes everything as it is now."""
+        if self._namespaces:
+            self.open(self._namespaces)
+        else:
+            self._objects.read_changed()
+            self._keep()
+
+    def has(self, value: object) -> bool:
+        """Whether it watches this object, or has been told that it is each process's own."""
+        return self._objects.node_of(value) is not None or id(value) in self._local_ids
+
+    def is_outdated(self) -> bool:
+        """Whether a declared name now stands for another object, or a definition has another name."""
+        contents = self._objects.contents
+        return contents.exemptions != Exemptions.of(self.scope) or contents.have_names_changed()
+
+    def functions(self) -> list[FunctionType]:
+        """Those that the variables lead to."""
+        return [it for it in self._graphed().graph.objects() if type(it) is FunctionType]
+
+    def caches(self) -> Iterable[Cache]:
+        return self._graphed().caches.values()
+
+    def _graphed(self) -> Objects:
+        if self._digests is None:
+            return self._objects
+        self._search_all(objects := Objects(Contents(self.scope), watches=False))
+        return objects
+
+    def _list(self, changed: set[str]) -> None:
+        before, self._listings, local_values = self._listings, {}, set[tuple[str, int]]()
+        for module, namespace in self._namespaces.items():
+            if (
+                (listing := before.get(module)) is None
+                or module in changed
+                or listing.namespace is not namespace
+            ):
+                search = Search(self._objects, hold_nothing, local_values, self._is_anothers)
+                roots = dict(search.roots_in(module, namespace))
+                listing = _Listing(
+                    namespace, roots, _tables_of(module, namespace, roots), search.local_values
+                )
+            self._listings[module] = listing
+            local_values |= listing.local_values
+        self._watch_tables([it for each in self._listings.values() for it in each.tables])
+
+    def _is_anothers(self, value: object) -> bool:
+        return self._apart_from is not None and self._apart_from.has(value)
+
+    def _watch_tables(self, tables: list[_Table]) -> None:
+        self._tables, self._table_parts, self._table_signs, self._with_signs = tables, Parts(()), Signs(), {}
+        self._table_signs.add_parts(self._table_parts)
+        for number, table in enumerate(tables):
+            if any(self._is_local(table, it) for it in table.others) if self.scope.local else False:
+                # `Parts` would hold the values of local variables, and report each change to one.
+                signs = self._with_signs[number] = Signs()
+                signs.add_variables(table.namespace, *table.saved)
+                if table.saved or not self.scope.is_local(table.module):
+                    signs.add_length(table.namespace, len(table.namespace))
+                self._table_signs.include(signs)
+            else:
+                self._table_parts.add(number, table.namespace)
+
+    def _keep(self) -> None:
+        self.version, self._names = object(), {}
+        for module, listing in self._listings.items():
+            for path, root in listing.roots.items():
+                if root.node is not None:
+                    self._names.setdefault(root.node, []).append(f"{module}.{path}")
+        for (name, _), nodes in self._values.items():
+            self._names.update((it, [name]) for it in nodes if it not in self._names)
+        self._local_ids = {key for it in self._listings.values() for _, key in it.local_values}
+        self._objects.keep(roots := [*self._names], [])
+        if self.scope.constant:
+            self._objects.keep(roots, self._objects.constants({it[0]: at for at, it in self._names.items()}))
+        self._assignments = Assignments(self._objects)
+
+    def _search_all(self, objects: Objects) -> dict[str, Root]:
+        found, local_values = dict[str, Root](), set[tuple[str, int]]()
+        for module, namespace in self._namespaces.items():
+            search = Search(objects, hold_nothing, local_values, self._is_anothers)
+            found |= {f"{module}.{path}": it for path, it in search.roots_in(module, namespace)}
+            local_values |= search.local_values
+        return found
+
+    def _read_digests(self) -> Iterator[tuple[str, object, int]]:
+        roots = self._search_all(objects := Objects(Contents(self.scope), watches=False))
+        nodes = [it.node for it in roots.values() if it.node is not None]
+        findings = iter(objects.graph.survey([nodes], [])[0])
+        for name, root in roots.items():
+            digest, shares, _ = (root.label, {}, []) if root.node is None else next(findings)
+            yield name, root.value, hash((digest, *sorted(shares.values())))
+
+    # Changes
+
+    def may_have_changed(self) -> bool:
+        """The quick check, which also reports what is no change, such as a new entry in a cache."""
+        return self._table_signs.have_changed() or self._objects.has_changed() or self._digests is not None
+
+    def have_parts_changed(self) -> bool:
+        """It leaves out what only a library's reducer shows, which no loading of arguments changes."""
+        return (
+            self._table_signs.have_changed()
+            or self._objects.have_parts_changed()
+            or self._digests is not None
+        )
+
+    def changes(self) -> list[Change]:
+        if not self.may_have_changed():
+            return []
+        if self._digests is not None:
+            return self._changes_in_digests(self._digests)
+        found = [*self._changes_in_tables(), *self._changes_in_objects()]
+        found += (Change(name, ABSENT, it, _words_in(name)) for name, it in self._assignments.found())
+        if not found:
+            self._settle()
+        return found
+
+    def _settle(self) -> None:
+        """Nothing that counts has changed, so the quick check is made to pass again."""
+        if self._table_signs.have_changed():
+            for number in self._changed_tables():
+                self._tables[number].others = (
+                    self._tables[number].namespace.keys() - self._tables[number].saved
+                )
+            self._watch_tables(self._tables)
+        if self._objects.has_changed() and self._objects.read_changed():
+            self._keep()
+
+    def _changes_in_digests(self, before: dict[str, int]) -> list[Change]:
+        now = {name: (value, digest) for name, value, digest in self._read_digests()}
+        names = (it for it in {**before, **now} if before.get(it) != now.get(it, (None, None))[1])
+        values = ((it, now.get(it, (ABSENT,))[0]) for it in names)
+        return [Change(name, it, it, _words_in(name), can_undo=False) for name, it in values]
+
+    def _changed_tables(self) -> list[int]:
+        return self._table_parts.changed_tags() + [
+            at for at, it in self._with_signs.items() if it.have_changed()
+        ]
+
+    def _is_local(self, table: _Table, key: object) -> bool:
+        if table.path and key in self._objects.contents.exemptions.names_in(peek(table.owner, "__mro__")):
+            return True
+        return self.scope.is_local(f"{table.module}.{table.path}{key}")
+
+    def _entries_of(self, table: _Table) -> Iterator[tuple[str, object, object]]:
+        present = table.namespace.copy()
+        for key, old in table.saved.items():
+            if not is_same(old, new := present.get(key, ABSENT)):
+                yield key, old, new
+        for key in present.keys() - table.saved.keys() - table.others:
+            is_submodule = issubclass(type(new := present[key]), ModuleType) and (
+                namespace_of(new).get("__name__") == f"{table.module}.{key}"
+            )
+            if definitions.is_variable(key) and not is_submodule and not self._is_local(table, key):
+                yield key, ABSENT, new
+
+    def _changes_in_tables(self) -> Iterator[Change]:
+        for table in map(self._tables.__getitem__, self._changed_tables()):
+            prefix = f"{table.module}.{table.path}"
+            for key, old, new in self._entries_of(table):
+                yield Change(prefix + key, old, new, frozenset([key]))
+            if table.path and peek(table.owner, "__bases__") != table.bases:
+                yield Change(prefix[:-1], table.owner, table.owner, can_undo=False)
+
+    def _formers(self) -> dict[Node, list[Former]]:
+        """For each object that has really changed, those of its parts that can be put back."""
+        objects, found = self._objects, dict[Node, list[Former]]()
+        for node, holder, length, parts in objects.changed_holders():
+            obj, formers = objects.graph[node], found.setdefault(node, [])
+            layout = objects.contents.layout(type(holder))
+            if holder is obj and not definitions.is_definition(type(obj)):
+                formers.append(Former(holder, length, parts, layout))
+            elif holder is namespace_of(obj):
+                kept = definitions.BOOKKEEPING | objects.contents.skipped_in(obj)
+                formers.append(Former(holder, length, parts, layout, kept))
+            elif issubclass(type(obj), type) and holder is gc.get_referents(namespace_of(obj))[0]:
+                kept = definitions.BOOKKEEPING | objects.contents.exemptions.names_in(peek(obj, "__mro__"))
+                formers.append(Former(holder, length, parts, layout, kept))
+        for node in objects.changed_volatile():
+            found.setdefault(node, [])
+        return {node: it for node, it in found.items() if objects.differs(node)}
+
+    def _changes_in_objects(self) -> Iterator[Change]:
+        for node, formers in self._formers().items():
+            obj, (name, words, can_undo) = self._objects.graph[node], self._describe(node)
+            entries = [it for each in formers for it in each.entries()]
+            for key, old, new in entries:
+                is_named = type(key) is str
+                inner = f"{name}.{key}" if is_named and issubclass(type(obj), type) else name
+                yield Change(inner, old, new, words | {key} if type(key) is str else words, can_undo)
+            if not entries:
+                yield Change(
+                    name, obj, obj, words, can_undo and (bool(formers) or node in self._objects.copies)
+                )
+
+    def _describe(self, node: Node) -> tuple[str, frozenset[str], bool]:
+        """The nearest variable that leads to an object, the words on the way, and whether all is plain."""
+        graph, child_of, level = self._objects.graph, {node: node}, [node]
+        for top in level:
+            if top in self._names:
+                break
+            for parent in graph.parents_of(top):
+                if parent not in child_of:
+                    child_of[parent] = top
+                    level.append(parent)
+        name, path = self._names[top][0], [graph[top]]
+        words = frozenset[str]().union(*map(_words_in, self._names[top]))
+        while top != node:
+            path.append(graph[top := child_of[top]])
+            words |= _words_for(*path[-2:])
+        for obj in path:
+            if issubclass(type(obj), type) and module_of(obj) == "__main__":
+                name = f"__main__.{peek(obj, '__qualname__')}"
+        return name, words, all(map(self._is_plain, path))
+
+    def _is_plain(self, obj: object) -> bool:
+        """A library's attributes may mirror state outside Python, and a `__del__` may have rows to save."""
+        kind, contents = type(obj), self._objects.contents
+        if type(kind) is type and (kind in NATIVE_BASES or kind in IMMUTABLE or kind in _PLAIN_CLASSES):
+            return True
+        if definitions.is_definition(kind) or definitions.is_remote(kind) or libraries.is_array(kind):
+            return True
+        is_jobs = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
+        has_finalizer = any("__del__" in namespace_of(it) for it in peek(kind, "__mro__"))
+        return is_jobs and not has_finalizer and contents.layout(kind).native_base in NATIVE_BASES
+
+    # Undoing
+
+    def undo(self) -> bool:
+        """Puts back what it can, and returns whether everything now equals what it was."""
+        if self._digests is not None:
+            return not self.changes()
+        for table in map(self._tables.__getitem__, self._changed_tables()):
+            self._restore_table(table)
+        restored = [it for node, each in self._formers().items() for it in self._restore(node, each)]
+        self._assignments.undo()
+        if not self.may_have_changed():
+            return True
+        if any(self._changes_in_tables()) or not all(it.is_in_order() for it in restored):
+            return False
+        if not self._formers():
+            self._settle()
+            return True
+        # A library may have replaced a part with an equal one.
+        before = self._objects.graph.survey([roots := [*self._names]], [])
+        self._objects.read_changed()
+        self._keep()
+        return self._objects.graph.survey([roots], []) == before
+
+    def _restore_table(self, table: _Table) -> None:
+        for key, old, _ in [*self._entries_of(table)]:
+            table.write(key, old)
+        keys = [it for it in table.namespace if it in table.saved]
+        if keys != [*table.saved] and not table.path:  # A variable was deleted, and has come back last.
+            table.namespace.update((it, table.namespace.pop(it)) for it in table.saved)
+
+    def _restore(self, node: Node, formers: list[Former]) -> list[Former]:
+        obj = self._objects.graph[node]
+        if not self._describe(node)[2]:
+            return []
+        if (copy := self._objects.copies.get(node)) is not None:
+            if obj.flags.writeable and (obj.shape, obj.dtype) == (copy.shape, copy.dtype):
+                obj[...] = copy
+        elif issubclass(type(obj), type):
+            for key, old, _ in [it for each in formers for it in each.entries()]:
+                type.__delattr__(obj, str(key)) if old is ABSENT else type.__setattr__(obj, str(key), old)
+        else:
+            for former in formers:
+                former.restore()
+        return formers
+
+
+def _tables_of(module: str, namespace: dict[str, Any], roots: dict[str, Root]) -> list[_Table]:
+    homes = ((path, it.value) for path, it in roots.items() if issubclass(type(it.value), type))
+    classes = ((path, cls) for path, cls in homes if definitions.home_of(cls) == (module, path))
+    return [
+        _Table(module, "", namespace, roots),
+        *(_Table(module, f"{at}.", it, roots) for at, it in classes),
+    ]
+
+
+@functools.lru_cache(maxsize=1024)
+def _words_in(name: str) -> frozenset[str]:
+    return frozenset([name.rpartition(".")[2]])
+
+
+def _words_for(parent: Any, child: object) -> set[str]:
+    """The names under which one object has another."""
+    if type(parent) is FunctionType:
+        code = parent.__code__
+        if type(child) is CellType:
+            return {
+                name
+                for name, it in zip(code.co_freevars, parent.__closure__ or (), strict=True)
+                if it is child
+            }
+        return set(code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]) - {"self"}
+    table = parent if type(parent) is dict else namespace_of(parent)
+    entries = dict(table).items() if len(table) <= _MOST_ATTRIBUTES else ()
+    slots = (name for it in peek(type(parent), "__mro__") for name in namespace_of(it).get("__slots__", ()))
+    return {*slots, *(key for key, it in entries if it is child and type(key) is str)}
