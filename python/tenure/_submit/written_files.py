@@ -5,6 +5,7 @@ since a write through a mapping may change neither.
 """
 
 import contextlib
+import ctypes
 import os
 import stat
 import weakref
@@ -15,6 +16,8 @@ from typing import NamedTuple
 from tenure._code.parcels import with_folders
 from tenure._native import checksum, file_checksum
 from tenure._storage import Storage
+
+_MFD_CLOEXEC = 1
 
 
 class _Stamp(NamedTuple):
@@ -80,7 +83,8 @@ class WrittenFiles:
     def _save_early(self, name: str, data: bytes) -> None:
         """From a copy, so that the checksum is that of what was stored."""
         self._checksums[name] = None  # An upload that raises may still have been made.
-        with open(os.memfd_create("written-file"), "w+b") as copy:
+        # A Python that was built against an old C library, as conda's is, has no `os.memfd_create`.
+        with open(ctypes.CDLL(None).memfd_create(b"written-file", _MFD_CLOEXEC), "w+b") as copy:
             copy.write(data)
             copy.seek(0)
             self.storage.upload(_stored(name), copy)
