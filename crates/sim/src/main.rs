@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use tenure_sim::{Exemption, Plan, Uses, replay, sweep};
+use tenure_sim::{Exemption, Plan, Uses, Violation, replay, sweep};
 
 #[derive(Parser)]
 #[command(about = "Runs tenure's core on a simulated cluster, and checks the five promises")]
 enum Command {
-    /// Run a range of seeds, and print the failures, what was covered and what was exempted.
+    /// Run a range of seeds, and print each failure as it is found. Then print what was covered and exempted.
     Run {
         #[arg(long, default_value_t = 0)]
         from: u64,
@@ -19,9 +19,9 @@ enum Command {
         /// By default, one for each core.
         #[arg(long)]
         threads: Option<usize>,
-        /// Stop after this many failures.
-        #[arg(long, default_value_t = 10)]
-        failures: usize,
+        /// Stop after this many failures. By default, every seed is run.
+        #[arg(long)]
+        failures: Option<usize>,
         #[command(flatten)]
         kind: Kind,
     },
@@ -75,7 +75,7 @@ fn main() -> io::Result<ExitCode> {
         Command::Run { from, seeds, threads, failures, kind } => {
             let threads =
                 threads.map_or_else(|| std::thread::available_parallelism().map(usize::from), Ok)?;
-            run_seeds(from..from + seeds, kind.planner(), threads, failures, out)?
+            run_seeds(from..from + seeds, kind.planner(), threads, failures.unwrap_or(usize::MAX), out)?
         }
         Command::Replay { seed, all, kind } => replay_seed(seed, kind.planner()(seed), all, out)?,
     };
@@ -91,7 +91,8 @@ fn run_seeds(
     out: &mut impl Write,
 ) -> io::Result<bool> {
     let began = Instant::now();
-    let sweep = sweep(seeds, plan, threads, failures);
+    let tell = |seed, violation: &Violation| eprintln!("seed {seed} fails: {violation}");
+    let sweep = sweep(seeds, plan, threads, failures, tell);
     writeln!(out, "{}", sweep.coverage)?;
     writeln!(out, "{:>14}{:>14}  exemption (see docs/guarantees.md)", "seeds", "cases")?;
     for exemption in Exemption::ALL {

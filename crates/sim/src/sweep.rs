@@ -24,8 +24,15 @@ pub struct Uses {
     pub cases: u64,
 }
 
-/// Stops early once `most_failures` seeds have failed.
-pub fn sweep(seeds: Range<u64>, plan: fn(u64) -> Plan, threads: usize, most_failures: usize) -> Sweep {
+/// Calls `on_failure` as each seed fails, so that a long sweep need not end before anybody hears. Stops early once
+/// `most_failures` seeds have failed.
+pub fn sweep(
+    seeds: Range<u64>,
+    plan: fn(u64) -> Plan,
+    threads: usize,
+    most_failures: usize,
+    on_failure: impl Fn(u64, &Violation) + Sync,
+) -> Sweep {
     let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let work = || loop {
         let seed = next.fetch_add(1, Ordering::Relaxed);
@@ -33,6 +40,9 @@ pub fn sweep(seeds: Range<u64>, plan: fn(u64) -> Plan, threads: usize, most_fail
             break;
         }
         let report = run(&plan(seed));
+        if let Some(violation) = &report.violation {
+            on_failure(seed, violation);
+        }
         let mut sweep = sweep.lock().expect("no thread panics with the lock");
         sweep.seeds_run += 1;
         sweep.coverage.merge(&report.coverage);
