@@ -304,7 +304,7 @@ impl<'plan> World<'plan> {
         match effect {
             Effect::Send { from, to, messages } => {
                 ensure!(to.incarnation.node != node, ShellContract, None, "{node:?} sends to itself");
-                oracle.sent(to.incarnation.node, &messages, env.now());
+                oracle.sent(node, to.incarnation.node, &messages, env.now());
                 messages.iter().for_each(|message| env.coverage.count_message(message));
                 self.network.send(
                     Peer { incarnation: from, address: machine.address },

@@ -46,6 +46,8 @@ pub(super) struct Run {
     pub met_passing_failure: bool,
     pub is_confined: bool,
     pub is_backup: bool,
+    /// It is confined, but its owner freed its descendants before any attempt had ended. It then stands for an ordinary one.
+    pub has_outlasted_rivals: bool,
     /// It has returned or raised...
     pub has_finished: bool,
     /// ...and that has reached its owner's node.
@@ -62,6 +64,17 @@ impl Attempts {
             run.was_heard = matches!(outcome, Outcome::Returned { .. } | Outcome::Raised { .. });
             run.heard_at = now;
         }
+    }
+
+    /// The owner has told this runner that its attempt's descendants need no longer be confined.
+    pub fn end_confinement(&mut self, runner: NodeId) {
+        let Some(number) = self.runs.iter().rposition(|run| run.worker.node == runner && run.is_confined)
+        else {
+            return;
+        };
+        let sent = self.runs[number].sent;
+        let has_lost = self.runs.iter().any(|run| run.was_heard && !run.has_failed && run.heard_at >= sent);
+        self.runs[number].has_outlasted_rivals |= !has_lost;
     }
 
     pub fn last_run_on(&mut self, worker: OwnerId) -> Option<&mut Run> {

@@ -75,19 +75,27 @@ impl Oracle {
             return Ok(());
         }
         let holds = self.holds.on(result);
-        // A task that wakes with its driver may start before its node is listed again. The result has not been freed.
-        let has_just_woken = |hold: &Hold| {
-            let task = self.running.get(&hold.process);
-            env.now() - hold.since < HICCUP && task.is_some_and(|task| self.was_suspended(task.owner))
-        };
-        if holds.iter().any(has_just_woken)
-            && machines.get(result.owner.node).is_some_and(|it| it.core.can_be_held(result))
-            && holds.iter().all(|hold| has_just_woken(hold) || self.excuse_hold(result, *hold, env))
+        // A result that its owner retains for a driver's return has not been freed, though nobody is listed for it.
+        if machines.get(result.owner.node).is_some_and(|owners_node| owners_node.core.can_be_held(result))
+            && holds
+                .iter()
+                .all(|&hold| self.awaits_relisting(result, hold, env) || self.excuse_hold(result, hold, env))
         {
             return Ok(());
         }
         ensure!(!self.is_owed(result, env), NeverFreedWhileHeld, result, "it is freed under {holds:?}");
         Ok(())
+    }
+
+    /// Whether the hold comes of one that a driver's verdict ended, and its node has had no chance to be listed again.
+    fn awaits_relisting(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
+        let holder = hold.process.node;
+        let submitter = self.running.get(&hold.process).map_or(hold.process, |task| task.owner);
+        let driver = self.history.life(hold.process).job.driver();
+        let in_touch_since =
+            env.troubles.hindered_until(&[Site::Node(holder), Site::Node(result.owner.node)]);
+        (self.history.outlawed_until(driver).is_some() || self.was_suspended(submitter))
+            && hold.since.max(in_touch_since) > env.ago(HICCUP)
     }
 
     /// A node's effects have been carried out.

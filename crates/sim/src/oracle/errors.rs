@@ -216,6 +216,7 @@ impl Oracle {
                 && !call.fate.get().found_no_room
                 && self.history.was_described(*node, call.id.owner.node, call.submitted)
                 && !self.history.disturbed_at.contains_key(node)
+                && !self.history.stopped.contains_key(node)
                 && self.history.declared_at(*node).is_none()
         };
         self.history.plans.keys().copied().filter(|_| has_used_retries && is_repeat).find(is_untried)

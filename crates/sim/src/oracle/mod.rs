@@ -31,8 +31,8 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cancellation, Cause, Checksum, Confinement, Cover, Digest, Ending, Got, JobId, Message,
-    NodeId, Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
+    AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest, Ending, Got,
+    JobId, Message, NodeId, Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
 };
 
 use self::attempts::{Attempts, Run, Sent};
@@ -315,8 +315,13 @@ impl Oracle {
     }
 
     /// A node has put messages on a link.
-    pub fn sent(&mut self, to: NodeId, messages: &[Message], now: Time) {
+    pub fn sent(&mut self, from: NodeId, to: NodeId, messages: &[Message], now: Time) {
         for message in messages {
+            if let Message::ToChildren { attempt, order: ChildOrder::EndConfinement } = *message
+                && let Some(call) = self.attempts.get(&(from, attempt)).and_then(|&task| self.call_of(task))
+            {
+                call.attempts.borrow_mut().end_confinement(to);
+            }
             if let Message::Run(attempt) = message {
                 let call = self.call_of(attempt.task).expect("it was submitted");
                 call.runners.borrow_mut().push(to);
@@ -348,6 +353,7 @@ impl Oracle {
             met_passing_failure: false,
             is_confined: confinement.is_some(),
             is_backup: confinement.is_some_and(|it| !it.may_create_files),
+            has_outlasted_rivals: false,
             has_finished: false,
             was_heard: false,
             heard_at: Time::default(),

@@ -57,7 +57,8 @@ impl Oracle {
             let (run, was_read) =
                 (run_of((ancestor, number)), ancestor.runs_when_read.get() > Some(number as u32));
             ensure!(
-                !(run.is_confined && was_read && !run.was_heard) || is_unbeaten_rebuild((ancestor, number)),
+                !(run.is_confined && !run.has_outlasted_rivals && was_read && !run.was_heard)
+                    || is_unbeaten_rebuild((ancestor, number)),
                 OneAttemptAtATime,
                 ancestor.id.first_output(),
                 "it has been read, and {worker:?} starts {:?} for a confined run that has lost",

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tenure_core::timing::{DORMANCY, SLACK};
+use tenure_sim::Plan;
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Nature, Part, Pick, Place, Step, Task};
 
@@ -423,4 +424,51 @@ fn a_task_that_carries_a_stale_name_runs_though_its_refusal_crossed_a_verdict() 
         .at(14.5, cut(here, None, 25))
         // That is the driver's last read of the name itself.
         .check(|report| saw(report, "error", 1..=1));
+}
+
+/// From seeds 42001035 and 42007823. The driver is back from its verdict, but cannot reach the owner to be listed again.
+/// Its new task holds the handle meanwhile, and the owner retains the value for both.
+#[test]
+fn a_loan_outlasts_a_cut_that_follows_its_borrowers_verdict() {
+    let lender = task_on(1, [put(LARGE, &[])], value(SMALL, &[0]));
+    let reader = task_on(2, [sleep(20.0), get(0)], value(SMALL, &[]));
+    let steps = [
+        submit(lender, &[], &[]),
+        get(0),
+        release(0),
+        sleep(25.0),
+        submit(reader, &[], &[1]),
+        get(2),
+        get(1),
+    ];
+    let mut script = Script::new(2, steps).without_grace_period(0);
+    script.0.nodes[0].resources.named = std::mem::take(&mut script.0.nodes[2].resources.named);
+    let cut =
+        Fault::Cut { from: Some(Place::Node(0)), to: Some(Place::Node(1)), span: Duration::from_secs(25) };
+    script.at(1.0, Fault::Pause(Place::Node(0), Duration::from_secs(10))).at(10.5, cut).check(|report| {
+        saw(report, "verdict: live driver", 1..=1);
+        saw(report, "error", 0..=0);
+    });
+}
+
+/// From seed 42004685. The first node drains and leaves behind a cut, so it has no verdict when the task's tries run out.
+#[test]
+fn a_last_try_is_not_kept_for_a_node_that_has_left() {
+    passes(&Plan::from_seed(42_004_685));
+}
+
+/// From seed 42017609. The second attempt outlasts the first one's lease, so its children are freed. It then stands for an
+/// ordinary attempt, and may finish though a third, confined one has won while it was paused.
+#[test]
+fn an_attempt_that_has_outlasted_its_rivals_may_finish_after_a_confined_one_has_won() {
+    let child = || submit(Task::new([], vec![value(SMALL, &[])]), &[], &[]);
+    let steps = [stall(0..2, 15.0), child(), get(0), stall(0..2, 16.0), child(), get(1)];
+    let parent = Task::new(steps, vec![value(SMALL, &[])]);
+    let mut script = Script::new(3, [submit(parent, &[], &[]), get(0), sleep(30.0)]);
+    script.0.nodes[2].starts_after = Duration::from_secs(1);
+    script.0.nodes[3].starts_after = Duration::from_secs(10);
+    script
+        .at(0.9, Fault::Pause(Place::Node(1), Duration::from_secs(60)))
+        .at(28.0, Fault::Pause(Place::Node(2), Duration::from_secs(4)))
+        .check(|report| saw(report, "task: run confined", 2..));
 }
