@@ -317,7 +317,7 @@ def chain_behind_a_paused_lender(seconds):
     submit(lambda _: flag("ran").touch(), last)
     with pytest.raises(tenure.exceptions.OwnerLostError):
         tenure.get(last, timeout=10)
-    finish(last)
+    assert not tenure.wait([last], timeout=0, fetch_local=False)[0]
     tenure.cancel(cancelled)
     time.sleep(paused + seconds - time.monotonic())
     lender.machine.resume()

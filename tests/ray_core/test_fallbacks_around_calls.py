@@ -1,5 +1,6 @@
 """An error that may pass reaches a task through an actor's call, or makes a call wait beside others."""
 
+import contextlib
 import os
 import pickle
 import signal
@@ -193,7 +194,8 @@ def test_a_reader_ends_once_the_lender_of_an_argument_is_back(cluster, trace, sc
     os.kill(lender, signal.SIGSTOP)
     made = actor.call.remote(int, five) if maker == "call" else tenure.remote(lambda it: it).remote(five)
     time.sleep(PAST_A_DRIVERS_VERDICT_S)
-    tenure.wait([made], timeout=20)
+    with contextlib.suppress(OwnerLostError):
+        tenure.wait([made], timeout=20)
     os.kill(lender, signal.SIGCONT)
     assert settled(five) == 5
     assert settled(tenure.remote(read_or_fall_back).remote(trace, [made]), 30) in (5, FALLBACK)
@@ -261,6 +263,43 @@ def test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run(cluster, trace, s
     assert written
 
 
+@pytest.mark.parametrize("barrier", ["wait", "as_completed", "wait_in_a_task"])
+def test_a_wait_for_a_stalled_task_raises_in_time_and_later_succeeds(cluster, trace, script, barrier):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    os.kill(lender, signal.SIGSTOP)
+    try:
+        part = write_part.remote(trace, "a", five)
+        with pytest.raises(OwnerLostError):
+            if barrier == "wait":
+                tenure.wait([part], timeout=OWNER_LOST_LIMIT_S)
+            elif barrier == "as_completed":
+                list(tenure.as_completed([part], timeout=OWNER_LOST_LIMIT_S))
+            else:
+                parent = tenure.remote(lambda parts: (trace.note("waits"), tenure.wait(parts))).remote([part])
+                trace.wait_for("waits")
+                tenure.get(parent, timeout=OWNER_LOST_LIMIT_S)
+        assert tenure.wait([part], timeout=0) == ([], [part])
+    finally:
+        os.kill(lender, signal.SIGCONT)
+    assert tenure.wait([part]) == ([part], [])
+    assert trace.count("a") == 1
+
+
+def test_as_completed_yields_what_it_can_before_it_raises(cluster, trace, script):
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    os.kill(lender, signal.SIGSTOP)
+    try:
+        part, slow = write_part.remote(trace, "a", five), tenure.remote(time.sleep).remote(11)
+        completed = tenure.as_completed([part, slow])
+        assert next(completed) == slow
+        with pytest.raises(OwnerLostError):
+            next(completed)
+    finally:
+        os.kill(lender, signal.SIGCONT)
+
+
 # tally-15
 
 
@@ -275,8 +314,3 @@ def test_an_actor_hears_of_a_silent_driver_in_time(cluster, script):
             tenure.get(actor.call.remote(lambda: tenure.get(five)), timeout=OWNER_LOST_LIMIT_S)
     finally:
         os.kill(lender, signal.SIGCONT)
-
-
-OPEN_CASES = {
-    "test_nor_does_it_let_a_driver_pass_tasks_that_have_not_run[wait_past_the_verdict]": "tally-9",
-}

@@ -336,7 +336,8 @@ def test_an_idle_cluster_stops_writing_second_copies_for_which_it_has_no_room(si
         table = {"defaultdict" if kind == "doubted" else "dict"}
         load = tenure.remote(scheduling_strategy="SPREAD")(lambda: table(data=bytes(1_000_000)))
         refs = [load.remote() for _ in range(130)]
-        tenure.wait(refs, num_returns=len(refs), fetch_local=False)
+        # The last doubted results have no room for their second copies, and so do not become ready.
+        tenure.wait(refs, num_returns=len(refs), fetch_local=False, timeout=20)
         report("ready")
         pause()
         """)

@@ -236,7 +236,7 @@ def test_the_name_of_a_dead_drivers_result_gives_owner_lost(cluster, script):
 
 
 def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
-    """Returns the handle, and two tasks from before the owner was back: one carries it, and one needs it."""
+    """Returns the name, its handle, and a task from before the owner was back, which carries that handle."""
     driver = script(f"""
         import pickle, signal, tenure
         tenure.init(address={cluster.address!r})
@@ -249,13 +249,14 @@ def load_while_its_owner_is_stopped(cluster, script, is_held: bool):
     """)
     driver.wait_for_output("is its name")
     driver.process.send_signal(signal.SIGSTOP)
-    handle = pickle.loads(bytes.fromhex(driver.stdout.split()[0]))
-    carrier, dependent = echo.remote([handle]), echo.remote(handle)
-    with pytest.raises(OwnerLostError):
-        get(dependent)
+    handle = pickle.loads(name := bytes.fromhex(driver.stdout.split()[0]))
+    carrier = echo.remote([handle])
+    for use in (get, lambda it: get(echo.remote(it))):
+        with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
+            use(handle)
     driver.process.send_signal(signal.SIGCONT)
-    eventually(lambda: not is_lost(dependent), "the owner to answer")
-    return handle, carrier, dependent
+    eventually(lambda: not is_lost(pickle.loads(name)), "the owner to answer")
+    return name, handle, carrier
 
 
 def is_lost(handle) -> bool:
@@ -265,19 +266,72 @@ def is_lost(handle) -> bool:
 
 
 def test_a_name_that_is_loaded_while_its_owner_seems_dead_reads_right_and_fails_no_carrier(cluster, script):
-    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=True)
+    name, handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=True)
     (carried,), (again,) = get([carrier, echo.remote([handle])])
     assert carried == again == handle
-    assert get([handle, carried, dependent, echo.remote(handle)]) == [1] * 4
+    assert get([handle, carried, echo.remote(pickle.loads(name))]) == [1] * 3
 
 
 def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier(cluster, script):
-    handle, carrier, dependent = load_while_its_owner_is_stopped(cluster, script, is_held=False)
+    name, handle, carrier = load_while_its_owner_is_stopped(cluster, script, is_held=False)
     (carried,), (again,), (stored,) = get([carrier, echo.remote([handle]), tenure.put([handle])])
     assert carried == again == stored == handle
-    for freed in (handle, carried, stored, dependent, echo.remote(handle)):
-        with pytest.raises(ObjectFreedError):
-            get(freed)
+    for dead in (handle, carried, stored, echo.remote(handle)):
+        with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
+            get(dead)
+    with pytest.raises(ObjectFreedError):
+        get(pickle.loads(name))
+
+
+def test_a_task_that_loads_a_name_while_its_owner_is_paused_keeps_no_fallback(cluster, script):
+    @tenure.remote
+    def read(name):
+        try:
+            return tenure.get(pickle.loads(name))
+        except OwnerLostError:
+            return "fallback"
+
+    driver = script(f"""
+        import pickle, signal, tenure
+        tenure.init(address={cluster.address!r})
+        print(pickle.dumps(handle := tenure.put(1)).hex(), "is its name")
+        signal.pause()
+    """)
+    driver.wait_for_output("is its name")
+    driver.process.send_signal(signal.SIGSTOP)
+    task = read.remote(bytes.fromhex(driver.stdout.split()[0]))
+    with pytest.raises(OwnerLostError):
+        get(task)
+    driver.process.send_signal(signal.SIGCONT)
+    eventually(lambda: not is_lost(task), "the owner to answer")
+    assert get(task) == 1
+
+
+def test_nor_does_an_actor_and_its_caller_is_told_in_time(cluster, script):
+    @tenure.remote
+    class Reader:
+        def read(self, name):
+            try:
+                return name and tenure.get(pickle.loads(name))
+            except OwnerLostError:
+                return "fallback"
+
+    driver = script(f"""
+        import pickle, signal, tenure
+        tenure.init(address={cluster.address!r})
+        print(pickle.dumps(handle := tenure.put(1)).hex(), "is its name")
+        signal.pause()
+    """)
+    driver.wait_for_output("is its name")
+    reader = Reader.remote()
+    get(reader.read.remote(None))
+    driver.process.send_signal(signal.SIGSTOP)
+    call = reader.read.remote(bytes.fromhex(driver.stdout.split()[0]))
+    with pytest.raises(OwnerLostError):
+        tenure.get(call, timeout=OWNER_LOST_LIMIT_S)
+    driver.process.send_signal(signal.SIGCONT)
+    eventually(lambda: not is_lost(call), "the owner to answer")
+    assert get(call) == 1
 
 
 def orphan(size: int = MIB) -> tenure.ObjectRef:

@@ -37,7 +37,7 @@ def read_loaded():
     try:
         return len(get(puppet.held["load"].result()))
     except ObjectLostError as error:
-        return type(error).__name__
+        return REFUSED if "Unpickle the handle again" in str(error) else type(error).__name__
 
 
 def load_a_name_behind_a_cut(size_mib: int):
@@ -73,5 +73,5 @@ def keep_busy(pin):
 
 
 @pytest.mark.parametrize("size_mib", [20, pytest.param(1, id="control")])
-def test_a_handle_that_was_loaded_behind_a_cut_keeps_its_value(sandboxed, size_mib):
+def test_a_handle_that_was_loaded_behind_a_cut_keeps_its_value_or_is_dead(sandboxed, size_mib):
     sandboxed(load_a_name_behind_a_cut, size_mib)

@@ -337,12 +337,15 @@ def load_a_name_of_a_driver_that_is_suspended(clock_stops):
         with suspended(owner, network, host, 13, clock_stops):
             handle = pickle.loads(name.read_bytes())
             name.unlink()
-        assert tenure.get(handle, timeout=30) == "kept" * 1000
+        try:
+            assert tenure.get(handle, timeout=30) == "kept" * 1000
+        except tenure.exceptions.OwnerLostError as error:
+            assert "Unpickle the handle again" in str(error)
 
 
 @pytest.mark.parametrize("clock_stops", [True, False], ids=["suspended", "control"])
-def test_a_name_that_was_loaded_while_its_owner_was_suspended_stays_readable(sandboxed, clock_stops):
-    """The owner's clock has not seen the 13 s, so it waits for no late hold, and frees the value under a live handle."""
+def test_a_name_that_was_loaded_while_its_owner_was_suspended_is_readable_or_dead(sandboxed, clock_stops):
+    """The owner lets go as it wakes. The load has given up by then, and must have made no live handle."""
     sandboxed(load_a_name_of_a_driver_that_is_suspended, clock_stops)
 
 

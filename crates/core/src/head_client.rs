@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::timing::{CATCH_UP, HEAD_SILENCE, HEARTBEAT, LATE_HOLDS_AWAITED_FOR, VERDICT_AFTER};
+use crate::timing::{CATCH_UP, HEAD_SILENCE, HEARTBEAT, VERDICT_AFTER};
 use crate::{
     Effect, FromHead, Hello, Incarnation, Member, Message, NodeId, Peer, ProbeStamp, Profile, Recency,
     RosterUpdate, RosterVersion, TermId, Time, ToHead, Unheard, Usage, Violation,
@@ -54,25 +54,10 @@ pub(crate) struct Membership {
     /// A head that has just been found may listen until then, before it allocates any node.
     listening_until: Time,
     silent_drivers: Vec<Incarnation>,
-    /// The drivers that a head has lately called silent, and by when each would have reached this node again.
-    awaited_drivers: BTreeMap<Incarnation, Time>,
-    /// The drivers that have had a verdict for their silence, and until when each may yet bring a hold.
-    absent_drivers: BTreeMap<NodeId, Time>,
     /// The drivers that have told this node that they are leaving, and on which there is no verdict yet.
     leavers: BTreeSet<Incarnation>,
     /// Who a head last said was quiet, and when.
     quiet: (Vec<(Incarnation, Duration)>, Time),
-}
-
-/// Why some load of a name may have given up on this node, so that its hold has yet to arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum LateHolds {
-    /// This node has no head, or has only just found one.
-    NoHead,
-    /// A silent driver may be running behind a cut.
-    SilentDriver,
-    /// So may one that has had its verdict, though it is probably dead.
-    AbsentDriver,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,8 +93,6 @@ impl Membership {
             reconnecting_until: Time::default(),
             listening_until: Time::default(),
             silent_drivers: Vec::new(),
-            awaited_drivers: BTreeMap::new(),
-            absent_drivers: BTreeMap::new(),
             leavers: BTreeSet::new(),
             quiet: Default::default(),
         }
@@ -146,31 +129,6 @@ impl Membership {
     /// Whether a head has been in touch for long enough to have told this node of every member.
     pub fn is_roster_current(&self, now: Time) -> bool {
         self.expects_verdicts(now) && now >= self.reconnecting_until
-    }
-
-    /// The strongest reason, if there is any.
-    pub fn late_holds(&self, now: Time, cx: &Context) -> Option<LateHolds> {
-        if self.has_missed_head(now) || now < self.reconnecting_until {
-            Some(LateHolds::NoHead)
-        } else if self
-            .awaited_drivers
-            .iter()
-            .any(|(&driver, &until)| now < until && cx.roster.is_alive(driver))
-        {
-            Some(LateHolds::SilentDriver)
-        } else {
-            self.absent_drivers.values().any(|&until| now < until).then_some(LateHolds::AbsentDriver)
-        }
-    }
-
-    /// A driver has had a verdict for its silence.
-    pub fn on_driver_absent(&mut self, driver: NodeId, now: Time) {
-        self.absent_drivers.insert(driver, now + LATE_HOLDS_AWAITED_FOR);
-    }
-
-    /// If the node is a driver that is back, its holds are about to arrive.
-    pub fn on_joined(&mut self, node: NodeId, now: Time) {
-        self.absent_drivers.entry(node).and_modify(|until| *until = now + VERDICT_AFTER);
     }
 
     /// Says goodbye. A head may be gone without this node knowing it, and the next would take a driver's closed port for
@@ -282,10 +240,6 @@ impl Membership {
                 }
                 self.quiet = (quiet.clone(), cx.now);
                 silent_drivers.iter().for_each(|latest| self.silent_drivers.clone_from(latest));
-                self.absent_drivers.retain(|_, until| cx.now < *until);
-                self.awaited_drivers.retain(|_, until| cx.now < *until);
-                self.awaited_drivers
-                    .extend(self.silent_drivers.iter().map(|&driver| (driver, cx.now + VERDICT_AFTER)));
                 for &node in vouched {
                     if !self.is_behind_loopback(node, cx) {
                         cx.suspicion.on_vouched(node, cx.now);

@@ -332,7 +332,7 @@ impl Leases {
             LEASE
         };
         let (level, lag_ms) = (parent.terms.level.saturating_add(1), lag.as_micros().div_ceil(1000) as u32);
-        Terms { level, lag_ms, is_confined, is_hedge: false }
+        Terms { level, lag_ms, is_confined }
     }
 
     /// Whether a lease that is granted now might lag for some child. It does not while all is well.

@@ -132,7 +132,7 @@ pub fn decode<'py>(
                 }
             }
             Slot::NextOfRest => rest.next().ok_or_else(|| errors::malformed(Malformed::Miscounted))??,
-            Slot::Dead(id, why) => return Err(errors::failed(py, &errors::of_dead_handle(id, why))),
+            Slot::Dead(id, why) => return Err(errors::of_dead_handle(py, id, why)),
         });
     }
     let (positional, named) = values.split_at(values.len() - keywords.len());

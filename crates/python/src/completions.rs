@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{ReadMode, Reply, Request, RequestId};
 
 use crate::channel::{Channel, SIGNAL_CHECK, StreamId, Topic};
@@ -18,6 +18,8 @@ pub struct Completions {
     stream: StreamId,
     fetch: bool,
     pending: FxHashMap<RequestId, Py<ObjectRef>>,
+    /// Those that repeat a watch which ended with a provisional error.
+    stalled: FxHashSet<RequestId>,
 }
 
 impl Completions {
@@ -27,6 +29,7 @@ impl Completions {
             stream: channel.new_request(),
             fetch,
             pending: FxHashMap::default(),
+            stalled: FxHashSet::default(),
         }
     }
 
@@ -42,17 +45,7 @@ impl Completions {
         }
     }
 
-    fn take_handle(&mut self, answer: Option<Reply>) -> Option<Py<ObjectRef>> {
-        let answer = answer?;
-        let Reply::Waited { request, .. } = answer else { unreachable!("{answer:?} answers a Wait") };
-        self.pending.remove(&request)
-    }
-}
-
-#[pymethods]
-impl Completions {
-    fn add(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<()> {
-        self.channel.check_open()?;
+    fn watch(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<RequestId> {
         let (mention, request, mailbox) =
             (handle.get().mention()?, self.channel.new_request(), self.channel.mailbox());
         mailbox.route(request, self.stream);
@@ -65,26 +58,63 @@ impl Completions {
             // A dead handle is ready: its `get` fails at once.
             None => mailbox.file([Reply::Waited { request, ready: vec![0] }]),
         }
-        Ok(())
+        Ok(request)
     }
 
-    /// The next handle to be ready, or `None` if there is none in time.
+    /// The handle that an answer is about, unless its task has stalled. That one is watched again.
+    fn take_handle(&mut self, py: Python<'_>, answer: &Reply) -> PyResult<Option<Py<ObjectRef>>> {
+        let (Reply::Waited { request, .. } | Reply::Got { request, .. }) = answer else {
+            unreachable!("{answer:?} answers a Wait")
+        };
+        self.stalled.remove(request);
+        let handle = self.pending.remove(request).expect("each watch is answered once");
+        if matches!(answer, Reply::Waited { .. }) {
+            return Ok(Some(handle));
+        }
+        let request = self.watch(py, handle)?;
+        self.stalled.insert(request);
+        Ok(None)
+    }
+
+    fn next_answer(&mut self, py: Python<'_>, deadline: Option<Instant>) -> PyResult<Option<Reply>> {
+        // Giving up the GIL for each of a thousand that are ready would let other threads set the pace.
+        let at_hand = self.channel.mailbox().wait(Topic::Stream(self.stream), Some(Duration::ZERO))?;
+        if at_hand.is_some() || self.pending.is_empty() {
+            return Ok(at_hand);
+        }
+        let blocked = self.channel.block();
+        let received = self.receive(py, deadline);
+        let resumed = self.channel.unblock(py, blocked, matches!(received, Ok(Some(Reply::Waited { .. }))));
+        let answer = received?;
+        if let (Err(_), Some(answer)) = (&resumed, &answer) {
+            self.take_handle(py, answer)?;
+        }
+        resumed.map(|()| answer)
+    }
+}
+
+#[pymethods]
+impl Completions {
+    fn add(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<()> {
+        self.channel.check_open()?;
+        self.watch(py, handle).map(drop)
+    }
+
+    /// The next handle to be ready, or `None` if there is none in time. If only stalled tasks are left it raises the
+    /// error of one, unless this is a poll.
     fn take(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<Py<ObjectRef>>> {
         self.channel.check_open()?;
-        let deadline = reads::timeout(timeout)?.and_then(|timeout| Instant::now().checked_add(timeout));
-        // Giving up the GIL for each of a thousand that are ready would let other threads set the pace.
-        let mut answer = self.channel.mailbox().wait(Topic::Stream(self.stream), Some(Duration::ZERO))?;
-        if answer.is_none() && !self.pending.is_empty() {
-            let blocked = self.channel.block();
-            let received = self.receive(py, deadline);
-            let resumed = self.channel.unblock(py, blocked, matches!(received, Ok(Some(_))));
-            answer = received?;
-            if let Err(interrupt) = resumed {
-                self.take_handle(answer);
-                return Err(interrupt);
+        let timeout = reads::timeout(timeout)?;
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        while let Some(answer) = self.next_answer(py, deadline)? {
+            if let Some(handle) = self.take_handle(py, &answer)? {
+                return Ok(Some(handle));
+            }
+            if self.stalled.len() == self.pending.len() && timeout != Some(Duration::ZERO) {
+                reads::ready_in(py, answer)?;
             }
         }
-        Ok(self.take_handle(answer))
+        Ok(None)
     }
 
     /// The handles that have not been taken.

@@ -233,8 +233,20 @@ pub fn malformed(why: Malformed) -> PyErr {
 }
 
 /// Why a name gave a dead handle. A name keeps nothing alive, so one that may have lapsed was simply freed.
-pub fn of_dead_handle(result: ResultId, why: Refusal) -> Failure {
-    Failure::of(result, if why == Refusal::OwnerLost { Cause::OwnerLost } else { Cause::Freed })
+pub fn of_dead_handle(py: Python<'_>, result: ResultId, why: Refusal) -> PyErr {
+    match why {
+        Refusal::Freed | Refusal::Lapsed => failed(py, &Failure::of(result, Cause::Freed)),
+        Refusal::OwnerLost => failed(py, &Failure::of(result, Cause::OwnerLost)),
+        Refusal::Unanswered => {
+            disruption::note(Disruption::Passing);
+            OwnerLostError::new_err(format!(
+                "Result {result} cannot be read through this handle, because its owner on node {} did not answer \
+                 when the handle was unpickled. That the owner is lost is not confirmed. Unpickle the handle again \
+                 once that node is back, or pass handles through tenure, which keeps them through a silence.",
+                result.owner.node
+            ))
+        }
+    }
 }
 
 fn freed(result: ResultId) -> PyErr {
@@ -253,7 +265,13 @@ pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
         ProcessId(worker) => format!("{} of worker {worker} on node {node}", ByteSize(bytes)),
     });
     let holders = holders.collect::<Vec<_>>().join(", ");
-    ObjectStoreFullError::new_err(if size > capacity {
+    ObjectStoreFullError::new_err(if full.is_for_second_copy {
+        format!(
+            "{what_failed}: it takes {size}, and no node has had room for its second copy. It needs one, because a \
+             rebuild might not reproduce it. Drop results that are no longer needed, or give the driver or the nodes \
+             more room on disk. If the task is deterministic, give it keep=False."
+        )
+    } else if size > capacity {
         format!(
             "{what_failed}: it takes {size}, and the whole store has {capacity}. Split it up, or raise \
              object_store_memory (for a node, --store-memory)."

@@ -25,7 +25,7 @@ pub struct ObjectRef {
     node: NodeId,
     process: ProcessId,
     seq: Seq,
-    /// `None` for a *dead* handle: a name that was loaded after its result had been freed, or its owner lost.
+    /// `None` for a *dead* handle: a name that was loaded after its result had been freed, or while its owner was lost or silent.
     /// It holds nothing, is never named in a request, and stays dead wherever it is passed.
     lease: Option<Lease>,
     why_dead: Option<Refusal>,
@@ -57,6 +57,11 @@ impl ObjectRef {
 
     pub fn id(&self) -> ResultId {
         OwnerId { node: self.node, process: self.process }.result(self.seq)
+    }
+
+    /// Whether it is dead only because its owner did not answer when its name was loaded.
+    pub fn is_unanswered(&self) -> bool {
+        self.why_dead == Some(Refusal::Unanswered)
     }
 
     pub fn of_call(mut self) -> Self {

@@ -162,7 +162,7 @@ impl Notices {
                 format!(
                     "node {node} has no room for its copies of results that a rebuild might not reproduce, such as \
                      those of task {task}. Each gets a second copy on another node instead, if there is one with \
-                     room. One that loses both copies may become unreadable. Give this node more room on disk."
+                     room, and otherwise waits. One that loses both copies may become unreadable. Give this node more room on disk."
                 )
             }
             Warning::Unreachable(why) => format!("{why}. Until then, tasks that need those values wait."),

@@ -180,6 +180,7 @@ impl Session {
                         largest: Vec::new(),
                         is_disk_at_fault: true,
                         awaits_owners: false,
+                        is_for_second_copy: false,
                     };
                     return Err(errors::for_want_of_room(py, error, &full));
                 }

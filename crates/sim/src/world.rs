@@ -169,9 +169,6 @@ impl<'plan> World<'plan> {
     }
 
     pub fn tell(&mut self, node: NodeId, event: Option<Event>) {
-        if let Some(Event::Received { from, messages, .. }) = &event {
-            self.oracle.confirm_names(from.incarnation.node, messages, &self.machines);
-        }
         if let Some((machine, event)) = self.machines.get_mut(node).zip(event) {
             if let Event::Received { from, messages, .. } = &event {
                 self.oracle.overhear(from.incarnation.node, node, messages, self.env.now());

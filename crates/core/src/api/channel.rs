@@ -52,7 +52,7 @@ pub enum Request {
         request: RequestId,
         results: Vec<ResultId>,
     },
-    /// Answered by `Waited`.
+    /// Answered by `Waited`, or by a failed `Got` if it has waited long for a result whose task has stalled.
     Wait {
         request: RequestId,
         results: Vec<ResultId>,

@@ -36,8 +36,6 @@ pub(super) struct Loan {
     pub state: State,
     epoch: u32,
     pub claims: Vec<Claim>,
-    /// It is unconfirmed, and has been asked for again after a refusal.
-    pub has_asked_again: bool,
     /// What the owner said when nobody was waiting any more.
     pub unclaimed: Option<Box<Answer>>,
 }

@@ -3,10 +3,9 @@
 //! Holds are counted here, and the owner hears only of the first and the last. Both wait for the next
 //! tick, so a handle that is used and dropped sends nothing. That is safe because an unlisted hold is
 //! always covered, and whatever would end its cover first waits at a [`Gate`]. A name has no cover, so loading
-//! one waits too. If its owner seems dead the wait ends, and the hold is *unconfirmed* until the owner answers.
+//! one waits too. If its owner stays silent, the load is refused as [`Refusal::Unanswered`].
 
 mod gates;
-mod loaded_names;
 mod loans;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,7 +15,6 @@ use crate::signal::{Gate, Signal};
 use crate::{Answer, Map, Message, Need, NodeId, OwnerId, ProcessId, Refusal, ResultId, Sizes};
 pub(crate) use gates::Promise;
 use gates::{Claim, Gates};
-use loaded_names::LoadedNames;
 use loans::{Loan, Loans, State};
 
 /// So many holds or releases go in one message, since a whole tick's worth would hold up the owner's other work.
@@ -28,9 +26,6 @@ pub(crate) struct Borrows {
     gates: Gates,
     /// The lenders with news for the next tick.
     due: BTreeSet<NodeId>,
-    /// The loans whose handles were made from names, and whose owners have yet to say whether they are still held.
-    unconfirmed: BTreeSet<ResultId>,
-    loaded_names: LoadedNames,
     /// The lenders that are being asked for all their loans again.
     relisting: BTreeSet<NodeId>,
 }
@@ -61,8 +56,7 @@ impl Borrows {
         self.hold(result, cx);
         let lender = self.lenders.get_mut(&result.owner.node).expect("it is held");
         let loan = lender.loans.get_mut(&result).expect("it is held");
-        let was_refused =
-            matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed | Refusal::StaleName));
+        let was_refused = matches!(loan.state, State::Refused(Refusal::Freed | Refusal::Lapsed));
         if was_refused || loan.is_pending() {
             loan.claims.extend(worker.map(Claim::Worker));
         }
@@ -132,39 +126,7 @@ impl Borrows {
     /// Asks to be listed, for a name whose load does not wait. Returns what that load is to take for the answer.
     pub fn ask_silent_lender(&mut self, result: ResultId, cx: &mut Context) -> Option<Refusal> {
         let refusal = self.list_now(result, cx).err();
-        refusal.or(self.loan_mut(result)?.is_pending().then_some(Refusal::OwnerLost))
-    }
-
-    /// Tells the owner, so that it takes no handle that comes of this one for a gap, which would cost a worker.
-    pub fn note_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
-        self.unconfirmed.insert(result);
-        self.loaded_names.report(result, cx);
-    }
-
-    /// Asks for these as if their names had been loaded, and those loads had given up. `Signal::Opened` always follows.
-    pub fn claim(&mut self, gate: Gate, results: &[ResultId], cx: &mut Context) {
-        for &result in results {
-            if self.loan_mut(result).is_some_and(|loan| loan.is_pending()) {
-                self.note_unconfirmed(result, cx);
-            }
-        }
-        if !self.wait(gate, results, cx) {
-            cx.signal(Signal::Opened { gate, refused: Vec::new() });
-        }
-    }
-
-    /// Another node has made a handle from this name, and may not reach its owner.
-    pub fn relay_unconfirmed(&mut self, result: ResultId, cx: &mut Context) {
-        self.loaded_names.report(result, cx);
-    }
-
-    /// A node has a new incarnation. Call it before asking that for anything.
-    pub fn on_joined(&mut self, node: NodeId, cx: &mut Context) {
-        self.loaded_names.report_again(node, cx);
-    }
-
-    pub fn unconfirmed(&self) -> &BTreeSet<ResultId> {
-        &self.unconfirmed
+        refusal.or(self.loan_mut(result)?.is_pending().then_some(Refusal::Unanswered))
     }
 
     pub fn refusal(&self, result: ResultId) -> Option<Refusal> {
@@ -188,7 +150,12 @@ impl Borrows {
 
     /// Keeps an answer for the next `wait`. A loop of those would otherwise ask about every handle each time.
     pub fn remember(&mut self, result: ResultId, answer: Answer) {
-        if let Some(loan) = self.loan_mut(result).filter(|_| !matches!(answer, Answer::Refused(_))) {
+        let is_ready = match &answer {
+            Answer::Refused(_) => false,
+            Answer::Failed(failure) => !failure.holds_up(result),
+            Answer::Finished | Answer::Inline(_) | Answer::Stored(_) => true,
+        };
+        if let Some(loan) = self.loan_mut(result).filter(|_| is_ready) {
             loan.unclaimed = Some(Box::new(answer));
         }
     }
@@ -213,22 +180,9 @@ impl Borrows {
             let loan = lender.loans.get_mut(&result).expect("a loan outlasts its question");
             let State::Asked { claims } = loan.state else { unreachable!("{result:?} was asked for") };
             let refusal = refused.get(&result).copied();
-            // The `Hold` went ahead of the news that its load had given up, for which the owner may have kept the result.
-            let is_early = matches!(refusal, Some(Refusal::Freed | Refusal::Lapsed))
-                && loan.holds > 0
-                && self.unconfirmed.contains(&result);
-            if is_early && !std::mem::replace(&mut loan.has_asked_again, true) {
-                loan.state = State::Unlisted;
-                again.push(result);
-                continue;
-            }
             let later = if refusal.is_some() { loan.claims.split_off(claims) } else { Vec::new() };
             self.gates.resolve(std::mem::replace(&mut loan.claims, later), result, refusal, cx);
             loan.state = refusal.map_or(State::Listed, State::Refused);
-            // The owner says so only if it has yet to hear that the handle came from a name, and it may never.
-            if refusal != Some(Refusal::Freed) {
-                self.unconfirmed.remove(&result);
-            }
             if !loan.claims.is_empty() {
                 loan.state = State::Unlisted;
                 again.push(result);
@@ -251,11 +205,6 @@ impl Borrows {
                 self.lenders.remove(&node);
             }
         }
-        let has_loan = |it: &ResultId| {
-            self.lenders.get(&it.owner.node).is_some_and(|lender| lender.loans.get(it).is_some())
-        };
-        self.unconfirmed.retain(has_loan);
-        self.loaded_names.expire(cx.now);
     }
 
     /// A dead owner delays nothing: whatever waited for it goes ahead.
@@ -293,9 +242,6 @@ impl Borrows {
         let asked = std::mem::take(&mut lender.asked).into_iter().flatten();
         let pending = asked.chain(lender.loans.taken.drain(..)).collect();
         lender.loans.reset_all(State::Unlisted);
-        for &result in self.unconfirmed.iter().filter(|result| result.owner.node == node) {
-            cx.send(node, Message::Unconfirmed(result));
-        }
         lender.ask(node, pending, cx);
         self.relisting.insert(node);
     }
@@ -327,22 +273,23 @@ impl Borrows {
     }
 
     /// Stops the waits for a silent lender that protect no handle: those for a loan that has been let go,
-    /// and those for a name, whose hold stays unconfirmed. The others go on, since it may return and free results.
+    /// and those for a name, whose load is refused. The others go on, since it may return and free results.
     pub fn on_silent_lender(&mut self, node: NodeId, is_told: impl Fn(ProcessId) -> bool, cx: &mut Context) {
         self.presume_lost(node, cx);
-        self.stop_waiting(node, |_| true, is_told, cx);
+        self.stop_waiting(node, Refusal::Unanswered, |_| true, is_told, cx);
     }
 
     /// The same for workers that have died on nodes out of this one's reach, as the head has said.
     pub fn on_owners_dead(&mut self, dead: &[OwnerId], cx: &mut Context) {
         for node in dead.iter().map(|owner| owner.node).collect::<BTreeSet<_>>() {
-            self.stop_waiting(node, |owner| dead.contains(&owner), |_| true, cx);
+            self.stop_waiting(node, Refusal::OwnerLost, |owner| dead.contains(&owner), |_| true, cx);
         }
     }
 
     fn stop_waiting(
         &mut self,
         node: NodeId,
+        refusal: Refusal,
         is_lost: impl Fn(OwnerId) -> bool,
         is_told: impl Fn(ProcessId) -> bool,
         cx: &mut Context,
@@ -355,8 +302,21 @@ impl Borrows {
             let is_over = |claim| loan.holds == 0 || is_name(claim);
             *covered -= loan.claims[..*covered].iter().filter(|&&claim| is_over(claim)).count();
             let ended = loan.claims.extract_if(.., |claim| is_over(*claim)).collect();
-            self.gates.resolve(ended, result, (loan.holds > 0).then_some(Refusal::OwnerLost), cx);
+            self.gates.resolve(ended, result, (loan.holds > 0).then_some(refusal), cx);
         }
+    }
+
+    /// The processes that wait for this node to list them for a name, each with that name.
+    pub fn loads_awaiting(&self, node: NodeId) -> Vec<(ProcessId, ResultId)> {
+        let Some(lender) = self.lenders.get(&node) else { return Vec::new() };
+        let loans = lender.asked.iter().flatten().filter_map(|&name| Some((name, lender.loans.get(&name)?)));
+        let claims = loans.flat_map(|(name, loan)| loan.claims.iter().map(move |&claim| (name, claim)));
+        claims
+            .filter_map(|(name, claim)| match self.gates.get(claim)? {
+                Gate::Reply { process, by_name: true, .. } => Some((process, name)),
+                _ => None,
+            })
+            .collect()
     }
 
     /// Whether some process waits to be listed for a name that it is loading.

@@ -261,10 +261,6 @@ impl Node {
             self.on_verdict(&dead);
         }
         let Services { cx, borrows, placement, store, .. } = &mut self.services;
-        if change.joined {
-            borrows.on_joined(of.node, cx);
-            self.membership.on_joined(of.node, cx.now);
-        }
         if change.joined && was_dead {
             borrows.ask_again(of.node, cx);
             placement.sweeps.on_rejoined();
@@ -294,10 +290,7 @@ impl Node {
         let departure = Departure::of(dead);
         match departure {
             Departure::Final => self.kill_workers(KillReason::Unwanted, |job| job.driver() == node),
-            Departure::MayReturn { .. } => {
-                self.membership.on_driver_absent(node, self.services.cx.now);
-                self.suspend(JobId::of_driver(node));
-            }
+            Departure::MayReturn { .. } => self.suspend(JobId::of_driver(node)),
         }
         self.note_outage(node, Outages::on_verdict);
         self.services.placement.expect_back(node, &self.services.cx);

@@ -104,12 +104,6 @@ impl Node {
                     owner.on_item_listed(task.seq, (attempt, index), freed.map(|it| it.0), services);
                 }
             }
-            Gate::Revival(result) => {
-                if let Some(owner) = self.owners.get_mut(result.owner) {
-                    let is_whole = refused.iter().all(|(_, why)| *why == Refusal::OwnerLost);
-                    owner.on_revived(result.seq, is_whole, services);
-                }
-            }
             Gate::Reply { process, request, by_name } => self.answer_hold(process, request, by_name, refused),
         }
     }

@@ -55,6 +55,8 @@ pub(super) struct OwnerState {
     pub handing_on: HandingOn,
     pub deferred: Deferred,
     pub mirrors: Mirrors,
+    /// The sources that a reader has found stuck, which count as failed nodes.
+    pub stuck_sources: crate::Set<crate::NodeId>,
     pub missing: Missing,
     /// Tasks that should look at their inputs again. A list, so that no chain is too deep to rebuild.
     pub runnable: VecDeque<TaskSeq>,
@@ -72,7 +74,6 @@ pub(super) struct OwnerState {
     pub presumed_lost: Vec<NodeId>,
     /// The results on those nodes that have yet to be added.
     pub presuming: Vec<SeqQueue>,
-    pub hedges: super::copies::hedging::Hedges,
     /// Results whose rebuild has failed, and when each may be tried again.
     pub failed_rebuilds: Timers<Seq>,
     /// Tasks that are resting, and until when.
@@ -129,6 +130,7 @@ impl OwnerState {
             handing_on: HandingOn::default(),
             deferred: Deferred::default(),
             mirrors: Mirrors::default(),
+            stuck_sources: Default::default(),
             missing: Missing::default(),
             tasks: Tasks::default(),
             actors: Default::default(),
@@ -142,7 +144,6 @@ impl OwnerState {
             is_lost_stale: false,
             damage_expected_until: None,
             presuming: Vec::new(),
-            hedges: Default::default(),
             presumed_lost: Vec::new(),
             failed_rebuilds: Timers::default(),
             resting: Timers::default(),

@@ -6,7 +6,7 @@ use super::{Progress, Read};
 use crate::owner::send_acknowledgements;
 use crate::services::Services;
 use crate::signal::{Asker, Item, ReadId};
-use crate::{Got, Message, Need, Reply, ResultId, Set};
+use crate::{Got, Message, Need, ReadMode, Reply, ResultId, Set};
 
 #[derive(Clone, Debug)]
 pub(super) struct Closing {
@@ -29,7 +29,8 @@ pub(super) struct Closing {
 impl Closing {
     /// `reply` has yet to be given its values, or the indexes of the results that are ready.
     pub fn new(id: ReadId, read: Read, reply: Option<Reply>) -> Self {
-        let unseen = matches!(reply, Some(Reply::Got { got: Got::Failed(_), .. })).then_some(read.unseen);
+        let has_failed = matches!(reply, Some(Reply::Got { got: Got::Failed(_), .. }));
+        let unseen = (has_failed && read.mode == ReadMode::Get).then_some(read.unseen);
         let Read { serial, is_timed, enough, unfixed, .. } = read;
         Self {
             id,

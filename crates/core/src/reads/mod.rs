@@ -7,8 +7,8 @@
 //! A driver that has been out of touch may have missed an owner's return. So it puts off a loss that it only remembers,
 //! and asks again when it has had time to catch up.
 //!
-//! A `wait` goes on through the failure that a stalled task shows, or its program would take that task for finished.
-//! A driver's does so only for a silent driver's grace period, since nothing else would tell it of a death.
+//! A result whose task has stalled is still to be made, so a `wait` never counts it as ready. One that has waited
+//! [`PRESUME_LOST_AFTER`] and cannot end without such a result fails as a `get` would.
 //! A read by code with state goes on through any failure that may pass (`runner/actors/state.rs`).
 //!
 //! A read may have millions of results. So it is opened and answered in bites, between which the node answers its peers,
@@ -22,11 +22,11 @@ use std::time::Duration;
 
 use self::closing::Closing;
 use crate::context::Context;
-use crate::owner::{is_of_silent_driver, may_pass, may_return};
+use crate::owner::{may_pass, may_return};
 use crate::services::Services;
 use crate::signal::{Asker, Item, ReadEnd, ReadId, Signal, Taker, Unavailable};
 use crate::store::Store;
-use crate::timing::{CONFIRM_OWNERS_EVERY, DRIVER_GRACE_PERIOD, PRESUME_LOST_AFTER, TICK};
+use crate::timing::{CONFIRM_OWNERS_EVERY, PRESUME_LOST_AFTER, TICK};
 use crate::{
     Answer, Cause, Checksum, CopyId, Extent, Failure, Got, Location, Map, Need, OwnerId, ProcessId, ReadMode,
     Refusal, Reply, ResultId, Set, Sizes, Time, View,
@@ -101,8 +101,10 @@ struct Read {
     unfixed: Set<u32>,
     /// Its task has a time limit, so it also asks which of its results have finished.
     is_timed: bool,
-    /// The first error. A `wait` reports none.
+    /// The error that ends it.
     failure: Option<Arc<Failure>>,
+    /// It is a `wait`, and counts a result as ready because its owner is lost.
+    has_lost_owner: bool,
     opened: Time,
     /// When it was opened, or a value last arrived.
     progressed: Time,
@@ -193,6 +195,7 @@ impl Reads {
             enough,
             unfixed: Set::default(),
             failure: None,
+            has_lost_owner: false,
             opened: now,
             progressed: now,
             not_before: now,
@@ -201,7 +204,7 @@ impl Reads {
         let failure = read.take_bite(id, self.bite, &mut known, services).err();
         if failure.is_some() || read.short == 0 {
             note_if_provisional(id, failure.as_ref(), false, &mut services.cx);
-            let end = read.end_with(failure.as_deref().or(read.failure.as_deref()));
+            let end = read.end_with(failure.as_deref());
             self.close(read.answer(id, failure, &mut services.cx), services);
             return Some(end);
         }
@@ -424,7 +427,7 @@ impl Reads {
 
     fn end_if_done(&mut self, id: ReadId, failure: Option<Arc<Failure>>, services: &mut Services) {
         let read = self.open.get_mut(&id).expect("it is open");
-        if read.failure.is_none() && read.mode == ReadMode::Get {
+        if read.failure.is_none() {
             note_if_provisional(id, failure.as_ref(), true, &mut services.cx);
         }
         read.failure = read.failure.take().or(failure);
@@ -439,7 +442,7 @@ impl Reads {
 
 impl Read {
     fn end(&self) -> Option<ReadEnd> {
-        let has_ended = self.short == 0 || (self.failure.is_some() && self.mode == ReadMode::Get);
+        let has_ended = self.short == 0 || self.failure.is_some();
         has_ended.then(|| self.end_with(self.failure.as_deref()))
     }
 
@@ -447,6 +450,7 @@ impl Read {
         match failure {
             Some(failure) if failure.cause == Cause::OwnerLost => ReadEnd::OwnerLost,
             Some(_) => ReadEnd::Failed,
+            None if self.has_lost_owner => ReadEnd::OwnerLost,
             None if self.wants_all => ReadEnd::Complete,
             None => ReadEnd::Enough,
         }
@@ -480,26 +484,10 @@ impl Read {
         may_pass
     }
 
-    /// With no head there is no verdict. The limit on the silence then spares each of many reads a grace period of its own.
-    fn is_in_grace(&mut self, loss: &Failure, cx: &Context) -> bool {
-        is_of_silent_driver(loss, cx)
-            && cx.suspicion.unproven(loss.node, cx.now) < PRESUME_LOST_AFTER + DRIVER_GRACE_PERIOD
-            && cx.now - *self.withheld_since.get_or_insert(cx.now) < DRIVER_GRACE_PERIOD
-    }
-
     /// Returns whether the answer has been put off. Another owner's loss is shown within promise 4's time even so.
     fn postpone(&mut self, item: Item, answer: &Answer, cx: &mut Context) -> bool {
         let owner = self.items[item.index as usize].0.owner;
         if self.withhold(item, answer, cx) {
-            self.stalled.push(item.index);
-            return true;
-        }
-        if self.mode != ReadMode::Get
-            && let Answer::Failed(it) = answer
-            && it.is_provisional
-            && (it.is_stalled || it.is_shelved)
-            && (item.read.process != ProcessId::DRIVER || self.is_in_grace(it, cx))
-        {
             self.stalled.push(item.index);
             return true;
         }
@@ -636,6 +624,12 @@ impl Read {
         if self.postpone(item, &answer, &mut services.cx) {
             return Ok(());
         }
+        if let Answer::Failed(failure) = &answer
+            && self.mode != ReadMode::Get
+            && failure.holds_up(result)
+        {
+            return self.wait_through(item, failure, services.cx.now);
+        }
         let (result, progress) = &mut self.items[item.index as usize];
         let outcome = match answer {
             Answer::Finished => Ok(None),
@@ -654,6 +648,14 @@ impl Read {
             }
         };
         self.on_ready(item, outcome)
+    }
+
+    /// Has a `wait` ask for the item again later, unless it has waited long enough and the other items are too few.
+    fn wait_through(&mut self, item: Item, failure: &Arc<Failure>, now: Time) -> Result<(), Arc<Failure>> {
+        self.stalled.push(item.index);
+        let others = self.items.len() + self.unseen.len() - self.stalled.len();
+        let gives_up = others < self.enough && now - self.opened >= PRESUME_LOST_AFTER;
+        if gives_up { Err(failure.clone()) } else { Ok(()) }
     }
 
     fn on_fetched(
@@ -687,7 +689,7 @@ impl Read {
         self.on_ready(item, outcome)
     }
 
-    /// To a `wait`, a result that has failed is as ready as any other.
+    /// To a `wait`, a result that has failed or lost its owner is as ready as any other.
     fn on_ready(
         &mut self,
         item: Item,
@@ -696,7 +698,7 @@ impl Read {
         let view = match outcome {
             outcome if self.mode == ReadMode::Get => outcome?,
             Err(failure) if failure.cause == Cause::OwnerLost => {
-                self.failure = Some(failure);
+                self.has_lost_owner = true;
                 None
             }
             _ => None,
@@ -719,15 +721,27 @@ impl Read {
             (ReadMode::Get, None) if self.short == 0 => {
                 Reply::Got { request, got: Got::Values(Vec::with_capacity(self.items.len())) }
             }
-            (ReadMode::Get, failure) => {
-                if let Some(failure) = failure.as_ref().filter(|it| may_pass(it, cx)) {
-                    cx.signal(Signal::PassingFailure(id, failure.clone()));
+            (ReadMode::Wait { .. }, None) => Reply::Waited { request, ready: Vec::new() },
+            (_, failure) => {
+                if let Some(failure) = &failure {
+                    note_if_passing(id, failure, cx);
                 }
                 Reply::Got { request, got: failure.map_or(Got::Expired, Got::Failed) }
             }
-            (ReadMode::Wait { .. }, _) => Reply::Waited { request, ready: Vec::new() },
         };
         Closing::new(id, self, Some(reply))
+    }
+}
+
+/// A process is being given a provisional loss by something other than a read.
+pub(crate) fn note_shown(request: ReadId, loss: &Arc<Failure>, cx: &mut Context) {
+    note_if_provisional(request, Some(loss), false, cx);
+    note_if_passing(request, loss, cx);
+}
+
+fn note_if_passing(read: ReadId, failure: &Arc<Failure>, cx: &mut Context) {
+    if may_pass(failure, cx) {
+        cx.signal(Signal::PassingFailure(read, failure.clone()));
     }
 }
 
@@ -739,8 +753,7 @@ fn note_if_provisional(read: ReadId, failure: Option<&Arc<Failure>>, has_waited:
 
 impl Refusal {
     pub(crate) fn into_failure(self, result: ResultId) -> Arc<Failure> {
-        let cause =
-            if matches!(self, Self::Freed | Self::StaleName) { Cause::Freed } else { Cause::OwnerLost };
+        let cause = if self == Self::Freed { Cause::Freed } else { Cause::OwnerLost };
         Arc::new(Failure::of(result, cause))
     }
 }

@@ -99,10 +99,6 @@ impl Producer {
             Ok(mut outputs) => outputs.remove(0),
             Err(full) => return self.cut_short = Some(Ending::NoRoom(full)),
         };
-        // This node may be gone before a name's owner is back.
-        for &name in output.inner.iter().filter(|it| services.borrows.unconfirmed().contains(it)) {
-            services.cx.send(id.submitter, Message::Unconfirmed(name));
-        }
         let item = StreamItem { attempt: id.attempt, task, index: self.sent, output, reach };
         services.cx.send(id.submitter, Message::Stream(StreamMessage::Item(item)));
         self.sent += 1;

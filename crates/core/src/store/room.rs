@@ -146,6 +146,7 @@ impl Room {
                     largest: Vec::new(),
                     is_disk_at_fault: false,
                     awaits_owners: false,
+                    is_for_second_copy: false,
                 })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
                 return None;
@@ -313,7 +314,7 @@ impl Room {
         objects.extents.memory_bytes() <= self.budget + self.margin()
     }
 
-    fn full(&self, size: u64, objects: &ObjectTable) -> StoreFull {
+    pub fn full(&self, size: u64, objects: &ObjectTable) -> StoreFull {
         let largest = if objects.is_disk_at_fault { Vec::new() } else { objects.copies.largest_owners(3) };
         StoreFull {
             size,
@@ -321,6 +322,7 @@ impl Room {
             largest,
             is_disk_at_fault: objects.is_disk_at_fault && size <= self.budget,
             awaits_owners: self.crowding.has_hope() && size <= self.budget,
+            is_for_second_copy: false,
         }
     }
 }

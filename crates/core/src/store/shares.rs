@@ -63,10 +63,6 @@ impl Shares {
         self.disk_bytes.into_iter().chain(filled).min().map_or(u64::MAX, |disk| memory_bytes / 2 + disk / 4)
     }
 
-    pub fn is_disk_measured(&self) -> bool {
-        self.disk_bytes.is_some()
-    }
-
     pub fn is_mirror(&self, copy: CopyId) -> bool {
         self.sizes.contains_key(&copy)
     }

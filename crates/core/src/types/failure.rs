@@ -136,6 +136,8 @@ pub struct StoreFull {
     pub is_disk_at_fault: bool,
     /// Second copies take some of the room. It comes back once their owners have acted.
     pub awaits_owners: bool,
+    /// The value has a first copy. What lacked room, here and on every other node, is its second.
+    pub is_for_second_copy: bool,
 }
 
 /// A job avoids a node, because its tasks fail there and succeed elsewhere.
@@ -284,6 +286,12 @@ impl Warning {
 }
 
 impl Failure {
+    /// Whether a result that shows this is still to be made by its owner, whose task for it has stalled.
+    pub fn holds_up(&self, result: ResultId) -> bool {
+        let lacks_another = self.cause == Cause::OwnerLost && self.result != result;
+        self.is_provisional && (self.is_stalled || self.is_shelved || lacks_another)
+    }
+
     /// The owner whose return would give its result a value after all.
     pub fn lost_owner(&self) -> Option<OwnerId> {
         (self.cause == Cause::OwnerLost && !self.is_final).then_some(self.result.owner)

@@ -21,9 +21,6 @@ pub enum Message {
         refused: Vec<(ResultId, Refusal)>,
     },
     Release(Vec<ResultId>),
-    /// A handle has been made from this name without waiting to be listed. It goes to the owner with the `Hold`, and by
-    /// way of each runner that is given the handle, and each submitter to which it is returned.
-    Unconfirmed(ResultId),
     /// A process that holds the result has pickled its handle, so any other may load it.
     Named(ResultId),
     /// Sent ahead of a `Release`: this silent driver may want the result again, as may its job's tasks.
@@ -350,8 +347,8 @@ pub enum Refusal {
     /// Freed, but perhaps only because its owner was once declared dead.
     Lapsed,
     OwnerLost,
-    /// Freed before its name was loaded, which the owner was silent for. So its handles are no sign of a gap.
-    StaleName,
+    /// No owner says this. A load of the result's name has given up on an owner that may yet come back.
+    Unanswered,
 }
 
 /// Why an owner asks a node to take a copy.
@@ -418,8 +415,6 @@ pub struct Terms {
     pub lag_ms: u32,
     /// See [`Confinement`](crate::Confinement).
     pub is_confined: bool,
-    /// It repeats a finished task only because a download is slow.
-    pub is_hedge: bool,
 }
 
 /// What a task passes on to the tasks that it submits. A task that runs again submits new ones, which would otherwise

@@ -204,7 +204,9 @@ impl Contents {
                 self.watched.push_back(reply);
                 Topic::Watched
             }
-            Reply::Waited { request, .. } if self.routes.contains_key(&request) => {
+            Reply::Got { request, .. } | Reply::Waited { request, .. }
+                if self.routes.contains_key(&request) =>
+            {
                 let stream = self.routes.remove(&request).expect("it was just found");
                 self.streams.entry(stream).or_default().push_back(reply);
                 Topic::Stream(stream)

@@ -32,10 +32,6 @@ impl Oracle {
         env: &mut Env,
     ) -> Checked {
         let unheld: Vec<_> = self.holds.held().filter(|&result| !machines.is_held(result)).collect();
-        if self.unconfirmed.keys().any(|(_, name)| unheld.contains(name) && !self.history.is_dead(name.owner))
-        {
-            env.coverage.count("hold: of a name that came too late");
-        }
         unheld.into_iter().try_for_each(|result| self.check_held(result, machines, env))?;
         self.reads.iter().try_for_each(|(&(reader, _), read)| self.check_deadline(reader, read, env))?;
         let pending: Vec<_> =
@@ -117,9 +113,6 @@ impl Oracle {
     /// Grants an exemption for a hold that is not honoured, if one applies. A worker must still never see the
     /// gap.
     pub(super) fn excuse_hold(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
-        if self.may_be_stale(result, hold.process.node, hold.since) {
-            return true;
-        }
         let died = self.history.is_dead(result.owner).then_some(Exemption::OwnerDied);
         // The handles of a worker that is being killed no longer count, though its table is still served.
         let is_stopped = hold.process == result.owner && self.history.life(hold.process).is_inherited;

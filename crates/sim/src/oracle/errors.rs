@@ -122,8 +122,6 @@ impl Oracle {
                 );
                 grant(Exemption::InputsOwnerLost, self.may_be_lost_to(result, origin, env))
             }
-            Cause::Freed if origin == result && self.may_be_stale(origin, reader.node, env.now()) => true,
-            Cause::Freed if origin != result && self.may_need_a_stale_name(result, origin) => true,
             Cause::Freed => {
                 return Err(violation!(NeverFreedWhileHeld, origin, "it is held, and reads as freed"));
             }
@@ -398,7 +396,7 @@ impl Oracle {
         values.iter().any(|value| value.digest != values[0].digest) || self.has_item_differed(call)
     }
 
-    fn may_be_cancelled(&self, call: &Call) -> bool {
+    pub(super) fn may_be_cancelled(&self, call: &Call) -> bool {
         self.cancellations(call).next().is_some()
     }
 
@@ -483,10 +481,7 @@ impl Oracle {
             ),
             (Exemption::Cancelled, is_maker(&|call| self.may_be_cancelled(call))),
             (Exemption::AncestorGivenUp, is_maker(&|call| self.may_have_lost_ancestor(call, env))),
-            (
-                Exemption::InputFailed,
-                is_maker(&has_failed) || self.may_need_a_stale_name(task.id.first_output(), result),
-            ),
+            (Exemption::InputFailed, is_maker(&has_failed)),
             (Exemption::OnlyCopyDamaged, hosts.iter().any(|&host| self.has_rotted_with(result, host))),
             (Exemption::RecipesDamaged, self.has_lost_its_history(result)),
             (Exemption::DiskFull, is_maker(&was_disk_full)),

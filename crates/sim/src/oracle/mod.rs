@@ -13,7 +13,6 @@ mod history;
 mod holds;
 mod inherited;
 mod kills;
-mod names;
 mod overlaps;
 mod packs;
 mod platforms;
@@ -24,6 +23,7 @@ mod seconds;
 mod starvation;
 mod streams;
 mod value;
+mod waits;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -31,8 +31,9 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::{
-    AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest, Ending, Got,
-    JobId, Message, NodeId, Outcome, OwnerId, Request, RequestId, ResultId, Supervision, TaskId, Time,
+    AttemptId, Blob, Cancellation, Cause, Checksum, ChildOrder, Confinement, Cover, Digest, Ending, Failure,
+    Got, JobId, Message, NodeId, Outcome, OwnerId, Refusal, Request, RequestId, ResultId, Supervision,
+    TaskId, Time,
 };
 
 use self::attempts::{Attempts, Run, Sent};
@@ -128,6 +129,8 @@ struct Fate {
     cancelled: bool,
     cancelled_recursively: bool,
     cancelled_by_force: bool,
+    /// A process whose `wait` returned it, though it had not run and its owner did not look dead.
+    waited_for_by: Option<OwnerId>,
     /// A handle that it was given, and could not read.
     missed: Option<ResultId>,
 }
@@ -164,8 +167,6 @@ pub struct Oracle {
     pub names: Vec<ResultId>,
     /// The names that have been loaded, each with the node. It may be listed, though it dies before it has a handle.
     pub names_loaded: Vec<(NodeId, ResultId)>,
-    /// Those that were loaded while their owner seemed dead, and when, until it is known to have listed the node.
-    unconfirmed: FxHashMap<(NodeId, ResultId), Time>,
     /// The last time that any thread took a step.
     pub progress_at: Time,
     /// The last time that a task, a read or a view was at work.
@@ -602,6 +603,21 @@ impl Oracle {
             }
         }
         Ok(read.results[0])
+    }
+
+    /// A load of a name has been told that its owner is lost. That needs the same causes as the failure of a `get`.
+    pub fn load_gave_up(
+        &mut self,
+        reader: OwnerId,
+        request: RequestId,
+        (result, why): (ResultId, Refusal),
+        env: &mut Env,
+    ) -> Checked {
+        env.coverage.count("hold: name's owner lost");
+        let loss =
+            Failure { is_provisional: why == Refusal::Unanswered, ..Failure::of(result, Cause::OwnerLost) };
+        self.asked(reader, request, vec![result], env);
+        self.answered(reader, request, &Got::Failed(loss.into()), env).map(drop)
     }
 
     /// A process that waited to be listed is told that the result was freed.

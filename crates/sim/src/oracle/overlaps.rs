@@ -56,9 +56,9 @@ impl Oracle {
         for &(ancestor, number) in &ours[1..] {
             let (run, was_read) =
                 (run_of((ancestor, number)), ancestor.runs_when_read.get() > Some(number as u32));
+            let has_lost = run.is_confined && !run.has_outlasted_rivals && was_read && !run.was_heard;
             ensure!(
-                !(run.is_confined && !run.has_outlasted_rivals && was_read && !run.was_heard)
-                    || is_unbeaten_rebuild((ancestor, number)),
+                !has_lost || is_unbeaten_rebuild((ancestor, number)),
                 OneAttemptAtATime,
                 ancestor.id.first_output(),
                 "it has been read, and {worker:?} starts {:?} for a confined run that has lost",

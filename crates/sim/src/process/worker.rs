@@ -123,6 +123,7 @@ impl Worker {
         let call = scene.oracle.started(task, client.id, assignment.confinement, scene.env);
         scene.oracle.check_runs_once(&call, scene.env)?;
         scene.oracle.check_runs_alone(&call, client.id, scene.env)?;
+        scene.oracle.check_not_waited_for(&call)?;
         let is_as_called = *assignment.args == args(task) && views.len() == call.inputs.len();
         ensure!(is_as_called, ShellContract, task.first_output(), "{assignment:?} is not what was submitted");
         ensure!(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_sim::Report;
 use tenure_sim::plan::Manner::{Plain, Silent};
 use tenure_sim::plan::{Fault, Folder, Pick, Place, Step};
 
@@ -205,25 +206,20 @@ fn loaded_unheard(released_at: fn(f32) -> f32) -> [Script; 2] {
     })
 }
 
-#[test]
-fn a_name_that_is_freed_before_its_silent_driver_hears_of_it_reads_as_freed() {
-    for script in loaded_unheard(|_| 1.0) {
-        script.check(|report| {
-            saw(report, "hold: name's owner lost", 1..=1);
-            saw(report, "error: freed", 1..);
-            saw(report, "error: owner lost", ..1);
-        });
-    }
+/// The load has given up, so it has made no handle that could be freed.
+#[track_caller]
+fn gave_up(report: &Report) {
+    saw(report, "hold: name's owner lost", 1..);
+    saw(report, "error: freed", ..1);
+    saw(report, "process: killed by", ..1);
 }
 
 #[test]
-fn one_that_its_driver_lets_go_just_after_the_silence_waits_for_the_hold() {
-    for script in loaded_unheard(|later| 15.0 + later) {
-        script.check(|report| {
-            saw(report, "hold: name's owner lost", 1..=1);
-            saw(report, "error", ..1);
-        });
-    }
+fn a_load_that_its_silent_owner_does_not_hear_gives_up_whenever_the_result_is_let_go() {
+    loaded_unheard(|_| 1.0)
+        .into_iter()
+        .chain(loaded_unheard(|later| 15.0 + later))
+        .for_each(|it| it.check(gave_up));
 }
 
 #[test]
@@ -263,8 +259,9 @@ fn what_only_an_attempt_covered_at_a_drivers_verdict_is_there_for_a_borrower_tha
     }
 }
 
+/// The owner lets go at 15 s. A load waits out the shortest cut, and gives up in the others.
 #[test]
-fn a_name_that_is_loaded_behind_a_long_cut_with_no_head_keeps_its_value() {
+fn a_name_that_is_loaded_behind_a_cut_with_no_head_gives_its_value_or_no_handle() {
     for span in [6, 20, 28].map(Duration::from_secs) {
         let restart_after = Duration::from_secs(30);
         let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
@@ -274,16 +271,15 @@ fn a_name_that_is_loaded_behind_a_long_cut_with_no_head_keeps_its_value() {
             .at(2.0, no_head)
             .at(2.0, Fault::Cut { from: loader, to: owner, span })
             .at(2.0, Fault::Cut { from: owner, to: loader, span })
-            .check(|report| {
-                saw(report, "get: values", 1..);
-                saw(report, "error", ..1);
-            });
+            .check(
+                |report| if span.as_secs() < 8 { saw(report, "get: values", 1..) } else { gave_up(report) },
+            );
     }
 }
 
 /// The owner has no head, and lets go of a named result at 6 s.
 #[test]
-fn a_result_that_is_kept_for_its_name_is_not_made_again_and_does_not_outstay_a_full_disk() {
+fn a_named_result_is_not_made_again_and_does_not_outstay_a_full_disk() {
     let restart_after = Duration::from_secs(50);
     let no_head = Fault::CrashHead { manner: Plain, restart_after, folder: Folder::Current };
     let pending = submit(task_on(1, [sleep(7.0)], value(LARGE, &[])), &[], &[]);
@@ -293,7 +289,7 @@ fn a_result_that_is_kept_for_its_name_is_not_made_again_and_does_not_outstay_a_f
         .at(1.0, no_head)
         .at(2.0, Fault::Cut { from, to, span })
         .check(|report| {
-            saw(report, "get: values", 1..);
+            gave_up(report);
             saw(report, "task: run again", ..1);
         });
     // The oracle checks that the value has left memory within 30 s.
@@ -342,7 +338,7 @@ fn a_name_does_not_hold_up_a_drain_with_no_head() {
 
 /// The task's read, or its outcome, waits in the cut right behind its hold. The owner lets go after the load has returned.
 #[test]
-fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
+fn a_task_that_loads_a_name_during_a_cut_never_finds_its_handle_freed() {
     let cut = |from, to| Fault::Cut {
         from: Some(Place::Node(from)),
         to: Some(Place::Node(to)),
@@ -363,7 +359,7 @@ fn a_kept_name_is_listed_before_what_its_loader_sent_during_the_cut() {
 }
 
 /// From 2 s on, the driver in slot 0 and node 1 are cut off from the head, from three nodes and from the second driver.
-pub fn on_the_small_side(mut script: Script, seconds: u64) -> Script {
+fn on_the_small_side(mut script: Script, seconds: u64) -> Script {
     for near in [0, 1].map(Place::Node) {
         for far in (2..=5).map(Place::Node).chain([Place::Head]) {
             for (from, to) in [(Some(near), Some(far)), (Some(far), Some(near))] {
@@ -374,20 +370,33 @@ pub fn on_the_small_side(mut script: Script, seconds: u64) -> Script {
     script
 }
 
-/// The owner has a head throughout, and the cut ends within the loader's grace period.
+/// The cut ends within the loader's grace period, or after its verdict. A driver that runs tasks has no grace period.
 #[test]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value() {
-    for make in [put(LARGE, &[]), submit(leaf(3), &[], &[])] {
-        for (released_at, span) in [(12.0, 11), (13.0, 14), (15.9, 14), (13.0, 17), (18.5, 17)] {
-            let owner = [make.clone(), publish(0), sleep(released_at), release(0), sleep(60.0)];
-            let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(40.0), get(0)]).driver(owner);
-            on_the_small_side(script, span).check(|report| {
-                saw(report, "hold: name's owner lost", 1..);
-                saw(report, "get: values", 1..);
-                saw(report, "task: run again", ..1);
-                saw(report, "error", ..1);
-            });
+fn a_load_on_the_small_side_of_a_cut_gives_up_whenever_the_result_is_let_go() {
+    let short = [(12.0, 11), (13.0, 14), (15.9, 14), (13.0, 17), (18.5, 17)];
+    let long = [(13.0, 19), (13.0, 40), (30.0, 40), (42.0, 40), (100.0, 120), (13.0, 160)];
+    for make in [put(LARGE, &[]), put(SMALL, &[]), put(1 << 29, &[]), submit(leaf(3), &[], &[])] {
+        let script = |released_at| {
+            let owner = [make.clone(), publish(0), sleep(released_at), release(0), sleep(150.0)];
+            Script::new(4, [sleep(3.0), Step::Load(0), sleep(80.0), put(SMALL, &[]), sleep(90.0), get(0)])
+                .driver(owner)
+        };
+        for (released_at, span) in short.into_iter().chain(long) {
+            gave_up(&passes(&on_the_small_side(script(released_at), span).0));
         }
+        on_the_small_side(script(13.0).without_grace_period(0), 14).check(gave_up);
+    }
+}
+
+#[test]
+fn a_name_that_is_loaded_again_after_the_cut_gives_its_value() {
+    for span in [14, 40] {
+        let owner = [put(LARGE, &[]), publish(0), sleep(60.0), release(0), sleep(60.0)];
+        let loader = [sleep(3.0), Step::Load(0), sleep(40.0), Step::Load(0), sleep(40.0), get(0)];
+        on_the_small_side(Script::new(4, loader).driver(owner), span).check(|report| {
+            saw(report, "hold: name's owner lost", 1..=1);
+            saw(report, "get: values", 1..);
+        });
     }
 }
 
@@ -432,41 +441,10 @@ fn a_dead_drivers_loan_is_not_made_again_for_a_load_with_no_head() {
     assert_eq!(repeats(3.0), 0);
 }
 
-/// The owner lets go before the loader's verdict, or after it. Only a task whose output goes after it runs again.
-#[test]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value_after_its_drivers_verdict() {
-    for (make, has_recipe) in
-        [(put(LARGE, &[]), false), (put(SMALL, &[]), false), (submit(leaf(3), &[], &[]), true)]
-    {
-        for (released_at, span) in [(13.0, 19), (13.0, 40), (30.0, 40), (42.0, 40), (100.0, 120)] {
-            let owner = [make.clone(), publish(0), sleep(released_at), release(0), sleep(150.0)];
-            let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(130.0), get(0)]).driver(owner);
-            on_the_small_side(script, span).check(|report| {
-                saw(report, "get: values", 1..);
-                saw(report, "task: run again", ..=u64::from(has_recipe && released_at > 19.0));
-                saw(report, "error", ..1);
-            });
-        }
-    }
-}
-
-/// Such a driver has no grace period, so the head never reports it as silent.
-#[test]
-fn a_load_on_the_small_side_of_a_cut_keeps_its_value_if_its_driver_runs_tasks() {
-    for make in [put(LARGE, &[]), submit(leaf(3), &[], &[])] {
-        let owner = [make, publish(0), sleep(13.0), release(0), sleep(60.0)];
-        let script = Script::new(4, [sleep(3.0), Step::Load(0), sleep(50.0), get(0)]).driver(owner);
-        on_the_small_side(script.without_grace_period(0), 14).check(|report| {
-            saw(report, "get: values", 1..);
-            saw(report, "error", ..1);
-        });
-    }
-}
-
 /// The first driver loses power. The oracle checks that the value leaves memory, and that nothing is left in the end.
 #[test]
 fn a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_after_a_drivers_verdict() {
-    for (make, has_recipe) in [(put(LARGE, &[]), false), (submit(leaf(1), &[], &[]), true)] {
+    for make in [put(LARGE, &[]), submit(leaf(1), &[], &[])] {
         let owner = [make, publish(0), sleep(30.0), release(0), sleep(2.0), Step::Load(0), sleep(60.0)];
         Script::new(1, [sleep(60.0)])
             .driver(owner)
@@ -474,7 +452,7 @@ fn a_name_keeps_nothing_alive_for_a_load_that_reaches_its_owner_after_a_drivers_
             .at(3.0, Fault::CrashNode { slot: 0, manner: Silent, restart_after: Duration::from_secs(90) })
             .check(|report| {
                 saw(report, "hold: name refused", 2..=2);
-                saw(report, "disk: spilled", ..=u64::from(!has_recipe));
+                saw(report, "disk: spilled", ..1);
             });
     }
 }
@@ -486,58 +464,9 @@ fn names_a_container(loader: &[Step]) -> Script {
     Script::new(4, [&[sleep(3.0), Step::Load(0)], loader].concat()).driver(owner)
 }
 
-fn between_the_two_owners(seconds: u64) -> Fault {
-    Fault::Cut { from: Some(Place::Node(5)), to: Some(Place::Node(2)), span: Duration::from_secs(seconds) }
-}
-
-/// With the second cut, the reader could reach the inner value's owner before the outer value's owner does.
 #[test]
-fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside() {
-    let unpack = submit(task_on(3, [get(0), get(1)], value(SMALL, &[])), &[], &[0]);
+fn a_load_of_a_value_with_another_owners_handle_inside_gives_up_in_the_same_way() {
     for (span, wait) in [(14, 6.5), (14, 50.0), (40, 33.0)] {
-        for reads in [[get(0), get(1)], [unpack.clone(), get(1)]] {
-            let script =
-                || on_the_small_side(names_a_container(&[&[sleep(wait)], &reads[..]].concat()), span);
-            for script in [script(), script().at(span as f32 + 1.0, between_the_two_owners(4))] {
-                script.check(|report| {
-                    saw(report, "error: freed", ..1);
-                    saw(report, "get: values", 3..);
-                    saw(report, "process: killed", ..1);
-                });
-            }
-        }
-    }
-}
-
-/// Only the outer value's owner has no head, so the inner value is not kept.
-#[test]
-fn a_kept_value_whose_inner_handle_was_freed_is_never_read() {
-    let mut script = names_a_container(&[sleep(30.0), get(0)]);
-    for (near, far) in [(5, Place::Head), (5, Place::Node(0)), (0, Place::Head)] {
-        for (from, to) in [(Some(Place::Node(near)), Some(far)), (Some(far), Some(Place::Node(near)))] {
-            script = script.at(2.0, Fault::Cut { from, to, span: Duration::from_secs(14) });
-        }
-    }
-    script.check(|report| {
-        saw(report, "error: freed", 1..);
-        saw(report, "get: values", 1..=1);
-        saw(report, "hold: driver refused", ..1);
-    });
-}
-
-/// The inner value's owner goes out of reach just before the cut ends, and has no verdict. The read begins at 23 s.
-#[test]
-fn a_kept_value_is_not_withheld_for_long_for_an_owner_that_is_out_of_reach() {
-    let span = Duration::from_secs(80);
-    let no_head = Fault::CrashHead { manner: Silent, restart_after: span, folder: Folder::Current };
-    let death = Fault::CrashNode { slot: 2, manner: Silent, restart_after: span };
-    let pause = Fault::Pause(Place::Node(2), span);
-    for faults in [vec![death, no_head], vec![pause, no_head], vec![between_the_two_owners(80)]] {
-        let read = Step::Peek(vec![Pick::At(0)], Duration::from_secs(5));
-        let script = on_the_small_side(names_a_container(&[sleep(12.0), read]), 14);
-        faults.into_iter().fold(script, |script, fault| script.at(15.5, fault)).check(|report| {
-            saw(report, "get: expired", ..1);
-            saw(report, "process: killed", ..1);
-        });
+        on_the_small_side(names_a_container(&[sleep(wait), get(0), get(1)]), span).check(gave_up);
     }
 }

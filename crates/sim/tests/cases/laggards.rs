@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tenure_core::timing::STALL_PATIENCE;
 use tenure_core::{BackupRule, Resources};
 use tenure_sim::Report;
 use tenure_sim::plan::{Fault, Nature, Part, Pick, Place, Step, Task};
@@ -11,6 +12,8 @@ use crate::script::*;
 const NODES: usize = 5;
 const WIDTH: usize = 40;
 const MIB: u64 = 1 << 20;
+/// A reader waits this many seconds for a slow source, before that counts as a failed node.
+const STUCK_AFTER: f32 = STALL_PATIENCE.as_secs_f32();
 
 fn anywhere(seconds: f32, size: u64) -> Task {
     Task { backup: BackupRule::IfLate, ..Task::new([sleep(seconds)], vec![value(size, &[])]) }
@@ -87,22 +90,22 @@ fn two_slow_nodes_do_not_hide_each_other() {
 }
 
 #[test]
-fn a_very_slow_link_does_not_set_the_finish_time() {
+fn a_very_slow_link_delays_a_job_only_until_it_counts_as_stuck() {
     // In the last, each value that is stranded there has dozens of ancestors to be made again.
     for (reach, from, limit) in [(1, 0.5, 6.5), (2, 0.5, 8.5), (1, 4.0, 6.5), (2, 4.0, 11.0)] {
         let script = Script::new(NODES, rounds(12, reach, &anywhere(0.1, MIB)));
-        script.at(from, slow(1, Part::Link, 10_000)).check(|report| took_under(limit, report));
+        script.at(from, slow(1, Part::Link, 10_000)).check(|report| took_under(STUCK_AFTER + limit, report));
     }
 }
 
 #[test]
-fn a_value_that_is_only_slow_to_fetch_is_made_again_without_appending() {
-    let task = Task { backup: BackupRule::IfStuck, ..anywhere(0.1, MIB) };
-    let script = Script::new(NODES, rounds(12, 2, &task)).at(0.5, slow(1, Part::Link, 10_000));
-    let story = tenure_sim::replay(&script.0).story;
-    let is_hedge = |line: &String| line.contains("confinement: Some") && line.contains("is_rebuild: true");
-    let hedges: Vec<_> = story.all().map(|it| it.to_string()).filter(is_hedge).collect();
-    assert!(!hedges.is_empty() && hedges.iter().all(|it| it.contains("may_write: false")), "{hedges:#?}");
+fn a_value_that_is_only_slow_to_fetch_is_not_made_again() {
+    for backup in [BackupRule::IfStuck, BackupRule::IfLate] {
+        let script = Script::new(NODES, rounds(12, 2, &Task { backup, ..anywhere(0.1, MIB) }));
+        let slowness =
+            Fault::Slow { slot: 1, part: Part::Link, factor: 10_000, span: Duration::from_secs(18) };
+        script.at(0.5, slowness).check(|report| saw(report, "task: rebuilt", ..1));
+    }
 }
 
 #[test]
@@ -179,7 +182,9 @@ fn a_reader_with_no_other_source_gains_by_what_another_has_found() {
     let reader = |index| submit(task_on(2, [], value(SMALL, &[])), &[index], &[]);
     steps.extend((WIDTH / 2..WIDTH).map(reader));
     steps.push(Step::Get((WIDTH..WIDTH + WIDTH / 2).map(Pick::At).collect()));
-    Script::new(2, steps).at(0.5, slow(1, Part::Link, 10_000)).check(|report| took_under(5.0, report));
+    Script::new(2, steps)
+        .at(0.5, slow(1, Part::Link, 10_000))
+        .check(|report| took_under(STUCK_AFTER + 5.0, report));
 }
 
 #[test]
@@ -195,7 +200,7 @@ fn a_value_that_is_dearer_to_make_than_to_fetch_is_waited_for() {
 fn a_value_that_comes_out_differently_is_made_again_only_once() {
     for nature in [Nature::UnstableBytes, Nature::Random] {
         let script = Script::new(NODES, rounds(1, 1, &Task { nature, ..anywhere(0.1, MIB) }));
-        script.at(0.5, slow(1, Part::Link, 2_000)).check(|report| {
+        script.at(0.5, slow(1, Part::Link, 10_000)).check(|report| {
             saw(report, "task: rebuilt", 1..=10);
             saw(report, "error", 0..=0);
         });
@@ -275,33 +280,36 @@ fn repeats_only_confined(report: &Report) {
 }
 
 #[test]
-fn by_default_a_slow_cpu_or_link_does_not_set_the_finish_time() {
-    let cpus =
-        [30, 100, 300].into_iter().flat_map(|factor| [1, 2].map(|reach| (Part::Cpu, factor, reach, 7.5)));
-    // A stencil has a second more than with `backup=True`, since by default only a wait of 3.5 s is hedged.
-    let links = [(Part::Link, 10_000, 1, 6.5), (Part::Link, 10_000, 2, 9.5)];
-    for (part, factor, reach, limit) in cpus.chain(links) {
+fn by_default_a_slow_cpu_does_not_set_the_finish_time() {
+    for (factor, reach) in [30, 100, 300].into_iter().flat_map(|factor| [(factor, 1), (factor, 2)]) {
         let script = Script::new(NODES, rounds(12, reach, &by_default([sleep(0.1)])));
-        script.at(0.5, slow(1, part, factor)).check(|report| {
-            took_under(limit, report);
+        script.at(0.5, slow(1, Part::Cpu, factor)).check(|report| {
+            took_under(7.5, report);
             repeats_only_confined(report);
         });
     }
 }
 
 #[test]
-fn a_task_that_writes_is_ended_by_its_confinement_and_its_slow_node_is_waited_for() {
-    for (part, factor) in [(Part::Cpu, 100), (Part::Link, 1_000)] {
-        let script = Script::new(NODES, rounds(1, 1, &by_default([Step::WriteFile, sleep(0.1)])));
-        script.at(0.5, slow(1, part, factor)).check(|report| {
-            let repeats = report.coverage.total("task: run confined");
-            saw(report, "process: killed by its confinement", 1..=repeats);
+fn by_default_a_slow_link_delays_a_job_only_until_it_counts_as_stuck() {
+    for (reach, limit) in [(1, 6.5), (2, 9.5)] {
+        let script = Script::new(NODES, rounds(12, reach, &by_default([sleep(0.1)])));
+        script.at(0.5, slow(1, Part::Link, 10_000)).check(|report| {
+            took_under(STUCK_AFTER + limit, report);
             saw(report, "error", ..1);
-            if matches!(part, Part::Cpu) {
-                repeats_only_confined(report);
-            }
         });
     }
+}
+
+#[test]
+fn a_task_that_writes_is_ended_by_its_confinement_and_its_slow_node_is_waited_for() {
+    let script = || Script::new(NODES, rounds(1, 1, &by_default([Step::WriteFile, sleep(0.1)])));
+    script().at(0.5, slow(1, Part::Cpu, 100)).check(|report| {
+        let repeats = report.coverage.total("task: run confined");
+        saw(report, "process: killed by its confinement", 1..=repeats);
+        repeats_only_confined(report);
+    });
+    script().at(0.5, slow(1, Part::Link, 1_000)).check(ran_once);
 }
 
 #[test]
@@ -312,11 +320,10 @@ fn by_default_long_tasks_among_short_ones_run_once() {
     with_cpus(8, Script::new(NODES, steps)).check(ran_once);
 }
 
+/// The source counts as a failed node, so its tasks may repeat their side effects.
 #[test]
-#[should_panic(expected = "known-18")]
-fn a_value_whose_download_is_stuck_is_made_again_without_appending() {
+fn a_value_whose_download_is_stuck_is_rebuilt_though_its_task_has_no_backups() {
     let task = Task { backup: BackupRule::Never, ..anywhere(0.1, MIB) };
     let script = Script::new(NODES, rounds(12, 2, &task)).at(0.5, slow(1, Part::Link, 100_000));
-    let may_append = |line: String| line.contains("confinement: None, is_rebuild: true");
-    assert!(!tenure_sim::replay(&script.0).story.all().map(|it| it.to_string()).any(may_append), "known-18");
+    saw(&passes(&script.0), "task: rebuilt", 1..);
 }

@@ -6,88 +6,10 @@ use std::time::Duration;
 
 use tenure_sim::plan::{Fault, Folder, Harm, Manner, Pick, Place, Step, Task};
 
-use crate::covers::on_the_small_side;
 use crate::script::*;
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
-}
-
-/// The loader is cut off together with node 1. Its owner makes a value, names it, and lets go of it at about 13 s.
-fn load_behind_a_cut(make: &[Step], place: usize, span: u64) -> Script {
-    let owner = [
-        make,
-        &[
-            put(SMALL, &[]),
-            publish(place),
-            sleep(13.0),
-            release(place),
-            sleep(100.0),
-            get(place + 1),
-            sleep(100.0),
-        ],
-    ]
-    .concat();
-    let script = Script::new(
-        4,
-        [
-            sleep(3.0),
-            Step::Load(0),
-            sleep(span as f32 / 2.0),
-            put(SMALL, &[]),
-            get(1),
-            sleep(span as f32 / 2.0 + 10.0),
-            get(0),
-        ],
-    )
-    .driver(owner);
-    on_the_small_side(script, span)
-}
-
-fn is_freed_behind_a_cut(make: &[Step], place: usize, span: u64) -> bool {
-    passes(&load_behind_a_cut(make, place, span).0).coverage.total("error: freed") > 0
-}
-
-#[test]
-#[should_panic(expected = "K13: the load")]
-fn a_load_on_the_small_side_of_a_cut_of_minutes_keeps_its_value() {
-    let is_freed = |span| is_freed_behind_a_cut(&[put(LARGE, &[])], 0, span);
-    assert!(!is_freed(120));
-    assert!(!is_freed(160), "K13: the load returned, and the value was freed afterwards");
-}
-
-#[test]
-fn a_load_that_gave_up_keeps_a_large_put_though_held_values_fill_its_owners_share() {
-    let make = [put(1 << 29, &[]), put(1 << 29, &[]), put(1 << 29, &[])];
-    let script = load_behind_a_cut(&make, 2, 14).at(2.0, Fault::MeasureDisk(5, 1 << 30));
-    saw(&passes(&script.0), "error", ..1);
-}
-
-/// The owner's disk has not said that it has any room.
-#[test]
-#[should_panic(expected = "K13: the load")]
-fn a_load_that_gave_up_keeps_a_put_of_half_the_store() {
-    let is_freed = |bytes| is_freed_behind_a_cut(&[put(bytes, &[])], 0, 14);
-    assert!(!is_freed(LARGE));
-    assert!(!is_freed(1 << 29), "K13: the load returned, and the value was freed afterwards");
-}
-
-#[test]
-fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_two_levels_down() {
-    let is_freed = |inner| {
-        let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
-        let wrap = [make, get(0), put(SMALL, &[1]), put(SMALL, &[inner])];
-        is_freed_behind_a_cut(&[&wrap[..], &[0, 1, 2].map(release)].concat(), 3, 14)
-    };
-    assert!(!is_freed(1));
-    assert!(!is_freed(2), "K13: the load returned, and the value was freed afterwards");
-}
-
-#[test]
-fn a_load_that_gave_up_keeps_a_value_with_another_owners_handle_inside_though_a_recipe_retains_it() {
-    let make = submit(task_on(2, [put(LARGE, &[])], value(SMALL, &[0])), &[], &[]);
-    let wrap = [make, get(0), put(SMALL, &[1]), release(0), release(1)];
-    assert!(!is_freed_behind_a_cut(&[&wrap[..], &[submit(leaf(3), &[2], &[])]].concat(), 2, 14));
 }
 
 #[test]

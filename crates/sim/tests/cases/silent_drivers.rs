@@ -407,14 +407,29 @@ fn a_driver_that_has_been_cut_off_reads_another_drivers_value_at_once() {
 }
 
 #[test]
-fn a_name_keeps_its_hold_through_its_owners_silence() {
+fn a_load_gives_up_in_its_owners_silence_and_succeeds_after_it() {
     for (how, (span, verdicts)) in SILENCES.into_iter().flat_map(|how| [(how, (15.0, 0)), (how, (30.0, 1))]) {
-        let script = borrower([release(0), sleep(1.0), Step::Load(0), sleep(35.0), get(1), release(1)]);
+        let script =
+            borrower([release(0), sleep(1.0), Step::Load(0), sleep(35.0), Step::Load(0), get(1), release(1)]);
         script.silence(how, 3, 3.5, span).check(|report| {
             saw(report, "hold: name's owner lost", 1..=1);
             saw(report, "verdict: live", verdicts..=verdicts);
             saw(report, "get: values", 1..);
-            saw(report, "error", ..1);
+            saw(report, "error", 1..=1);
+        });
+    }
+}
+
+/// The first attempt returns no handle. Its reader is told so for as long as the silence lasts.
+#[test]
+fn a_task_whose_load_has_given_up_runs_again_once_the_owner_is_back() {
+    for how in SILENCES {
+        let loader = submit(task_on(1, [Step::Load(0)], value(SMALL, &[0])), &[], &[]);
+        let steps = [sleep(3.0), loader, sleep(20.0), get(0), get(1)];
+        let script = Script::new(2, steps).driver([put(LARGE, &[]), publish(0), sleep(60.0)]);
+        script.silence(how, 3, 2.0, 15.0).check(|report| {
+            saw(report, "hold: name's owner lost", 1..=1);
+            saw(report, "task: run again", 1..=1);
         });
     }
 }
@@ -428,8 +443,9 @@ fn a_task_that_carries_a_freed_name_runs_though_the_name_was_loaded_during_a_sil
         let script = Script::new(1, steps.into_iter().chain(releases).collect::<Vec<_>>());
         let owner = [put(LARGE, &[]), publish(0), release(0), sleep(60.0)];
         script.driver(owner).silence(how, 2, 2.0, span).check(|report| {
-            saw(report, "get: values", 2..=2);
-            saw(report, "error", ..1);
+            saw(report, "get: values", 2..);
+            saw(report, "error", 1..=1);
+            saw(report, "hold: name's owner lost", 1..=1);
             saw(report, "message: holder killed as too late", ..1);
         });
     }
@@ -567,25 +583,31 @@ fn with_a_freed_name(how: Silence, steps: impl Into<Vec<Step>>) -> Script {
 }
 
 #[test]
-fn a_freed_name_that_a_task_returned_during_its_owners_silence_reads_as_freed() {
+fn a_freed_name_that_a_task_loads_during_its_owners_silence_gives_no_handle() {
     // The task loads the name before the verdict or after it. Its node may be gone by the time the owner is back.
     for (how, wait) in SILENCES.into_iter().flat_map(|how| [(how, 4.0), (how, 24.0)]) {
         let loader = submit(task_on(1, [Step::Load(0)], value(SMALL, &[0])), &[], &[]);
         let steps = [sleep(wait), loader, get(0), sleep(30.0), get(1), release(0), release(1)];
         let script = || with_a_freed_name(how, steps.clone());
         for script in [script(), script().at(28.0, crash(1, Plain))] {
-            script.check(|report| saw(report, "error: freed", 1..=1));
+            script.check(|report| {
+                saw(report, "hold: name's owner lost", 1..);
+                saw(report, "error: freed", ..1);
+            });
         }
     }
 }
 
 #[test]
-fn so_does_one_that_was_taken_out_of_a_value_which_has_gone() {
+fn nor_does_one_that_a_driver_loads_and_puts_in_a_value() {
     let wrap = [sleep(24.0), Step::Load(0), put(SMALL, &[0]), publish(1), sleep(3.0), release(0), release(1)];
     let unwrap = [sleep(25.0), Step::Load(0), get(0), release(0), sleep(30.0), get(1), release(1)];
     for how in SILENCES {
         let script = with_a_freed_name(how, unwrap.clone()).driver([&wrap[..], &[sleep(40.0)]].concat());
-        script.check(|report| saw(report, "error: freed", 1..=1));
+        script.check(|report| {
+            saw(report, "hold: name's owner lost", 1..);
+            saw(report, "error: freed", ..1);
+        });
     }
 }
 
@@ -744,17 +766,17 @@ fn a_node_that_is_slow_to_answer_takes_over_the_work_of_the_dead() {
     script.check(|report| assert!(report.took < seconds(28.0), "{:?}", report.took));
 }
 
-/// The load gives up 6 s into the owner's silence. The owner lets go after that, while it is cut off or as it wakes.
+/// The load gives up after 8 s. The owner lets go after that, while it is cut off or as it wakes.
 #[test]
-fn a_name_that_was_loaded_during_a_silence_outlasts_its_owners_handle() {
+fn a_name_that_was_loaded_during_a_silence_leaves_no_handle_to_be_freed() {
     for (how, span) in SILENCES.into_iter().flat_map(|how| [12.0, 30.0].map(|span| (how, span))) {
         let makers = [vec![put(LARGE, &[])], vec![submit(leaf(1), &[], &[]), finish(0)]];
         for make in makers {
             let owner = [make, vec![publish(0), sleep(12.0), release(0), sleep(80.0)]].concat();
             let script = Script::new(2, [sleep(3.0), Step::Load(0), sleep(45.0), get(0)]).driver(owner);
             script.silence(how, 3, 2.0, span).check(|report| {
-                saw(report, "hold: name's owner lost", 1..);
-                saw(report, "error", ..1);
+                saw(report, "hold: name's owner lost", 1..=1);
+                saw(report, "error", 1..=1);
             });
         }
     }

@@ -166,3 +166,51 @@ fn a_task_sleeps_whose_input_waits_for_a_dead_driver_in_a_read() {
         .at(2.0, crash(2, Manner::Silent))
         .check(|_| {});
 }
+
+fn wait_for(places: &[usize], enough: usize) -> Step {
+    let picks = places.iter().copied().map(Pick::At).collect();
+    Step::Wait { picks, enough, fetch: false, timeout: None }
+}
+
+/// The oracle checks that no `wait` returns a task that runs later.
+#[test]
+fn a_drivers_wait_for_a_stalled_task_fails_and_succeeds_once_the_lender_is_back() {
+    for seconds in [15, 40] {
+        let steps = [submit(anywhere(), &[0], &[]), finish(1), sleep(seconds as f32), finish(1)];
+        lender_pauses(seconds, &steps).check(|report| {
+            saw(report, "wait: failed", 1..=1);
+            all_ran(report);
+        });
+    }
+}
+
+#[test]
+fn a_wait_that_does_not_need_the_stalled_task_goes_on() {
+    let slow = submit(Task::new([sleep(12.0)], vec![value(SMALL, &[])]), &[], &[]);
+    lender_pauses(15, &[submit(anywhere(), &[0], &[]), slow, wait_for(&[1, 2], 1)]).check(|report| {
+        saw(report, "wait: failed", ..1);
+        saw(report, "wait: answered", 1..=1);
+    });
+}
+
+#[test]
+fn a_poll_neither_fails_on_a_stalled_task_nor_returns_it() {
+    let poll =
+        Step::Poll { picks: vec![Pick::At(1)], timeout: Duration::ZERO, pause: Duration::from_secs(1) };
+    lender_pauses(40, &[submit(anywhere(), &[0], &[]), poll]).check(|report| {
+        saw(report, "wait: failed", ..1);
+        assert!(report.took > Duration::from_secs(40));
+    });
+}
+
+/// From seeds 49322 and 98187, in which the parent waited for an hour, and its reader was told nothing.
+#[test]
+fn the_reader_of_a_task_that_waits_for_a_stalled_child_is_told_in_time() {
+    let parent = task_on(1, [submit(anywhere(), &[0], &[]), finish(1)], value(SMALL, &[]));
+    let told = Step::Peek(vec![Pick::At(1)], Duration::from_secs(10));
+    lender_pauses(400, &[submit(parent, &[], &[0]), told, sleep(420.0), get(1)]).check(|report| {
+        saw(report, "get: expired", ..1);
+        saw(report, "wait: failed", 1..);
+        saw(report, "get: values", 1..);
+    });
+}

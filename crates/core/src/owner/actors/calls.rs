@@ -150,7 +150,6 @@ fn send(
     let is_repeat = run.failures > 0;
     let inputs = starting::inputs_for(state, call, address.host, None, services);
     let recipe = state.tasks.get(call).expect("it has a run");
-    starting::announce_names(state, recipe, address.host, services);
     let is_generator = recipe.is_generator();
     let priority = Precedence::of(services.cx.accounts.priority_of(&recipe.template.job));
     let message = MethodCall {

@@ -10,7 +10,7 @@
 //! | `deferring` | the steps of a chain, which mostly need none |
 //! | `mirrors`, `replicas` | spare copies against a damaged disk, and against a long rebuild |
 //! | `churn`, `restart_points`, `walk` | more replicas, for a job that is losing nodes and for a coupled job |
-//! | `draining`, `hedging`, `parking` | copies on a node that is leaving or slow, and those that only silent nodes hold |
+//! | `draining`, `slow_sources`, `parking` | copies on a node that is leaving or slow, and those that only silent nodes hold |
 //!
 //! The first copy that is listed is the one that its store never evicts. If that is lost, the next is adopted by its
 //! own node, or else the last copy of a held value could be dropped as a spare. Any other that a store would
@@ -24,7 +24,6 @@ pub(super) mod draining;
 mod dropped;
 pub(super) mod fetching;
 pub(super) mod handing_on;
-pub(super) mod hedging;
 pub(super) mod mirrors;
 pub(super) mod missing;
 pub(super) mod parking;
@@ -33,6 +32,7 @@ pub(super) mod requests;
 pub(super) mod restart_points;
 pub(super) mod seconds;
 pub(super) mod securing;
+pub(super) mod slow_sources;
 mod walk;
 
 use super::results::entry::Entry;

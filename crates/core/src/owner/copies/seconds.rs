@@ -9,7 +9,9 @@
 //!
 //! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
 //! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
-//! and never for a fault of the disk that may pass. Outputs that no other node will take wait for such a fault too.
+//! and never for a fault of the disk that may pass.
+//!
+//! **New outputs for whose second copy no node has room never become ready.** They wait for room, and their task then fails.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs` and `dropped.rs`.
 
@@ -21,12 +23,13 @@ use super::securing::{self, Insecure};
 use super::{draining, fetching, mirrors};
 use crate::context::Context;
 use crate::owner::results::entry::{Entry, Stored};
+use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
 use crate::signal::Unavailable;
 use crate::timing::WRITE_FAULT_LASTS_AFTER;
 use crate::{
-    AttemptId, CopyId, CopyPurpose, Extent, IrreplaceableMessage, Message, NodeId, Seq, TaskSeq, Time,
+    AttemptId, Cause, CopyId, CopyPurpose, Extent, IrreplaceableMessage, Message, NodeId, Seq, TaskSeq, Time,
     Warning,
 };
 
@@ -159,7 +162,9 @@ fn proceed(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     if shortage.is_some_and(|shortage| ask_another_node(state, seq, shortage, services)) {
         return;
     }
-    if shortage == Some(Shortage::Room) || effort.goal == Goal::HandOn {
+    // Outputs would fail for want of the copy, so the owner's store is asked even if it must drop a spare one.
+    let is_last_resort = matches!(effort.goal, Goal::Secure(..)) && !effort.was_refused;
+    if (shortage == Some(Shortage::Room) && !is_last_resort) || effort.goal == Goal::HandOn {
         return give_up(state, seq, services);
     }
     set_due(state, seq, None);
@@ -225,7 +230,7 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     let effort = state.seconds.efforts.get_mut(&seq).expect("it has begun");
     effort.is_resting = true;
     match effort.goal {
-        Goal::Secure(..) => stop_waiting(state, seq, services),
+        Goal::Secure(..) => stop_waiting_if_reproduced(state, seq, services),
         Goal::Replace => draining::resume(state, seq, services),
         Goal::Vacate(_) => {
             let first = state.results.get(seq).and_then(Entry::stored).expect("it is stored").copies[0];
@@ -240,18 +245,33 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     set_due(state, seq, Some(services.cx.now + PATIENCE));
 }
 
-/// Rather than wait for ever, outputs are ready with one copy and their recipe. But a fault of the owner's disk may pass.
-fn stop_waiting(state: &mut OwnerState, seq: Seq, services: &mut Services) {
-    let (now, effort) = (services.cx.now, state.seconds.efforts.get_mut(&seq).expect("it has begun"));
-    let Goal::Secure(task, attempt) = effort.goal else { return };
-    if services.store.may_fault_pass(&services.cx)
-        && state.tasks.phase(task).is_some()
-        && now - *state.tasks.run(task).passing_shortage_since.get_or_insert(now) < WRITE_FAULT_LASTS_AFTER
-    {
-        return;
+/// A rebuild's outputs have been ready before, and have just come out the same. Refusing them would lose them, so they
+/// wait only for a fault of the owner's disk, which may pass.
+fn stop_waiting_if_reproduced(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+    let Goal::Secure(task, attempt) = state.seconds.efforts[&seq].goal else { return };
+    let must_wait = state.tasks.phase(task).is_some()
+        && if state.tasks.run(task).is_rebuild {
+            services.store.may_fault_pass(&services.cx) && !has_waited_for_room(state, task, services.cx.now)
+        } else {
+            state.results.needs_precaution(seq)
+        };
+    if !must_wait {
+        state.seconds.efforts.get_mut(&seq).expect("it has begun").goal = Goal::Replace;
+        securing::on_secured(state, task, attempt, Ok(()), services);
     }
-    effort.goal = Goal::Replace;
-    securing::on_secured(state, task, attempt, Ok(()), services);
+}
+
+/// The wait outlasts a disk's fault, and the restart of a node that had room.
+fn has_waited_for_room(state: &mut OwnerState, task: TaskSeq, now: Time) -> bool {
+    now - *state.tasks.run(task).passing_shortage_since.get_or_insert(now) >= WRITE_FAULT_LASTS_AFTER
+}
+
+fn fail_for_room(state: &mut OwnerState, seq: Seq, task: TaskSeq, services: &mut Services) {
+    let size = state.results.get(seq).and_then(Entry::stored).map_or(0, |stored| stored.size);
+    let cause = Cause::StoreFull(services.store.refusal_of_second(size));
+    forget(state, seq);
+    let failure = failing::failure(state, task, services.cx.me.node, cause);
+    failing::fail(state, task, failure, services);
 }
 
 /// The result has its second copy, or has lost its first. Outputs that are lost have not been seen, so their task runs again.
@@ -549,8 +569,12 @@ fn on_due(state: &mut OwnerState, seq: Seq, services: &mut Services) {
         effort.goal = Goal::Replace;
     }
     match *effort {
-        Effort { is_resting: true, goal: goal @ Goal::Secure(..), .. } => {
-            begin(state, seq, goal, NODES_ASKED, services)
+        Effort { is_resting: true, goal: goal @ Goal::Secure(task, _), .. } => {
+            if !state.tasks.run(task).is_rebuild && has_waited_for_room(state, task, services.cx.now) {
+                fail_for_room(state, seq, task, services)
+            } else {
+                begin(state, seq, goal, NODES_ASKED, services)
+            }
         }
         Effort { is_resting: true, .. } => {
             forget(state, seq);

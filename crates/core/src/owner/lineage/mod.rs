@@ -95,10 +95,6 @@ pub(super) fn on_ready(state: &mut OwnerState, seq: Seq, services: &mut Services
 /// While a budget is exceeded, goes round the held results, and cuts or packs their histories.
 pub(super) fn scan(state: &mut OwnerState, end: Seq, services: &mut Services) {
     let (excess, retains_too_much) = (excess(state), retains_too_much(state, services));
-    // Nobody may ever load a name, whereas this refusal would end a job. Until then promise 2 comes first.
-    if retains_too_much && services.store.is_full_of_copies(&services.cx) {
-        state.results.give_up_names(services.store.budget_bytes() / 8, services.cx.now);
-    }
     // Moving recipes to a full disk would gain nothing. Freeing kept values is what makes room there.
     let must_relieve = |services: &Services| excess > 0 && !services.store.is_disk_full(&services.cx);
     let mut work = 0;

@@ -94,8 +94,8 @@ pub(in crate::owner) struct Stored {
     stuck: Option<Box<SmallVec<[NodeId; 2]>>>,
     /// A rebuild has not matched, or has lately failed. So if these copies are on suspects, wait to see what becomes of them.
     pub is_irreplaceable: bool,
-    /// It has been rebuilt for a slow reader. If that gave no second copy, nor would another try.
-    pub is_hedged: bool,
+    /// A rebuild was begun because its source was stuck. If that gave no second copy, nor would another try.
+    pub is_being_replaced: bool,
     /// Another node has been asked for a second copy, or it has been rebuilt and other rebuilds may want it. Its copies
     /// outlast its holds, until it is superseded.
     pub is_replicated: bool,
@@ -151,7 +151,7 @@ impl Stored {
             copies: smallvec![node],
             stuck: None,
             is_irreplaceable: false,
-            is_hedged: false,
+            is_being_replaced: false,
             is_replicated: false,
             is_archived_on_release: false,
             restart_points: 0,

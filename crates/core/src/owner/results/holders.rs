@@ -63,7 +63,7 @@ struct Dormant {
 
 impl Holders {
     pub fn can_list(&self, seq: Seq, results: &Results) -> bool {
-        results.is_held(seq) || self.is_dormant(seq) || results.awaits_late_hold(seq)
+        results.is_held(seq) || self.is_dormant(seq)
     }
 
     fn is_dormant(&self, seq: Seq) -> bool {
@@ -165,12 +165,7 @@ impl Holders {
             (Change::RetainFor(node), Some(seq))
                 if node != results.owner.node && self.is_listed(node, seq) => {}
             (Change::RetainFor(node), Some(seq)) => self.retain_for(node, seq, results, now),
-            (Change::Release, Some(seq)) => {
-                results.release(seq);
-                if !results.is_held(seq) && self.is_dormant(seq) {
-                    results.on_only_a_loan(seq);
-                }
-            }
+            (Change::Release, Some(seq)) => results.release(seq),
             (Change::Unretain, Some(seq)) => results.unretain(seq),
         }
         true

@@ -52,20 +52,18 @@ impl Results {
         {
             return Some(Answer::Failed(failure.clone()));
         }
-        // A result whose task has stalled has a failure, though it is not finished.
+        // Its task has stalled. Nobody has seen a value then, so the task may still give any.
+        if let (Value::Failed(failure), false) = (&entry.value, entry.is_finished()) {
+            return Some(Answer::Failed(failure.clone()));
+        }
         if !need.wants_bytes() {
             entry.is_seen |=
                 need == Need::Ready && entry.is_finished() && !matches!(entry.value, Value::Absent);
-            return (entry.is_finished() || matches!(entry.value, Value::Failed(_)))
-                .then_some(Answer::Finished);
+            return entry.is_finished().then_some(Answer::Finished);
         }
         // Another owner's copy of it (`inherited.rs`) would not hold the handles inside.
         if need == Need::Copy && seq.kind() == ResultKind::Exception && entry.inner.is_some() {
             return Some(Answer::Finished);
-        }
-        // Nobody has seen a value then, so the task may still give any.
-        if let (Value::Failed(failure), false) = (&entry.value, entry.is_finished()) {
-            return Some(Answer::Failed(failure.clone()));
         }
         if !entry.is_available(cx) {
             return None;

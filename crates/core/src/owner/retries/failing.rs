@@ -240,8 +240,7 @@ pub(in crate::owner) fn on_too_late(
     services: &mut Services,
 ) {
     let run = state.tasks.run(seq);
-    // The owner may have refused the worker only because it has yet to hear that the handle came from a name.
-    run.times_too_late += u8::from(!services.borrows.unconfirmed().contains(&handle));
+    run.times_too_late += 1;
     if run.times_too_late > TOO_LATE_LIMIT {
         fail(state, seq, Arc::new(Failure::of(handle, Cause::Freed)), services);
     }

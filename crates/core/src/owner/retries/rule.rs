@@ -112,7 +112,7 @@ pub(in crate::owner) fn admit(task: &Task, id: TaskId, services: &Services) -> A
     }
     // Away from its home, a call only finds that its state is lost.
     if !placement.has_rivals(id) || task.template.home.is_some() {
-        let is_confined = (task.has_finished_confined || task.is_hedged) && may_be_confined(task);
+        let is_confined = task.has_finished_confined && may_be_confined(task);
         return if is_confined { Admission::Confined } else { Admission::Ordinary };
     }
     let is_to_race = task.run.as_ref().is_some_and(|run| run.has_leave && run.is_to_race);

@@ -7,7 +7,7 @@
 use super::{Phase, Run, followers, repeats, starting};
 use crate::context::Context;
 use crate::owner::copies::seconds::{self, Goal};
-use crate::owner::copies::{self, deferring, doubted, hedging, replicas, securing};
+use crate::owner::copies::{self, deferring, doubted, replicas, securing, slow_sources};
 use crate::owner::lineage::input_snapshots::{self, Prospect};
 use crate::owner::lineage::pacing::{self, FirstRun};
 use crate::owner::lineage::{self, Weight, nested_reads, verifying};
@@ -58,7 +58,6 @@ pub(in crate::owner) fn on_ended(
     doubted::on_ended(state, &outcome);
     state.repeats.on_ended(ended.id);
     let was_frozen = outcome == Outcome::WorkerDied(Exit::SIGSTOP);
-    let was_unconfinable = matches!(outcome, Outcome::Unconfinable { .. });
     let can_be_followed = matches!(outcome, Outcome::Returned { .. }) && !ended.is_void;
     match outcome {
         Outcome::Returned { ref outputs, reach, ref read, ran_us, .. } => {
@@ -66,7 +65,7 @@ pub(in crate::owner) fn on_ended(
             let is_unwanted = ended.is_void
                 || matches!(phase, None | Some(Phase::Securing { .. }))
                 || (!is_current
-                    && hedging::is_better_made_elsewhere(state, seq, runner, outputs, ran_us, services))
+                    && slow_sources::is_better_made_elsewhere(state, seq, runner, outputs, ran_us, services))
                 || verifying::try_another_platform(state, seq, runner, outputs, services);
             if is_unwanted {
                 disregard(state, runner, ended, &outcome, services);
@@ -103,9 +102,6 @@ pub(in crate::owner) fn on_ended(
         followers::give_up(state, ended.id, services);
     }
     deferring::review(state, ended.id, services);
-    if was_unconfinable && state.tasks.task(seq).is_hedged {
-        hedging::call_off(state, services);
-    }
     state.attempts_outstanding -= 1;
     state.tasks.uncover(seq, &mut state.results, services);
 }
@@ -352,7 +348,6 @@ pub(in crate::owner) fn end_run(state: &mut OwnerState, seq: TaskSeq, end: RunEn
     super::shelving::withdraw(state, seq);
     let task = state.tasks.task(seq);
     let (run, site, role) = (task.run.take().expect("it has a run"), task.site, task.template.role);
-    task.is_hedged = false;
     if task.is_generator() {
         streams::attempts::on_run_ended(state, seq, (&end, run.is_rebuild), services);
     }

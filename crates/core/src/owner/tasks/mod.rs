@@ -91,8 +91,6 @@ pub(super) struct Task {
     pub cannot_race: bool,
     /// It finished while its parent was confined, and the parent's rivals may still be running when it is rebuilt.
     pub has_finished_confined: bool,
-    /// Its next rebuild is a hedge, and so is confined.
-    pub is_hedged: bool,
     /// The kind of platform that made its results' values.
     pub made_on: Option<PlatformId>,
     /// How far ahead of its own number it stands in line.
@@ -405,7 +403,6 @@ impl Tasks {
                 made_on: None,
                 cannot_race: false,
                 has_finished_confined: false,
-                is_hedged: false,
                 head_start,
                 site: call.site,
                 run: None,

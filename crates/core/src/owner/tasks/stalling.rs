@@ -51,7 +51,7 @@ pub(crate) fn may_pass(failure: &Failure, cx: &Context) -> bool {
 }
 
 /// Whether it comes of a driver's silence that has had no verdict.
-pub(crate) fn is_of_silent_driver(failure: &Failure, cx: &Context) -> bool {
+pub(in crate::owner) fn is_of_silent_driver(failure: &Failure, cx: &Context) -> bool {
     let profile = cx.roster.get(failure.node).and_then(|it| it.profile.as_ref());
     failure.is_provisional
         && failure.cause == Cause::OwnerLost

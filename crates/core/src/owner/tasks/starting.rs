@@ -592,11 +592,7 @@ fn send(
         inputs,
         id,
         task: name,
-        terms: Terms {
-            is_confined,
-            is_hedge: task.is_hedged,
-            ..services.placement.terms(name, node, &services.leases, &services.cx)
-        },
+        terms: Terms { is_confined, ..services.placement.terms(name, node, &services.leases, &services.cx) },
         ancestors: services.leases.ancestors_of(name),
         template: task.template.id,
         args: task.args.clone(),
@@ -609,7 +605,6 @@ fn send(
         rank: task.rank(),
     };
     services.cx.note_task(attempt.task, Happening::SentTo(node));
-    announce_names(state, task, node, services);
     services.placement.send(node, attempt, &task.template, &mut services.cx);
     if let Some(constraints) = task.constraints() {
         services.placement.constrain(node, id, Some(constraints.clone()));
@@ -651,22 +646,6 @@ pub(in crate::owner) fn inputs_for(
         }
     });
     inputs.collect()
-}
-
-/// The runner may reach a name's owner though this node cannot, and its worker must not be killed for a stale name.
-pub(in crate::owner) fn announce_names(
-    state: &OwnerState,
-    task: &Task,
-    runner: NodeId,
-    services: &mut Services,
-) {
-    let unconfirmed = services.borrows.unconfirmed();
-    for &handle in task.handles().iter().take_while(|_| !unconfirmed.is_empty()) {
-        let inside = state.results.own(handle).map(|_| state.results.borrowed_within(handle.seq));
-        for name in inside.into_iter().flatten().chain([handle]).filter(|it| unconfirmed.contains(it)) {
-            services.cx.send(runner, Message::Unconfirmed(name));
-        }
-    }
 }
 
 fn is_sole_reader(state: &OwnerState, leader: TaskSeq, follower: &Task) -> bool {

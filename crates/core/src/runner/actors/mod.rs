@@ -341,9 +341,6 @@ impl Runner {
         }
         let outcome = outputs::store_values(process, call.task, call.job, ending, services);
         let inner: Vec<_> = outcome.values(call.task).flat_map(|(_, value)| &value.inner).copied().collect();
-        for &name in inner.iter().filter(|&it| services.borrows.unconfirmed().contains(it)) {
-            services.cx.send(call.id.submitter, Message::Unconfirmed(name));
-        }
         // The outcome ends the caller's cover.
         let mut unlisted = if call.may_have_handles { inbox.covered_by(turn, services) } else { Vec::new() };
         unlisted.extend(&inner);

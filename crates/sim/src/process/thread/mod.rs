@@ -145,7 +145,7 @@ impl Thread {
         self.questions.iter().any(|(_, question)| {
             matches!(
                 question,
-                Question::Get(..) | Question::Wait { .. } | Question::Upcoming(_) | Question::MoreCredit
+                Question::Get(..) | Question::Wait { .. } | Question::Upcoming(..) | Question::MoreCredit
             )
         })
     }
@@ -158,9 +158,9 @@ impl Thread {
     pub fn awaited(&self) -> Vec<ResultId> {
         match self.questions.first().map(|(_, question)| question) {
             Some(Question::Get(handles, _)) => handles.iter().map(|it| it.result).collect(),
-            Some(Question::Wait { results, enough }) if *enough < results.len() => vec![results[0]],
+            Some(Question::Wait { results, enough, .. }) if *enough < results.len() => vec![results[0]],
             Some(Question::Wait { results, .. } | Question::Hold(results, ..)) => results.to_vec(),
-            Some(&Question::Upcoming(item)) => vec![item],
+            Some(&Question::Upcoming(item, _)) => vec![item],
             _ => Vec::new(),
         }
     }

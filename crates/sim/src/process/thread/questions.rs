@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tenure_core::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
 use tenure_core::{
-    Cause, Cover, Extent, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId, ResultId, SiteId,
-    StoreFull, StreamReply, Time, View,
+    Cause, Cover, Extent, Failure, Got, INLINE_BYTES, ProcessId, Refusal, Reply, Request, RequestId,
+    ResultId, SiteId, StoreFull, StreamReply, Time, View,
 };
 
 use super::attempt::Abort;
@@ -33,6 +33,7 @@ pub enum Question {
     Wait {
         results: Vec<ResultId>,
         enough: usize,
+        asked: Time,
     },
     /// With the time of asking.
     Hold(Vec<ResultId>, Cover, Keep, Time),
@@ -44,8 +45,8 @@ pub enum Question {
     RoomToDiscard,
     Credit,
     MoreCredit,
-    /// The first item that the thread has not taken.
-    Upcoming(ResultId),
+    /// The first item that the thread has not taken, with the time of asking.
+    Upcoming(ResultId, Time),
     Items,
 }
 
@@ -119,7 +120,8 @@ impl Thread {
         if enough > 0 {
             let wait =
                 |request| Request::Wait { request, results: results.clone(), enough: enough as u32, fetch };
-            self.questions.push((client.ask(wait, env), Question::Wait { results, enough }));
+            self.questions
+                .push((client.ask(wait, env), Question::Wait { results, enough, asked: env.now() }));
             self.set_alarm(timeout, env);
         }
     }
@@ -155,16 +157,12 @@ impl Thread {
                     }
                     Got::Values(views) => self.got(&handles, &views, keep, client, scene)?,
                     Got::Failed(failure) => {
-                        let is_raised = matches!(failure.cause, Cause::Raised { .. });
-                        client.is_disrupted |= failure.is_provisional || !is_raised;
-                        client.has_met_fault |=
-                            !failure.is_provisional && !is_raised && failure.cause != Cause::Cancelled;
                         let given = handles.iter().find(|it| it.was_given && it.result == failure.result);
                         let task = self.attempt().map(|attempt| attempt.id);
                         task.zip(given)
                             .into_iter()
                             .for_each(|(task, it)| scene.oracle.missed(task, it.result));
-                        self.abort(Abort::Raised);
+                        self.raise(&failure, client);
                         if let Some(exception) = failure.exception() {
                             scene.oracle.shown_exception(exception, &failure);
                             let get = |request| Request::Get { request, results: vec![exception] };
@@ -179,10 +177,24 @@ impl Thread {
             (Question::Exception(exception), Reply::Got { got, .. }) => {
                 self.got_exception(exception, got, client, scene)?
             }
-            (Question::Wait { results, enough }, Reply::Waited { ready, .. }) => {
+            (Question::Wait { results, asked, .. }, Reply::Got { got: Got::Failed(failure), .. }) => {
+                scene.oracle.wait_failed(client.id, request, results, asked, &failure, scene.env)?;
+                self.raise(&failure, client);
+            }
+            (Question::Upcoming(item, asked), Reply::Got { got: Got::Failed(failure), .. }) => {
+                let completion = self.reader.as_ref().expect("it has waited").task().first_output();
+                scene.oracle.wait_failed(client.id, request, vec![completion], asked, &failure, scene.env)?;
+                client.send(Request::Release(vec![item]), scene.env);
+                self.next_step += 1;
+                self.raise(&failure, client);
+            }
+            (Question::Wait { results, enough, .. }, Reply::Waited { ready, .. }) => {
                 let is_sound = ready.is_sorted_by(|a, b| a < b) && (may_expire || ready.len() >= enough);
                 ensure!(is_sound, ShellContract, results[0], "a wait for {enough} is told {ready:?}");
                 scene.env.coverage.count("wait: answered");
+                ready
+                    .iter()
+                    .for_each(|&index| scene.oracle.was_ready(results[index as usize], client.id, scene.env));
                 if self.round == Round::Asked && ready.len() < enough {
                     self.round = Round::TimedOut;
                 }
@@ -193,7 +205,7 @@ impl Thread {
             (Question::MoreCredit, Reply::Waited { .. }) => {
                 scene.env.coverage.count("stream: waited for credit")
             }
-            (Question::Upcoming(item), Reply::Waited { .. }) => {
+            (Question::Upcoming(item, _), Reply::Waited { .. }) => {
                 client.send(Request::Release(vec![item]), scene.env);
                 if !may_expire {
                     self.take_items(client, scene.env);
@@ -205,12 +217,13 @@ impl Thread {
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
                 for &(result, why) in &refused {
-                    ensure!(why != Refusal::OwnerLost, ShellContract, result, "a name has lost its hold");
                     ensure!(why != Refusal::Lapsed, ErrorsHaveCause, result, "its owner reads as lost");
-                    scene.oracle.refused(result, client.id, cover, asked, scene.env)?;
-                }
-                if cover == Cover::Name && refused.is_empty() {
-                    scene.oracle.loaded(results[0], client.id, scene.env);
+                    if why == Refusal::Freed {
+                        scene.oracle.refused(result, client.id, cover, asked, scene.env)?;
+                    } else {
+                        ensure!(cover == Cover::Name, ShellContract, result, "a covered handle is {why:?}");
+                        scene.oracle.load_gave_up(client.id, request, (result, why), scene.env)?;
+                    }
                 }
                 let listed =
                     results.into_iter().filter(|result| refused.iter().all(|(dead, _)| dead != result));
@@ -226,6 +239,13 @@ impl Thread {
             }
         }
         Ok(())
+    }
+
+    fn raise(&mut self, failure: &Failure, client: &mut Client) {
+        let is_raised = matches!(failure.cause, Cause::Raised { .. });
+        client.is_disrupted |= failure.is_provisional || !is_raised;
+        client.has_met_fault |= !failure.is_provisional && !is_raised && failure.cause != Cause::Cancelled;
+        self.abort(Abort::Raised);
     }
 
     fn got(

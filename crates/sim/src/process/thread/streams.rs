@@ -79,7 +79,7 @@ impl Reader {
         }
     }
 
-    fn task(&self) -> TaskId {
+    pub(super) fn task(&self) -> TaskId {
         TaskId::of_first_output(self.completion.result)
     }
 
@@ -183,7 +183,7 @@ impl Thread {
             let (item, cover) = (reader.task().item(reader.consumed), Cover::Value(reader.completion.result));
             client.send(Request::Hold { request: None, results: vec![item], cover }, scene.env);
             let wait = |request| Request::Wait { request, results: vec![item], enough: 1, fetch: false };
-            self.questions.push((client.ask(wait, scene.env), Question::Upcoming(item)));
+            self.questions.push((client.ask(wait, scene.env), Question::Upcoming(item, scene.env.now())));
             self.next_step -= 1;
         }
     }
