@@ -68,6 +68,15 @@ def test_a_group_that_has_been_used_keeps_its_own_values(local, trace, use):
     assert tenure.get([first, last]) == [2, 3]
 
 
+def test_a_task_that_joins_a_group_after_its_use_is_not_replaced_either(local, trace):
+    with dormant(1):
+        first = chain(trace, 2)
+    assert tenure.get(first) == 2
+    with dormant(1):
+        last, load = add.remote(trace, first, 1), tenure.remote(abs).remote(-7)
+    assert (session.current.replace(1, [(last, load)]), tenure.get(last)) == (False, 3)
+
+
 def test_a_task_with_two_results_is_replaced_though_one_handle_is_gone(local):
     with dormant(1):
         quotient = tenure.remote(num_returns=2)(divmod).remote(7, 2)[0]

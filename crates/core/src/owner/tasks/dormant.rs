@@ -9,13 +9,15 @@ use crate::owner::results::entry::{Stage, Value};
 use crate::owner::retries::failing;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
-use crate::{Cause, DormantGroup, Happening, Map, ResultId, Seq, TaskSeq};
+use crate::{Cause, DormantGroup, Happening, Map, ResultId, Seq, Set, TaskSeq};
 
 #[derive(Clone, Debug, Default)]
 pub(in crate::owner) struct Dormant {
     /// The tasks of each group, in the order of their submission.
     members: Map<DormantGroup, Vec<TaskSeq>>,
     groups: Map<TaskSeq, DormantGroup>,
+    /// Those that a use has woken, until the driver ends them. Their later tasks may depend on the woken ones.
+    used: Set<DormantGroup>,
 }
 
 impl Dormant {
@@ -54,18 +56,20 @@ pub(in crate::owner) fn on_used(
         let group = task.and_then(|task| state.dormant.groups.get(&task).copied());
         if let Some(group) = group.filter(|&group| Some(group) != user) {
             wake(state, group, services);
+            state.dormant.used.insert(group);
         }
     }
 }
 
 pub(in crate::owner) fn wake(state: &mut OwnerState, group: DormantGroup, services: &mut Services) {
+    state.dormant.used.remove(&group);
     for task in state.dormant.remove(group) {
         start(state, task, services);
     }
 }
 
 /// Gives the first task of each pair the recipe of the second, starts those, and drops the group's other tasks unrun.
-/// If any of these tasks has been woken, it wakes the rest instead, and returns false.
+/// If the group has been used, it wakes all its tasks instead, and returns false.
 pub(in crate::owner) fn replace(
     state: &mut OwnerState,
     group: DormantGroup,
@@ -81,7 +85,8 @@ pub(in crate::owner) fn replace(
         Some((member(original)?, member(load)?))
             .filter(|&(original, load)| returns(original) == returns(load))
     };
-    let Some(loads) = pairs.iter().map(tasks_of).collect::<Option<Map<_, _>>>() else {
+    let loads = pairs.iter().map(tasks_of).collect::<Option<Map<_, _>>>();
+    let Some(loads) = loads.filter(|_| !state.dormant.used.contains(&group)) else {
         wake(state, group, services);
         return false;
     };
