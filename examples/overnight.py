@@ -26,17 +26,17 @@ def advance(value: float, volatility: float, scenario: int, day: int) -> float:
 def main() -> None:
     tenure.init("local", num_cpus=4, resume=sys.argv[1])
     market = tenure.checkpoint("market", volatility.remote)
-    started = []
+    loaded_before = tenure.get_runtime_context().loaded
 
     def follow(scenario: int) -> tenure.ObjectRef[float]:
-        started.append(scenario)
         value = tenure.put(100.0)
         for day in range(DAYS):
             value = advance.remote(value, market, scenario, day)
         return value
 
     finals = [tenure.checkpoint(f"final/{it}", follow, it) for it in range(SCENARIOS)]
-    print(f"Skipped {SCENARIOS - len(started)} of {SCENARIOS} scenarios.", flush=True)
+    skipped = tenure.get_runtime_context().loaded - loaded_before
+    print(f"Skipped {skipped} of {SCENARIOS} scenarios.", flush=True)
     print(f"The worst loss is {100 - min(tenure.get(finals)):.2f}.")
     tenure.finish_run()
 

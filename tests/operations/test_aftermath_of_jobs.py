@@ -1,5 +1,7 @@
 """What is left once a job has ended: its files, its runs, its lines, and what the nodes believe of it."""
 
+import sys
+
 import pytest
 from cluster import program
 
@@ -152,7 +154,7 @@ def test_a_subprocess_that_failed_keeps_its_checkpoints(office, how):
     rates = f"""
         import os, tenure
         tenure.init(resume="{office.root}/rates")
-        tenure.get(tenure.checkpoint("curve", tenure.remote(str).remote, 1))
+        print(tenure.get(tenure.checkpoint("curve", lambda: print("computing") or tenure.put("saved"))), flush=True)
         {endings.get(how, "raise ValueError('no fixing')")}
         """
     source = f"""
@@ -164,6 +166,11 @@ def test_a_subprocess_that_failed_keeps_its_checkpoints(office, how):
     else:
         office.run(source).succeed()
     assert list(office.root.glob("rates/1-*/index/*")), ask("runs", f"{office.root}/rates")
+    assert (ask("runs", f"{office.root}/rates")["runs"][0]["state"] == "finished") == (how == "killed")
+    command("runs", "--reopen", f"{office.root}/rates").check_returncode()
+    resumed = Program([sys.executable, office.root / "desk/rates.py"], office.root / "again")
+    resumed.exit_code()
+    assert ("saved" in resumed.stdout, "computing" in resumed.stdout) == (True, False), resumed.output
 
 
 @pytest.mark.parametrize("path", ["latest", "monday"])
@@ -174,6 +181,3 @@ def test_a_job_is_found_by_another_path_to_its_run(office, path):
     (office.root / "latest").symlink_to("monday")
     waiting = command("wait", "risk.py", f"--run={office.root}/{path}")
     assert waiting.returncode == 0, waiting.stderr
-
-
-OPEN_CASES = {"test_a_subprocess_that_failed_keeps_its_checkpoints[killed]": "outcome-6"}

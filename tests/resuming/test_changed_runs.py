@@ -134,7 +134,7 @@ def test_what_differs_only_because_it_is_another_process_is_no_reason_to_refuse(
     """)
     assert night.succeed() == "10 6"
     night.folder = night.folder.rename(night.folder.with_name("moved"))
-    assert (night.succeed(), trace.count("square")) == ("10 0", 6)
+    assert (night.succeed(), trace.count("square")) == ("10 6", 6)
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
-"""What a skipped call would have changed is restored, or the call is made."""
+"""A function that changes something is called in every launch, and its tasks are not run again."""
 
 import pytest
 
-from support.scenes.nights import answer
+from support.scenes.nights import answer, computed
 
 pytestmark = pytest.mark.by_version
 
@@ -40,25 +40,23 @@ SEEDINGS = {
 
 def test_only_names_that_seed_before_they_draw_are_loaded_in_another_order(night):
     stages = [
-        f"def {case}(name):\n    {seed}\n    called.append({case!r})\n    return tenure.put({draw})"
+        f"def {case}(name):\n    {seed}\n    return tenure.put({draw})"
         for case, (seed, draw, _) in SEEDINGS.items()
     ]
     night.write(
         "\n".join(stages)
         + f"""
 import random, numpy as np
-called = []
 init()
 for stage in {", ".join(SEEDINGS)}:
     random.seed(0), np.random.seed(0), (rng := random.Random(0))
     print(tenure.get([tenure.checkpoint(stage.__name__ + it, lambda: stage(it)) for it in env("ORDER")]), random.random())
-print([called.count(it) for it in {[*SEEDINGS]}])
 """
     )
     night.succeed(ORDER="12")
-    *resumed, calls = night.succeed(ORDER="21").splitlines()
-    assert resumed == night.succeed(ORDER="21", RUN=f"{night.address}-unbroken").splitlines()[:-1]
-    assert calls == str([it for *_, it in SEEDINGS.values()])
+    assert night.succeed(ORDER="21") == night.succeed(ORDER="21", RUN=f"{night.address}-unbroken")
+    again = [name[:-1] for name in computed(night.address)]
+    assert [again.count(it) for it in SEEDINGS] == [it for *_, it in SEEDINGS.values()]
 
 
 FIRST_USES = {
@@ -92,17 +90,18 @@ def test_a_random_handle_that_a_call_keeps_in_a_cache_has_one_value(night):
     assert [night.succeed(NAMES=it) for it in ("ab", "abc")] == ["1", "1"]
 
 
-def test_a_long_list_that_grows_with_each_name_is_compared(night, trace):
+def test_a_long_list_that_grows_with_each_name_is_compared(night):
     night.write("""
         init()
         results = [tenure.checkpoint("start", tenure.put, 0)]
         for it in range(300):
-            results.append(tenure.checkpoint(str(it), lambda: trace.note("call") and tenure.put(len(results))))
+            results.append(tenure.checkpoint(str(it), lambda: print("call", file=sys.stderr) or tenure.put(len(results))))
         results[7] = tenure.checkpoint(env("BUMP") + " bump", tenure.put, int(env("BUMP")))
         print(tenure.get(tenure.checkpoint("end", lambda: square.remote(results[7]))))
     """)
-    assert [night.succeed(BUMP=it) for it in "23"] == ["4", "9"]
-    assert trace.count("call") == 300
+    assert night.succeed(BUMP="2") == "4"
+    second = night.start(BUMP="3")
+    assert (second.succeed(), "call\n" in second.stderr) == ("9\n", False)
 
 
 def test_a_change_to_a_module_that_an_earlier_skipped_call_imported_is_made(night):

@@ -10,6 +10,7 @@ import pytest
 
 import tenure
 from support.processes import Program, command
+from support.scenes.nights import computed
 from tenure._resume import documents
 
 SQUARES = """
@@ -206,31 +207,32 @@ def test_the_run_that_the_first_release_saved_is_resumed(tmp_path):
     """Never make this sample again. A new format gets a new one beside it."""
     copy = shutil.copytree(SAMPLE, tmp_path / "sample")
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
-    assert (launch.succeed(), launch.stderr) == ("resumed, and called 0 functions\n", "")
+    assert (launch.succeed(), launch.stderr) == ("resumed, and called 4 functions\n", "")
+    assert computed(copy / "run") == []
 
 
 @pytest.mark.by_version
 def test_format_1_is_used_where_it_has_covered_every_input(tmp_path):
     copy = shutil.copytree(SAMPLE.with_name("format-1-handles"), tmp_path / "sample")
-    for also in ["half batch"], []:
-        launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
-        assert launch.succeed() == f"called {['of an actor', 'after an actor', *also]}\n"
+    for also in ["after an actor", "of an actor"], []:
+        Program([sys.executable, copy / "script.txt"], tmp_path / "launch").succeed()
+        assert computed(copy / "run") == sorted(["half batch", *also])
 
 
 @pytest.mark.by_version
 def test_the_sample_of_format_2_is_resumed(tmp_path):
     copy = shutil.copytree(SAMPLE.with_name("format-2"), tmp_path / "sample")
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
-    assert launch.succeed() == "called ['error', 'half batch']\n"
-    assert launch.stderr == ""
+    launch.succeed()
+    assert (computed(copy / "run"), launch.stderr) == (["error", "half batch"], "")
 
 
 def test_a_run_of_a_later_format_is_refused(night, monkeypatch):
     night.write(SQUARES)
-    monkeypatch.setattr(documents, "VERSION", 3)
+    monkeypatch.setattr(documents, "VERSION", 4)
     os.mkdir(night.address)
     Path(night.address, "launch-1").write_bytes(documents.encode("launch-1", {}))
-    assert "has format 3, and this release of tenure reads formats up to 2" in night.fail()
+    assert "has format 4, and this release of tenure reads formats up to 3" in night.fail()
 
 
 BEHIND_A_HANDLE = {

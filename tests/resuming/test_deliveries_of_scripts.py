@@ -1,5 +1,6 @@
 """What a submitted job delivers: its files, its checkpoints, its lines and its status."""
 
+import json
 import os
 import shutil
 import signal
@@ -130,7 +131,7 @@ def test_waiting_tells_of_a_file_that_cannot_be_saved(office, node):
     office.write(f"run/submission-{job}/files/1/report/in the way", "")
     office.go_on()
     ended = command("wait", job)
-    assert "1 of its files could not be saved" in ended.stderr
+    assert (ended.returncode, "1 of its files could not be saved" in ended.stderr) == (1, True)
 
 
 @pytest.mark.parametrize("copy", ["taken_up", "control"])
@@ -238,7 +239,17 @@ def test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run(office,
         kill_all(office.machines)
     office.go_on()
     job.process.send_signal(signal.SIGCONT)
-    assert (job.exit_code(), any(office.root.glob("run/1-*/values/*"))) == (1, True)
+    status = job.exit_code()
+    assert any(office.root.glob("run/1-*/values/*"))
+    if (
+        driver == "headless" and status == 0
+    ):  # It could not learn of the kill, and says how to undo its close.
+        assert f"tenure runs --reopen {office.root}/run" in job.stderr
+        command("runs", "--reopen", f"{office.root}/run").check_returncode()
+    else:
+        assert status == 1
+    [run] = json.loads(command("runs", f"{office.root}/run", "--json").stdout)["runs"]
+    assert (run["state"], run["checkpoints"]) == ("abandoned", 1)
 
 
 @pytest.mark.parametrize("level", [1, 0], ids=["beside", "control"])
@@ -273,6 +284,3 @@ def test_a_deleted_file_is_not_kept_by_a_drain(office, node, end):
     eventually((office.root / "deleted").exists, "the deletion")
     office.drain(node) if end == "drained" else command("wait", job)
     assert saved(office, "report") == []
-
-
-OPEN_CASES = {"test_a_driver_that_is_killed_while_it_is_paused_cannot_close_its_run[headless]": "cron-28?"}

@@ -39,6 +39,3 @@ print(tenure.get([tenure.checkpoint(it, simulate) for it in env("NAMES", "abcd")
     unbroken = night.succeed(RUN=f"{night.address}-unbroken")
     night.succeed(NAMES="ab")
     assert night.succeed() == unbroken
-
-
-OPEN_CASES = {"test_a_resumed_run_has_the_draws_of_an_unbroken_one[numba]": "nightshift-lead-2"}

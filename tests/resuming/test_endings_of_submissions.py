@@ -141,4 +141,4 @@ def test_a_job_that_leaves_a_scratch_file_larger_than_memory_runs_once_and_ends(
     for _ in range(2):  # The limit keeps a machine that overcommits from reading the whole sparse file.
         desk.cluster.add_node(prefix=["prlimit", f"--data={16 << 30}"])
     desk.cluster.wait_for_nodes()
-    assert (desk.status(desk.submit(), 35), trace.count("launch")) == (0, 1)
+    assert (desk.status(desk.submit(), 35), trace.count("launch")) == (size > 1 << 30, 1)

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.processes import Program
+from support.scenes.nights import computed
 
 START = """
         import random
@@ -190,17 +191,16 @@ def test_a_name_follows_a_source_of_a_file_whose_saved_count_was_lost(night, tmp
     assert night.succeed(DESKS="ab") == "1 shock"
 
 
-def test_a_name_that_only_computes_is_kept_after_a_source_has_asked_an_actor(night):
+@pytest.mark.parametrize("despite", ["", "files"])
+def test_a_name_after_a_source_that_has_asked_an_actor_is_kept_only_despite_files(night, despite):
     night.write(f"""{START}
         import numpy as np
-        counter, called = tenure.remote(type("Counter", (), {{"read": lambda _: 7}})).remote(), []
-        def price():
-            called.append(1)
-            return same.remote(np.exp(0))
+        counter = tenure.remote(type("Counter", (), {{"read": lambda _: 7}})).remote()
         tenure.get(tenure.checkpoint("count", lambda: counter.read.remote()))
-        print(tenure.get(tenure.checkpoint("price", price)), called)
+        print(tenure.get(tenure.checkpoint("price", lambda: same.remote(np.exp(0)))))
     """)
-    assert [night.succeed(), night.succeed()] == ["1.0 [1]", "1.0 []"]
+    assert [night.succeed(), night.succeed(DESPITE=despite)] == ["1.0", "1.0"]
+    assert ("price" in computed(night.address)) == (not despite)
 
 
 @pytest.mark.parametrize("launches", [["ab"], ["", "ab"]], ids=["at_once", "after_another_launch"])
@@ -251,17 +251,12 @@ def test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write(night, ca
 
 def test_a_name_that_uses_os_for_no_file_does_not_follow_a_source(night):
     night.write(f"""{START}
-        called = []
         def draw():
             return tenure.put(rng.random() + os.cpu_count())
         def price():
-            called.append(1)
+            print("called")
             return same.remote(os.cpu_count())
         tenure.get(tenure.checkpoint("shock", draw))
         tenure.get(tenure.checkpoint("price", price))
-        print(called)
     """)
-    assert [night.succeed(), night.succeed()] == ["[1]", "[]"]
-
-
-OPEN_CASES = {"test_a_name_follows_a_source_whose_code_shows_no_path_and_no_write[scipy]": "cron-33"}
+    assert [night.succeed(), night.succeed()] == ["called", ""]

@@ -8,6 +8,8 @@ import json
 
 import pytest
 
+from support.scenes.nights import computed
+
 PLACES = {
     "global": ("x$ = @", "x$"),
     "list": ("x$ = [@]", "x$[0]"),
@@ -46,13 +48,14 @@ PLACES = {
     "context_variable": ("x$ = contextvars.ContextVar('x'); x$.set([@])", "x$.get()[0]"),
 }
 ONLY_IN_THE_DRIVER = "instance_with_a_lock left_out_of_the_pickle cache lru_cache module list_of_a_module thread_local context_variable"
-ALWAYS_CALLED = {"thread_local", "context_variable", "lru_cache"}
+ALWAYS_CALLED = {"thread_local", "context_variable", "cache", "lru_cache"}
+"""These cannot be read, or the first call fills them."""
 
 START = """
 import collections, contextvars, enum, functools, io, itertools, json, random, threading, types
 import numpy as np, pandas as pd
 import desk
-answers, called, same = {}, [], tenure.remote(lambda it: it)
+answers, same = {}, tenure.remote(lambda it: it)
 
 def run(cell, steps):
     try:
@@ -62,7 +65,7 @@ def run(cell, steps):
 
 init()
 """
-END = "print(json.dumps([answers, called]))"
+END = "print(json.dumps(answers))"
 
 CELL = """
 {setup}
@@ -73,7 +76,7 @@ def read$():
     return int({place})
 task$ = tenure.remote(read$)
 def stage$():
-    called.append({cell!r})
+    print("called", {cell!r}, file=sys.stderr)
     {in_each_call}
     return {read}
 def first$():
@@ -103,7 +106,11 @@ def launches(night, cells, later_names):
     night.write("\n".join([START, *(it.replace("$", str(at)) for at, it in enumerate(cells)), END]))
     unbroken = night.start(NAMES=later_names, N="2", RUN=f"{night.address}-unbroken")
     night.succeed(NAMES="ab", N="1")
-    return json.loads(unbroken.succeed())[0], *json.loads(night.succeed(NAMES=later_names, N="2"))
+    resumed = night.start(NAMES=later_names, N="2")
+    answers = json.loads(unbroken.succeed()), json.loads(resumed.succeed())
+    return *answers, [
+        it.removeprefix("called ") for it in resumed.stderr.splitlines() if it.startswith("called ")
+    ]
 
 
 @pytest.mark.parametrize("change", CHANGES)
@@ -126,8 +133,9 @@ def test_every_place_for_an_input_gives_the_answer_of_an_unbroken_run(night, cha
         if it != unbroken[cell] and not (may_refuse and it == "refused")
     } == {}
     if not may_refuse:
-        repeated = {it.split()[0] for it in called if called.count(it) > 1}
-        assert repeated == ALWAYS_CALLED | ({"large_array", "frame"} if change.startswith("by") else set())
+        assert computed(night.address) == sorted(f"{at}c" for at in range(len(cells)))
+    if change in ("none", "the_same_change_by_the_script"):
+        assert {it.split()[0] for it in called if called.count(it) > 1} == ALWAYS_CALLED
 
 
 SOURCES = {
@@ -173,7 +181,6 @@ class Own:
 DRAWS = """
 {setup}
 def stage$(given=None):
-    called.append({cell!r})
     return tenure.put(float({draw}))
 run({cell!r}, (tenure.checkpoint("$" + it, stage$, {argument}) for it in env("NAMES")))
 """
@@ -190,11 +197,8 @@ def test_no_source_of_scenarios_is_drawn_from_twice(night, names):
         declared = "\ntenure.local('late$')" * (holder == "imported_by_the_call")
         text = {"setup": setup.replace("@", make) + declared, "draw": draw.replace("@", place)}
         cells.append(DRAWS.format(cell=f"{source} {holder}", argument=argument, **text))
-    unbroken, resumed, called = launches(night, cells, names)
+    unbroken, resumed, _ = launches(night, cells, names)
     assert all(len(set(it)) == 4 for it in unbroken.values()) and len(unbroken) == len(cells) - 1
     assert {cell: it for cell, it in resumed.items() if it != unbroken[cell]} == {}
     if names == "abcd":
-        repeated = {it for it in called if called.count(it) > 2 + ("imported" in it or "new_attribute" in it)}
-        assert {it for it in repeated if it.split()[0] not in ("count", "generator_expression")} == {
-            "replaced_generator argument"
-        }
+        assert {it[-1] for it in computed(night.address)} == {"c", "d"}

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.processes import Program
-from support.scenes.nights import answer
+from support.scenes.nights import answer, computed
 
 # A program that has not changed at all gives another answer when it resumes
 
@@ -146,6 +146,7 @@ def test_an_unchanged_program_resumes(night, case):
 
 def test_control_the_first_saved_run_is_resumed_extended_and_resumed_again(tmp_path):
     copy = shutil.copytree(Path(__file__).with_name("samples") / "format-1", tmp_path / "sample")
-    for called in 3, 0:
+    for new in [f"prix/é {it}" for it in (4, 5, 6)], []:
         launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch", COUNT="7")
-        assert (launch.succeed(), launch.stderr) == (f"resumed, and called {called} functions\n", "")
+        assert (launch.succeed(), launch.stderr) == ("resumed, and called 7 functions\n", "")
+        assert computed(copy / "run") == new

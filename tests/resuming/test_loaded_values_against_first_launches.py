@@ -8,7 +8,6 @@ OPEN_CASES = {
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[class_attribute]": "nightshift-3",
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[global]": "nightshift-3",
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[bump_that_is_undone]": "nightshift-3",
-    "test_a_helpers_shock_to_a_global_reaches_the_loaded_trade_that_holds_it": "nightshift-7",
 }
 
 DESKS = """
@@ -159,16 +158,16 @@ print(results)
 
 def test_a_value_with_an_orderly_set_or_a_global_that_it_only_reads_is_saved(night):
     night.write("""
-        MARKET, PRICES, called = {"rate": 1}, {}, []
+        MARKET, PRICES = {"rate": 1}, {}
         class Trade:
             def __init__(self):
                 self.market, self.days = MARKET, set(range(500))
             def price(self):
                 PRICES[self] = MARKET["rate"]
         def book():
-            called.append(1)
+            print("called")
             return tenure.remote(lambda: Trade()).remote()
         init()
-        print(len(tenure.get(tenure.checkpoint("trade", book)).days), called)
+        print(len(tenure.get(tenure.checkpoint("trade", book)).days))
     """)
-    assert [night.succeed(), night.succeed()] == ["500 [1]", "500 []"]
+    assert [night.succeed(), night.succeed()] == ["called\n500", "500"]

@@ -1,6 +1,8 @@
-"""A `local` variable is not compared, but a skipped call may have drawn from it."""
+"""A `local` variable is not compared, but a call may draw from it."""
 
 import pytest
+
+from support.scenes.nights import computed
 
 OWN = """
 class Seeds:
@@ -34,7 +36,7 @@ init()
 x = {source}
 tenure.local("__main__.x")
 def stage():
-    trace.note("stage")
+    print("called", file=sys.stderr)
     return tenure.put({draw})
 print(len(set(tenure.get([tenure.checkpoint(it, stage) for it in env("NAMES")]))))
 """)
@@ -55,17 +57,21 @@ def test_no_draw_from_a_local_variable_that_cannot_be_read_is_repeated(night, ca
     ],
     ids=["alone", "held", "of_a_thread"],
 )
-def test_a_local_connection_costs_no_saved_name(night, trace, source, db):
+def test_a_local_connection_costs_no_saved_name(night, source, db):
     write(night, source, f"{db}.execute('select 1').fetchone()")
-    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["1", "1"], 3)
+    assert night.succeed(NAMES="ab") == "1"
+    second = night.start(NAMES="abc")
+    assert (second.succeed(), second.stderr) == ("1\n", "called\n")
 
 
-def test_no_draw_through_a_function_of_a_local_module_is_repeated(night, trace):
+def test_no_draw_through_a_function_of_a_local_module_is_repeated(night):
     night.write("import random\nRNG = random.Random(1)\ndef roll(): return RNG.random()", "dice.py")
     write(night, "__import__('dice'); tenure.local('dice')", "x.roll()")
-    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["2", "3"], 3)
+    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], computed(night.address)) == (["2", "3"], ["c"])
 
 
-def test_a_local_object_that_only_refuses_to_be_pickled_costs_no_saved_name(night, trace):
+def test_a_local_object_that_only_refuses_to_be_pickled_costs_no_saved_name(night):
     write(night, "Seeds(); Seeds.__reduce__ = None", "x.last")
-    assert ([night.succeed(NAMES=it) for it in ("ab", "abc")], trace.count("stage")) == (["1", "1"], 3)
+    assert night.succeed(NAMES="ab") == "1"
+    second = night.start(NAMES="abc")
+    assert (second.succeed(), second.stderr) == ("1\n", "called\n")

@@ -6,12 +6,11 @@ import signal
 import pytest
 
 from support.processes import command
-from support.scenes.nights import answer
+from support.scenes.nights import answer, computed
 from support.scenes.nights import desk as desk
 
 OPEN_CASES = {
     "test_a_run_resumes_with_the_market_that_it_saved[set]": "secondnight-1",
-    "test_a_new_name_does_not_look_for_a_file_under_each_id[slashes]": "secondnight-3",
 }
 
 COUNTING = """
@@ -53,7 +52,7 @@ def test_a_run_resumes_with_the_market_that_it_saved(night, kind):
 
 
 @pytest.mark.parametrize("seeding", ["", "random.seed(1)"], ids=["unseeded", "control"])
-def test_an_outer_name_goes_on_after_its_saved_draws(night, seeding):
+def test_an_outer_name_goes_on_after_its_saved_draws_if_they_have_a_seed(night, seeding):
     night.write(f"""
         import random
         {seeding}
@@ -70,7 +69,8 @@ def test_an_outer_name_goes_on_after_its_saved_draws(night, seeding):
         print(tenure.get(tenure.checkpoint("book", book)))
     """)
     first = night.succeed(FAILS="1")
-    assert answer(night) == first
+    assert (answer(night) == first) == bool(seeding)
+    assert computed(night.address) == ["book", *["book/1"] * (not seeding), "book/2"]
 
 
 @pytest.mark.parametrize("pair", ["EUR/USD", "EURUSD"], ids=["slashes", "control"])

@@ -8,10 +8,6 @@ import pytest
 from support.processes import command
 from support.scenes.nights import desk as desk
 
-OPEN_CASES = {
-    "test_a_relaunched_job_finds_the_files_of_the_calls_that_it_skips[own_folder]": "nightshift-2",
-}
-
 
 @pytest.mark.parametrize("place", ["'out'", "RUN + '-out'"], ids=["own_folder", "control"])
 def test_a_relaunched_job_finds_the_files_of_the_calls_that_it_skips(desk, night, trace, place):

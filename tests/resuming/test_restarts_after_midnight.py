@@ -69,8 +69,3 @@ def test_a_skipped_call_assigns_a_date_that_its_variable_already_had_then(night)
         print(tenure.get(tenure.checkpoint("market", load)), today)
     """)
     assert [night.succeed(DAY=it) for it in ("Monday", "Tuesday")] == ["1 Monday"] * 2
-
-
-OPEN_CASES = {
-    "test_a_name_that_mentions_a_connection_does_not_let_another_date_in[read_and_different]": "oncall-19"
-}

@@ -3,8 +3,6 @@
 A `draft` was saved by e592424b, before the last amendments of version 2.
 """
 
-import dataclasses
-import json
 import shutil
 import sys
 from pathlib import Path
@@ -12,42 +10,37 @@ from pathlib import Path
 import pytest
 
 from support.processes import Program
-from tenure._resume.index import Entry, Segment, Unsaved
+from support.scenes.nights import computed, documents_in
+from tenure._resume.index import Entry, OldCall
 
 SAMPLES = Path(__file__).with_name("samples")
-CALLED = {
-    "format-2-launches": ["base", "bump", "quote", "of a connection", "outer"],
-    "format-2-draft": ["error", "book 2", "book 1", "half batch"],
-    "format-2-draft-launches": [
-        *("before its input", "row 1", "row 2", "rows", "damaged"),
-        *("base", "bump", "quote", "of a connection", "outer"),
-    ],
+COMPUTED = {
+    "format-2-launches": ["base", "bump", "inner", "of a connection", "outer", "quote"],
+    "format-2-draft": ["error", "half batch"],
+    "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer", "quote"],
 }
 
 
 @pytest.mark.by_version
-@pytest.mark.parametrize("sample", CALLED)
+@pytest.mark.parametrize("sample", COMPUTED)
 def test_a_sample_gives_its_scripts_values_and_has_only_some_names_computed(tmp_path, sample):
     """The script checks each value."""
     copy = shutil.copytree(SAMPLES / sample, tmp_path / "sample")
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
-    assert launch.succeed() == f"called {CALLED[sample]}\n", launch.stderr
+    launch.succeed()
+    assert computed(copy / "run") == COMPUTED[sample], launch.stderr
 
 
 def documents(*patterns):
-    paths = (it for pattern in patterns for it in SAMPLES.glob(pattern))
-    return [json.loads(it.read_bytes().partition(b"\n")[2]) for it in paths]
+    return [it for pattern in patterns for it in documents_in(SAMPLES, pattern)]
 
 
-def test_each_field_of_the_index_is_used_in_a_sample():
+def test_each_field_of_format_2_that_is_still_read_is_used_in_a_sample():
     segments = documents("format-2/run/*/index/*", "format-2-launches/run/*/index/*")
-    used = {name for it in segments for name, value in it.items() if value}
-    assert used == {it.name for it in dataclasses.fields(Segment)}
-    entries = [Entry(*row) for it in segments for _, _, rows in it["files"] for row in rows]
-    assert {name for it in entries for name, value in it._asdict().items() if value} == {*Entry._fields}
+    entries = [Entry.of_old_format(row) for it in segments for _, _, rows in it["files"] for row in rows]
+    used = {name for it in entries for name, value in (it._asdict() | it.old._asdict()).items() if value}
+    assert used == {*Entry._fields, *OldCall._fields} - {"computation", "is_skippable"}
     assert {it.kind for it in entries} == {"", "put", "record"}
-    unsaved = [Unsaved(*row) for it in segments for row in it["unsaved"]]
-    assert any(it.items for it in unsaved) and any(it.is_nested for it in unsaved)
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():

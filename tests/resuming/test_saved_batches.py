@@ -37,8 +37,18 @@ def test_only_the_missing_parts_run_and_the_parts_that_they_read(night, trace):
     night.write(LOSSES)
     first = night.start(FAILING="0 12")
     assert (first.succeed().count("-1"), first.stderr) == (2, "")
-    assert (night.succeed(ASIDE="1"), trace.count("price")) == (f"called\n{ALL}", 30)
+    assert (night.succeed(), trace.count("price")) == (f"called\n{ALL}", 30)
     assert (night.succeed(), trace.count("price")) == (ALL, 30)
+
+
+def test_a_map_that_the_result_does_not_read_runs_once(night, trace):
+    night.write(LOSSES)
+    night.succeed(FAILING="0 12", ASIDE="1")
+    assert (night.succeed(ASIDE="1"), trace.count("price"), trace.count("square")) == (
+        f"called\n{ALL}",
+        30,
+        3,
+    )
 
 
 def test_a_later_launch_may_cut_the_batch_differently(night, trace):
@@ -49,10 +59,13 @@ def test_a_later_launch_may_cut_the_batch_differently(night, trace):
     assert night.succeed() == ALL
 
 
-def test_a_batch_of_another_length_is_refused(night):
+def test_a_batch_of_another_length_is_computed_again_whole(night, trace):
     night.write(LOSSES)
     night.succeed(FAILING="7")
-    assert "was a batch of 20 items, and is now <batch of 21 items" in night.fail(LENGTH="21")
+    assert (json.loads(night.succeed(LENGTH="21", FAILING="none").splitlines()[1]), trace.count("price")) == (
+        [10 * it + 1 for it in range(21)],
+        41,
+    )
 
 
 def test_a_long_chain_of_maps_is_completed(night):

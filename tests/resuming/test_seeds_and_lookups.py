@@ -157,7 +157,7 @@ def test_a_change_is_made_once_though_another_threads_call_overlapped_it(night, 
 @pytest.mark.parametrize(
     "seed", ["", "random.seed(os.getpid())"], ids=["unseeded", "seeded_before_the_import"]
 )
-def test_only_a_global_generator_with_no_seed_may_have_another_state(night, trace, seed):
+def test_names_that_draw_from_another_state_are_computed_again(night, trace, seed):
     night.write("""
         import numpy as np
         init()
@@ -169,7 +169,7 @@ def test_only_a_global_generator_with_no_seed_may_have_another_state(night, trac
     script.write_text(f"import os, random\n{seed}\n{script.read_text()}")
     night.succeed()
     night.succeed()
-    assert trace.count("square") == (4 if seed else 2)
+    assert trace.count("square") == 4
 
 
 def test_a_script_that_looks_up_its_own_functions_loads_its_names(night, trace):
@@ -209,7 +209,7 @@ def test_a_name_follows_a_call_that_is_made_again_and_rewrites_its_file(night):
         pytest.param("main()", id="control"),
     ],
 )
-def test_a_checkpointed_draw_with_no_seed_is_kept(night, start):
+def test_a_checkpointed_draw_with_no_seed_is_made_again_with_a_warning(night, start):
     night.write(f"""
         import random, numpy.random
         from multiprocessing import get_context
@@ -225,7 +225,9 @@ def test_a_checkpointed_draw_with_no_seed_is_kept(night, start):
         {start}
         """)
     first = night.succeed()
-    assert night.succeed() == first
+    second = night.start()
+    assert second.succeed().strip() != first
+    assert "which has another state than before. Seed it" in second.stderr
 
 
 @pytest.mark.parametrize(
@@ -265,8 +267,7 @@ def test_a_bump_that_rewinds_the_generator_has_the_scenarios_of_its_base_case(ni
         print(drawn[0] == drawn[-1])
         """)
     night.succeed(NAMES="base")
-    assert answer(night, NAMES="base bump") == ("True" if seeding else REFUSED)
-    assert night.succeed(NAMES="base bump") == "True"
+    assert [night.succeed(NAMES="base bump") for _ in range(2)] == ["True"] * 2
 
 
 LONG_AGO = {
@@ -281,7 +282,7 @@ LONG_AGO = {
 
 @pytest.mark.parametrize("is_seeded", [True, False], ids=["seeded", "unseeded"])
 @pytest.mark.parametrize("case", LONG_AGO)
-def test_only_a_seed_is_compared_though_many_draws_come_before_the_first_name(night, case, is_seeded):
+def test_another_state_is_noticed_though_many_draws_come_before_the_first_name(night, case, is_seeded):
     importing, seeding, drawing = LONG_AGO[case]
     night.write(f"""
         {importing}
@@ -291,15 +292,16 @@ def test_only_a_seed_is_compared_though_many_draws_come_before_the_first_name(ni
         {drawing if is_seeded else drawing.replace("2100", "200")}
         print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(rng.random()))))
     """)
-    assert (night.succeed(DAY="1") != night.succeed(DAY="2")) == is_seeded
+    assert night.succeed(DAY="1") != night.succeed(DAY="2")
 
 
-def test_a_checkpointed_draw_is_kept_though_another_came_straight_after_an_empty_seed(night):
+def test_a_seed_from_a_checkpoint_keeps_the_draws_that_follow_an_empty_seed(night):
     night.write("""
         import random
         random.seed(None)
         random.random()
         init()
+        random.seed(tenure.get(tenure.checkpoint("seed", lambda: tenure.put(os.urandom(16)))))
         print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(random.random()))))
     """)
     assert night.succeed() == night.succeed()
@@ -314,9 +316,3 @@ def test_a_long_text_counts_as_a_seed(night, length):
         print(tenure.get(tenure.checkpoint("a", lambda: tenure.put(random.random()))))
     """)
     assert night.succeed(DAY="1") != night.succeed(DAY="2")
-
-
-OPEN_CASES = {
-    "test_a_checkpointed_draw_is_kept_though_another_came_straight_after_an_empty_seed": "handover-2",
-    "test_a_long_text_counts_as_a_seed[3000]": "handover-2",
-}

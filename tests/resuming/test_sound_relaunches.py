@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.processes import Program
-from support.scenes.nights import answer
+from support.scenes.nights import answer, computed
 
 UNSEEDED = """
         import json, random
@@ -172,19 +172,21 @@ UNCHANGED = {
 
 
 @pytest.mark.parametrize("case", UNCHANGED)
-def test_an_unchanged_program_loads_its_names(night, trace, case):
+def test_an_unchanged_program_loads_its_names(night, case):
     definitions, use = UNCHANGED[case]
     night.write(f"""
 {definitions}
 def stage(number):
-    trace.note("stage")
+    print("called", file=sys.stderr)
     {use}
     return tenure.put([number, number])
 init()
 print(tenure.get([tenure.checkpoint(str(it), stage, it) for it in range(2)]))
 """)
     first = night.succeed(PYTHONHASHSEED="1")
-    assert (answer(night, PYTHONHASHSEED="2"), trace.count("stage")) == (first, 2)
+    second = night.start(PYTHONHASHSEED="2")
+    assert (second.succeed().strip(), computed(night.address)) == (first, [])
+    assert second.stderr == "called\n" * 2 * (case == "counter_on_a_function")
 
 
 @pytest.mark.parametrize("call", ["tenure.checkpoint('a', stage)", "stage()"], ids=["inside", "control"])
@@ -355,4 +357,5 @@ def test_a_batch_over_a_set_in_format_1_keeps_each_result_with_its_item(tmp_path
 
 @pytest.mark.parametrize("frame", ["read", "built"], ids=["from_a_file", "control"])
 def test_format_1_is_used_for_a_frame(tmp_path, frame):
-    assert frame not in resume_the_sample(tmp_path, "1")["called"]
+    resume_the_sample(tmp_path, "1")
+    assert frame not in computed(tmp_path / "sample/run")

@@ -2,11 +2,7 @@
 
 import pytest
 
-from support.scenes.nights import REFUSED, answer, kill_once_saved
-
-OPEN_CASES = {
-    "test_a_reader_follows_a_writer_whose_first_result_was_not_ready[after_another_launch]": "nightshift-10",
-}
+from support.scenes.nights import REFUSED, answer, computed, kill_once_saved
 
 
 @pytest.mark.parametrize("is_ready", [False, True], ids=["not_ready", "control"])
@@ -71,4 +67,5 @@ def test_names_that_each_write_their_own_file_and_one_status_are_kept(night):
         tenure.get(tenure.checkpoint("report", report))
         print(*called)
     """)
-    assert [night.succeed(DESKS=it) for it in ("bc", "abc")] == ["b c report", "a"]
+    assert [night.succeed(DESKS=it) for it in ("bc", "abc")] == ["b c report", "a b c report"]
+    assert computed(night.address) == ["a"]

@@ -115,9 +115,6 @@ def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(offi
     assert Index(storage, Run(storage).last_claim()).count == 5
 
 
-OPEN_CASES = {"test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away[dies]": "handover-5"}
-
-
 @pytest.mark.lengthy
 @pytest.mark.parametrize("count", [2000, pytest.param(1, id="control")])
 def test_a_leaving_script_keeps_its_names_though_it_has_written_many_files(office, count):

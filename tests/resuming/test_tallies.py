@@ -1,4 +1,4 @@
-"""Lists, sets and numbers to which calls only add have the additions of the skipped calls too."""
+"""Lists, sets and numbers to which calls only add have the additions of the saved names too."""
 
 import textwrap
 
@@ -90,13 +90,13 @@ def test_calls_on_two_threads_do_not_repeat_each_others_additions(night):
 
 @pytest.mark.parametrize(
     ("set_up", "addition", "shown"),
-    [("x = []", "x.append(name)", "f'{4 - len(x)}'"), ("y, x = [], 0", "x += 1", "x")],
+    [("x = []", "x.append(name)", "f'{len(x)}'"), ("y, x = [], 0", "x += 1", "x")],
     ids=["list", "count"],
 )
-def test_a_tally_that_is_only_printed_shows_the_calls_that_were_made(night, set_up, addition, shown):
+def test_a_tally_that_is_only_printed_has_every_name_too(night, trace, set_up, addition, shown):
     write(night, set_up, addition, f"print({shown}); tenure.checkpoint('end', tenure.put, 0)")
     night.succeed(NAMES="ab")
-    assert night.succeed(NAMES="abcd") == "2"
+    assert (night.succeed(NAMES="abcd"), trace.count("square")) == ("4", 4)
 
 
 CLOSURES = """
@@ -212,23 +212,21 @@ def test_what_another_thread_appends_during_a_call_is_not_added_again(night, thr
             return any(it.f_code.co_name == "load" for top in tops for it, _ in traceback.walk_stack(top))
         def load(desk=None):
             rows.append(desk or desks.get())
-            trace.note("loaded")
+            trace.note("loaded" + str(os.getpid()))
         def stage():
             desks.put(5)
-            while not trace.count("loaded") or is_loading(): time.sleep(0.01)
+            while not trace.count("loaded" + str(os.getpid())) or is_loading(): time.sleep(0.01)
             rows.append(100)
             return square.remote(2)
         init()
         (thread := threading.{thread}).start()
         while {thread == "Thread(target=load)"} and not is_loading(): time.sleep(0.01)
         tenure.get(tenure.checkpoint("rates", stage))
-        if trace.count("square") < int(env("LAUNCH")):
-            desks.put(5)
         desks.put(None)
         thread.join()
         print(sum(rows))
     """)
-    assert [night.succeed(LAUNCH=it, DESPITE="__main__.desks") for it in "12"] == ["105", "105"]
+    assert [night.succeed(DESPITE="__main__.desks") for _ in "12"] == ["105", "105"]
 
 
 @pytest.mark.parametrize(
@@ -330,6 +328,3 @@ def test_an_imported_list_that_only_its_module_reads_has_every_row(night):
     write(night, "from book import ROWS, total", "ROWS.append(ord(name))", "print(total())")
     night.succeed(NAMES="ab")
     assert night.succeed(NAMES="abcd") == "394"
-
-
-OPEN_CASES = {"test_what_another_thread_appends_during_a_call_is_not_added_again[idle]": "handover-8"}

@@ -75,6 +75,9 @@ pub(crate) struct Runs {
     /// Prune only those that have been idle for this long
     #[arg(long, value_name = "DAYS", default_value_t = 0, requires = "prune")]
     older_than: u32,
+    /// Open the runs again that were closed with their checkpoints kept, so that the next launch resumes
+    #[arg(long, conflicts_with = "prune", requires = "place")]
+    reopen: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,

@@ -120,15 +120,15 @@ impl Cluster {
         let _ = runtime().map(|runtime| runtime.block_on(tell));
     }
 
-    /// Whether the head has recorded a kill of the job. It is false if no head answers in time.
-    pub fn has_killed(&self, job: JobId) -> bool {
+    /// Whether the head has recorded a kill of the job. `None` if no head answers in time.
+    pub fn has_killed(&self, job: JobId) -> Option<bool> {
         let ask = async {
             let asking = tenure_link::ask_ledger(ToLedger::Recent, &self.heads, &self.credentials);
             serde_json::from_str::<Vec<(JobId, Record)>>(&timeout(KILL_PATIENCE, asking).await.ok()?.ok()?)
                 .ok()
         };
-        let records = runtime().ok().and_then(|runtime| runtime.block_on(ask)).unwrap_or_default();
-        records.iter().any(|(id, record)| *id == job && matches!(record.state, State::Killed))
+        let records = runtime().ok().and_then(|runtime| runtime.block_on(ask))?;
+        Some(records.iter().any(|(id, record)| *id == job && matches!(record.state, State::Killed)))
     }
 
     pub fn survey(&self) -> Result<Survey, Error> {

@@ -182,10 +182,10 @@ impl Client {
         matches!(&self.role, Role::Driver(embedded) if embedded.was_killed())
     }
 
-    /// A driver that was paused or cut off may not have heard of its kill yet.
-    fn has_head_killed(&self, py: Python<'_>) -> bool {
+    /// A driver that was paused or cut off may not have heard of its kill yet. `None` if no head answers.
+    fn has_head_killed(&self, py: Python<'_>) -> Option<bool> {
         let job = self.session.job.id;
-        self.cluster(py).is_ok_and(|cluster| py.detach(|| cluster.has_killed(job)))
+        self.cluster(py).ok().and_then(|cluster| py.detach(|| cluster.has_killed(job)))
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

@@ -72,6 +72,11 @@ class RuntimeContext:
         return runs.launch is not None and runs.launch.is_resumed
 
     @property
+    def loaded(self) -> int:
+        """How many of this launch's checkpoints have so far got a value that an earlier launch saved."""
+        return 0 if runs.launch is None else runs.launch.count_loaded()
+
+    @property
     def namespace(self) -> str | None:
         """What the job's `init` was given."""
         return session.job_namespace

@@ -24,8 +24,10 @@ INNER_RUNS = "runs-of-the-script"
 was_killed = False
 """Whether `tenure kill` has ended a session of this process."""
 
-_WORD_OF_KILL = "killed"
-_POLL_S, _RECENT_S = 0.01, 2.0
+_CLOSE, _LEAVE, _UNCONFIRMED, _CONFIRM = True, False, "unconfirmed", "confirmed"
+"""What a note says that the script's success is to do with a run."""
+_WORD_OF_KILL, _SAVED = "killed", "saved"
+_POLL_S, _SAVING_S = 0.01, 5.0
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
 
@@ -42,31 +44,35 @@ def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
 def note_launch(address: str, folder: str) -> None:
     """This process has claimed the run, so the script's success closes it."""
     global _launch
-    _append(_launch := (address, folder), is_to_be_closed=True)
-    if _path and os.environ.get(SUPERVISOR) != str(os.getppid()):
-        # A script may succeed though this subprocess of its has failed.
-        append_after_failure(_path, _line(_launch, is_to_be_closed=False))
-        atexit.register(_leave_alone_after_ctrl_c, _launch, os.getpid())
-        _leave_alone_after_a_direct_exit(_launch, os.getpid())
+    is_a_subprocess = _path is not None and os.environ.get(SUPERVISOR) != str(os.getppid())
+    _append(_launch := (address, folder), _UNCONFIRMED if is_a_subprocess else _CLOSE)
+    if _path and is_a_subprocess:
+        # A script may succeed though this subprocess of its has failed. The C library's handler runs last.
+        append_after_failure(_path, _line(_launch, _LEAVE))
+        atexit.register(_note_exit, _launch, os.getpid())
+        _note_a_direct_exit(_launch, os.getpid())
+    if _path:
+        _wait_until_saved(_path)
 
 
-def _leave_alone_after_a_direct_exit(launch: tuple[str, str], pid: int) -> None:
+def _note_a_direct_exit(launch: tuple[str, str], pid: int) -> None:
     """A child of `multiprocessing` ends with `os._exit`, which runs no exit handler."""
     exit_now = os._exit
 
     def _exit(status: int) -> NoReturn:
-        if status and os.getpid() == pid:
+        if os.getpid() == pid:
             with contextlib.suppress(OSError):
-                _append(launch, is_to_be_closed=False)
+                _append(launch, _LEAVE if status else _CONFIRM)
         exit_now(status)
 
     os._exit = _exit
 
 
-def _leave_alone_after_ctrl_c(launch: tuple[str, str], pid: int) -> None:
-    """Python then ends by that signal, with no exit status."""
-    if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and os.getpid() == pid:
-        _append(launch, is_to_be_closed=False)
+def _note_exit(launch: tuple[str, str], pid: int) -> None:
+    """After Ctrl-C, Python ends by that signal, with no exit status."""
+    if os.getpid() == pid:
+        is_interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
+        _append(launch, _LEAVE if is_interrupted else _CONFIRM)
 
 
 def leave_word_of_kill(folder_of_notes: os.PathLike[str]) -> None:
@@ -83,7 +89,7 @@ def refuse_if_killed() -> None:
 def leave_run_alone() -> None:
     """The supervisor is not to close this process's run: it is closed, or is not this launch's to finish."""
     if _launch is not None:
-        _append(_launch, is_to_be_closed=False)
+        _append(_launch, _LEAVE)
 
 
 def note_end_of_session(is_killed: bool) -> None:
@@ -94,94 +100,61 @@ def note_end_of_session(is_killed: bool) -> None:
     _launch = None
 
 
-class SaveRequests:
-    """A driver asks its supervisor to save the notes and the script's files before it saves a name.
+def note_saved(folder_of_notes: Path, size: int) -> None:
+    """The supervisor has stored so many bytes of the notes."""
+    with contextlib.suppress(OSError), open(folder_of_notes / _SAVED, "ab") as file:
+        file.truncate(size)
 
-    A later launch skips the function of a saved name, so it would not write those files again.
-    The sizes of two files count the requests and the answers.
+
+def _wait_until_saved(path: str) -> None:
+    """If this machine died with a name saved and the note not, a later launch's success would miss the run.
+
+    The job's storage may be away, and that must not keep the script from saving to a run elsewhere.
     """
-
-    def __init__(self, folder_of_notes: Path) -> None:
-        self.folder = folder_of_notes
-        self._asked, self._answered = folder_of_notes / "asked", folder_of_notes / "answered"
-
-    @classmethod
-    def of_this_script(cls) -> "SaveRequests | None":
-        return cls(Path(_path).parent) if _path else None
-
-    def ask(self) -> int:
-        with contextlib.suppress(OSError), self._asked.open("ab", buffering=0) as file:
-            file.write(b".")
-            return file.tell()
-        return 0  # The folder has gone, is full, or is another user's, so this process cannot write there.
-
-    def is_answered(self, request: int, within_s: float) -> bool:
-        deadline = time.monotonic() + within_s
-        with contextlib.suppress(FileNotFoundError, PermissionError):
-            while self._answered.stat().st_size < request:
-                if time.monotonic() > deadline:
-                    return False
-                time.sleep(_POLL_S)
-        return True
-
-    def is_being_served(self) -> bool:
-        """Whether the supervisor has just saved a file."""
-        with contextlib.suppress(OSError):
-            return abs(time.time() - self._answered.stat().st_mtime) < _RECENT_S
-        return False
-
-    def note_progress(self) -> None:
-        with contextlib.suppress(OSError):
-            os.utime(self._answered)
-
-    def open(self) -> None:
-        for path in self._asked, self._answered:
-            path.touch()
-
-    def latest_unanswered(self) -> int | None:
-        return asked if (asked := self._asked.stat().st_size) > self._answered.stat().st_size else None
-
-    def answer(self, request: int) -> None:
-        os.truncate(self._answered, request)
-
-    def close(self) -> None:
-        """A daemon that outlives the script waits for no more answers."""
-        with contextlib.suppress(OSError):
-            self._answered.unlink()
+    deadline = time.monotonic() + _SAVING_S
+    with contextlib.suppress(OSError):
+        size, saved = os.path.getsize(path), os.path.join(os.path.dirname(path), _SAVED)
+        while os.path.getsize(saved) < size and time.monotonic() < deadline:
+            time.sleep(_POLL_S)
 
 
-def runs_to_close(notes: bytes) -> dict[str, str]:
-    """By each run's address, the folder of the script's last launch there."""
-    runs: dict[str, str] = {}
-    for address, folder, is_to_be_closed in _read(notes):
-        if is_to_be_closed:
+def runs_to_close(notes: bytes) -> tuple[dict[str, str], list[str]]:
+    """By each run's address, the folder of the script's last launch there. Then the addresses of those whose
+    drivers were subprocesses and did not exit by themselves: a signal may have meant a success or a failure.
+    """
+    runs, unconfirmed = dict[str, str](), set[str]()
+    for address, folder, verdict in _read(notes):
+        if verdict in (_CLOSE, _UNCONFIRMED):
             runs[address] = folder
+            unconfirmed = unconfirmed - {address} | ({address} if verdict == _UNCONFIRMED else set())
         elif runs.get(address) == folder:
-            del runs[address]
-    return runs
+            unconfirmed.discard(address)
+            if verdict == _LEAVE:
+                del runs[address]
+    return runs, sorted(unconfirmed)
 
 
 def moved(notes: bytes, old: str, new: str) -> bytes:
     """The same notes, with `new` for `old` in each address that is at or below that."""
     lines = ""
-    for address, folder, is_to_be_closed in _read(notes):
+    for address, folder, verdict in _read(notes):
         is_inside = f"{address}/".startswith(f"{old}/")
-        lines += _line((new + address[len(old) :] if is_inside else address, folder), is_to_be_closed)
+        lines += _line((new + address[len(old) :] if is_inside else address, folder), verdict)
     return lines.encode()
 
 
-def _read(notes: bytes) -> Iterator[tuple[str, str, bool]]:
+def _read(notes: bytes) -> Iterator[tuple[str, str, bool | str]]:
     for line in notes.splitlines():
         with contextlib.suppress(ValueError):  # A full disk has cut it short, and its writer has raised.
-            address, folder, is_to_be_closed = json.loads(line)
-            yield address, folder, is_to_be_closed
+            address, folder, verdict = json.loads(line)
+            yield address, folder, verdict
 
 
-def _append(launch: tuple[str, str], is_to_be_closed: bool) -> None:
+def _append(launch: tuple[str, str], verdict: bool | str) -> None:
     # A daemon may outlive the script and its folder, and a subprocess may be another user's.
     with contextlib.suppress(FileNotFoundError, PermissionError), open(_path or "", "a") as file:
-        file.write(_line(launch, is_to_be_closed))
+        file.write(_line(launch, verdict))
 
 
-def _line(launch: tuple[str, str], is_to_be_closed: bool) -> str:
-    return f"\n{json.dumps([*launch, is_to_be_closed])}"
+def _line(launch: tuple[str, str], verdict: bool | str) -> str:
+    return f"\n{json.dumps([*launch, verdict])}"

@@ -1,27 +1,18 @@
 """Computes only what is missing of a batch that an earlier launch has saved in part.
 
-Nothing says beforehand which of a function's maps it will return. So all of them hold their parts back while
+Nothing says beforehand which of a function's maps have been saved. So all of them hold their parts back while
 it runs, and submit a part as soon as anything asks for its handle.
 """
 
 import bisect
 import itertools
 from collections.abc import Callable, Iterator, Mapping
-from contextvars import ContextVar
-from typing import Any, TypeVar
+from typing import Any
 
+from tenure._api import runs
 from tenure._batches.batch import Batch
 from tenure._batches.parts import Part
 from tenure._native import ObjectRef
-
-T = TypeVar("T")
-
-_held = ContextVar[dict[Batch[Any], list[Batch[Any]]] | None]("held", default=None)
-"""Each with the batches that it reads."""
-
-
-on_map = ContextVar[Callable[[Batch[Any], object], None] | None]("on_map", default=None)
-"""It is told of each map, with its function, its items and its fixed arguments."""
 
 
 class Parts:
@@ -51,29 +42,24 @@ class Parts:
                 yield parts, at
 
 
-def submit_or_hold(batch: Batch[Any], inputs: list[Batch[Any]]) -> None:
-    if (held := _held.get()) is None:
-        batch._submit_all()
-    else:
-        held[batch] = inputs
+def begin_map(
+    function: object, table: list[Any], originals: list[Any], keywords: Mapping[str, Any]
+) -> Callable[[Batch[Any]], object]:
+    """Returns what is to be called with the new batch. Outside a checkpoint's function, that submits it."""
+    if (recorder := runs.recorder()) is None:
+        return Batch._submit_all
+    number, given = recorder.begin_map(function, table, keywords), (function, originals.copy(), keywords)
+    for at, column in enumerate(table):
+        if isinstance(
+            column, Batch
+        ):  # The recorder must see whether the program itself still holds that one.
+            table[at] = originals[at] = twin = object.__new__(Batch)
+            vars(twin).update(vars(column))
+    return lambda batch: recorder.end_map(number, batch, given)
 
 
-def call_holding_back(function: Callable[[], T]) -> T:
-    """Afterwards only the batch that it returns is still held back, with those that this one reads."""
-    token, returned = _held.set(held := dict[Batch[Any], list[Batch[Any]]]()), None
-    try:
-        return (returned := function())
-    finally:
-        _held.reset(token)
-        needed: list[Batch[Any]] = [returned] if isinstance(returned, Batch) else []
-        for batch in needed:
-            needed += held.pop(batch, ())
-        for batch in held:
-            batch._submit_all()
-
-
-def completed(batch: Batch[T], known: Mapping[range, ObjectRef[Part]]) -> Batch[T]:
-    """It has the known parts, and the batch's own for the other items. The two may be cut differently."""
+def complete(batch: Batch[Any], known: Mapping[range, ObjectRef[Part]]) -> None:
+    """Gives the batch these parts, and keeps its own for the other items. The two may be cut differently."""
     parts = {span.start: handle for span, handle in known.items()}
     edges = sorted(edge for it in known for edge in (it.start, it.stop))
     for start, stop in zip([0, *edges[1::2]], [*edges[::2], len(batch)], strict=True):
@@ -82,5 +68,5 @@ def completed(batch: Batch[T], known: Mapping[range, ObjectRef[Part]]) -> Batch[
         ]
         for first, end in itertools.pairwise([start, *cuts, stop]) if start < stop else ():
             parts[first] = batch._part_with(range(first, end))
-    starts = sorted(parts)
-    return Batch(batch._name, starts, [parts[it] for it in starts], len(batch), batch._is_verified)
+    batch._starts = sorted(parts)
+    batch._handles = [parts[it] for it in batch._starts]

@@ -32,6 +32,7 @@ def submit_map(
     originals, length = columns.read(iterables, snapshots)
     table = snapshots.restored(originals)
     function._function.check_call((len(table), *keywords), (None,) * len(table), keywords)
+    end_map = completing.begin_map(function, table, originals, keywords)
     lists = [it for it in originals if type(it) is list]
     has_an_array = any(map(columns.is_array_of_objects, iterables))
     is_together = together.do_arguments_share(lists, keywords, has_an_array)
@@ -75,9 +76,7 @@ def submit_map(
     parts = completing.Parts(submit_part, starts, [it for it in table if isinstance(it, Batch)])
     batch = Batch[Any](name, starts, parts, length, frozen.options.verify)
     batch._pace, batch._stored_items = pace, packer.stored
-    if (note := completing.on_map.get()) is not None:
-        note(batch, (function, originals, keywords))
-    completing.submit_or_hold(batch, parts.inputs)
+    end_map(batch)
     return batch
 
 

@@ -1,4 +1,4 @@
-"""`tenure runs`, which lists the runs at an address or prunes them. It is given its options as JSON."""
+"""`tenure runs`, which lists, prunes or reopens the runs at an address. It is given its options as JSON."""
 
 import json
 import sys
@@ -10,8 +10,9 @@ from typing import NamedTuple
 from tenure._api.job_notes import INNER_RUNS
 from tenure._resume import pruning
 from tenure._resume.contents import Contents, submissions_of, submitted_at
+from tenure._resume.index import Index
 from tenure._resume.notices import warn
-from tenure._resume.run import LEASE_S, Run
+from tenure._resume.run import KEPT_VALUES, LEASE_S, SUBMITTED_AS, Claim, Run
 from tenure._storage import Storage, open_address
 from tenure.exceptions import ResumeError
 
@@ -78,6 +79,22 @@ def prune(run: Run, older_than_s: float) -> Summary:
     return summary._replace(state="pruned" if pruning.prune(own, submissions) else "running")
 
 
+def reopen(run: Run) -> Summary:
+    """It adds a launch that inherits all that the run had at its end, and does nothing."""
+    with run.explaining_errors("reopen"):
+        if (end := run.last_claim()) is not None and end.is_end:
+            if KEPT_VALUES not in end.manifest:
+                raise ResumeError("it ended in a success, and its checkpoints have been deleted.")
+            index = Index(run.storage, run.claim(end.number - 1))
+            manifest = {key: it for key, it in index.manifest.items() if key != SUBMITTED_AS}
+            claim = Claim.after(end)._replace(manifest=manifest, segments=[*index.segments.items()])
+            if not run.make(claim):
+                raise ResumeError("another driver has just launched it afresh.")
+            run.renew(claim, index.count, is_released=True)
+            run.keep_copy(claim)
+    return summarize(run)
+
+
 def printable(text: str) -> str:
     """Another user's text must not act on the terminal."""
     return "".join(it if it.isprintable() else ascii(it)[1:-1] for it in text)
@@ -99,7 +116,9 @@ def main() -> None:
     def act(run: Run) -> Summary | None:
         """One run's failure must not hide what was done to the others."""
         try:
-            return prune(run, options["older_than"] * 24 * 3600) if options["prune"] else summarize(run)
+            if options["prune"]:
+                return prune(run, options["older_than"] * 24 * 3600)
+            return reopen(run) if options["reopen"] else summarize(run)
         except (OSError, ResumeError) as error:
             troubles.append(f"{run.storage.address}: {error}")
             return None

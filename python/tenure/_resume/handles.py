@@ -16,7 +16,7 @@ from tenure._batches.batch import Batch
 from tenure._batches.parts import Failure
 from tenure._decorator import RemoteFunction, remote
 from tenure._native import ObjectRef
-from tenure._resume.digests import Digest, Digester, Handle, Mark, Marked, combine, joined
+from tenure._resume.digests import Bundle, Digest, Digester, Handle, Mark, Marked, combine, joined
 from tenure._resume.live_digests import Marker
 from tenure._resume.readings import Readings
 from tenure._resume.variables import Variables
@@ -40,10 +40,10 @@ class Marks:
 
     def name(self, handle: Handle, name: str, verdict: ObjectRef[Digest] | None) -> None:
         """A handle that was known before stays what it was in a launch that skips this name's call."""
-        was_known = (key := _key(handle)) in self._named or key in self._plain
+        was_known = (key := key_of(handle)) in self._named or key in self._plain
         self._named[key] = name, Digest(name, is_unstable=was_known) if verdict is None else verdict
 
-    def of(self, handles: Sequence[Handle | Marked | str]) -> Marked:
+    def of(self, handles: Sequence[Handle | Bundle | Marked | str]) -> Marked:
         return merge([Marked(Digest(it)) if isinstance(it, str) else self._of_one(it) for it in handles])
 
     def outcome(self, handle: ObjectRef[Any], is_part: bool) -> ObjectRef[Digest]:
@@ -51,15 +51,13 @@ class Marks:
         digest: ObjectRef[Digest] = self._outcome.remote(is_part, handle)
         return digest
 
-    def difference(self, handle: ObjectRef[Any], digest: ObjectRef[Digest]) -> ObjectRef[Digest]:
-        """It is the empty digest if the value has that digest."""
-        difference: ObjectRef[Digest] = _subtracting.remote(self._submit(handle), digest)
-        return difference
-
-    def _of_one(self, handle: Handle | Marked) -> Marked:
+    def _of_one(self, handle: Handle | Bundle | Marked) -> Marked:
         if isinstance(handle, Marked):
             return handle
-        if not (key := _key(handle)):
+        if isinstance(handle, Bundle):
+            handle.marked = handle.marked or self.of(handle.handles)
+            return handle.marked
+        if not (key := key_of(handle)):
             return Marked(Digest("empty batch"))
         if (named := self._named.get(key)) is not None:
             return Marked(named[1], frozenset(named[:1]))
@@ -128,7 +126,7 @@ def of_error(error: TenureError) -> Digest:
     return Digester("").digest(("error", error.function_name, type(error.cause), error.cause.args))
 
 
-def _key(handle: Handle) -> Hashable:
+def key_of(handle: Handle) -> Hashable:
     return tuple(it.binary() for it in handle._parts) if isinstance(handle, Batch) else handle.binary()
 
 
@@ -151,10 +149,6 @@ def _compare(
     return Digest(name)
 
 
-def _subtract(one: Digest, other: Digest) -> Digest:
-    return Digest("") if one.equals(other) else other
-
-
 def _second(_verdict: Digest, value: object) -> object:
     return value
 
@@ -163,6 +157,6 @@ def _as_task(function: Callable[..., Any]) -> RemoteFunction[Any]:
     return remote(name="compare_inputs")(function)
 
 
-_combining, _comparing, _subtracting = _as_task(combine), _as_task(_compare), _as_task(_subtract)
+_combining, _comparing = _as_task(combine), _as_task(_compare)
 # Unlike tenure's own function, a partial one carries the caller's state, which loading the value may need.
 _delivering = _as_task(functools.partial(_second))

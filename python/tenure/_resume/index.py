@@ -11,7 +11,6 @@ from typing import Any, Literal, NamedTuple
 
 from tenure._resume import documents, values
 from tenure._resume.documents import DamagedError
-from tenure._resume.draws import Draws
 from tenure._resume.run import Claim
 from tenure._storage import Storage
 
@@ -24,6 +23,9 @@ Items = tuple[int, int, int]
 """Of a part of a batch: where it starts and stops, and the batch's length."""
 
 
+Written = tuple[str, int]
+"""The checksum of what a function has written, and the last launch in which that differed, or 0."""
+
 Stored = dict[str, Any]
 """Digests, as JSON has them."""
 
@@ -35,19 +37,23 @@ class Stamp(NamedTuple):
     """It counts those of all launches."""
     launch: str
     """That launch's folder."""
-    is_format_1: bool
+    version: int
 
-    def is_before(self, launch: str) -> bool:
-        return int(self.launch.partition("-")[0]) < int(launch.partition("-")[0])
+    @property
+    def number(self) -> int:
+        """That of its launch."""
+        return int(self.launch.partition("-")[0])
 
 
-class Changes(NamedTuple):
-    """See `changes`."""
+class OldCall(NamedTuple):
+    """What formats 1 and 2 have of a call. See `old_formats`."""
 
-    variables: dict[str, list[str]]
-    """The digests of each before and after the call."""
-    patch: str | None
-    """A pickle in Base64, if it could be made."""
+    draws: dict[str, list[str]] | None
+    imports: Sequence[str] = ()
+    changes: Sequence[Any] | None = None
+    tallies: Sequence[str] = ()
+    additions: str | None = None
+    seeded: Sequence[str] | None = None
 
 
 class Entry(NamedTuple):
@@ -58,26 +64,28 @@ class Entry(NamedTuple):
     common_inputs: str
     """The key of the digests that it shares with other names."""
     own_inputs: Stored
-    draws: Draws | None
-    items: Items | None = None
-    generation: int = 0
+    items: Items | None
+    generation: int
     """How often a launch had set the name's saved value aside, and computed it again."""
-    imports: Sequence[str] = ()
-    """The job's modules that its call was the first to import."""
-    kind: Kind = ""
-    classes: list[str] | None = None
+    kind: Kind
+    classes: list[str] | None
     """Those of its file's that it needs. Format 1 does not say."""
-    changes: Sequence[Any] | None = None
-    """The fields of `Changes`."""
-    tallies: Sequence[str] = ()
-    """The variables to which its call only added."""
-    has_paths: bool | None = None
-    """Whether the value has a text that looks like a path, if that is known."""
-    may_have_text: bool = True
-    additions: str | None = None
-    """What its call added to `tallies`, as a pickle in Base64, if that could be made."""
-    seeded: Sequence[str] | None = None
-    """The generators that its call seeded before it drew from them, if that is known."""
+    computation: str
+    """It is the same for the values that one run of a stage has made."""
+    is_skippable: bool
+    """Whether its call changed nothing."""
+    has_tasks: bool
+    """Whether its call submitted a task or used an actor."""
+    old: OldCall | None = None
+
+    @classmethod
+    def of_old_format(cls, row: list[Any]) -> "Entry":
+        """An earlier release's row ends earlier."""
+        defaults = [None, None, 0, (), "", None, None, (), None, True, None, None]
+        rest = row[6:] + defaults[len(row) - 6 :]
+        draws, items, generation, imports, kind, classes, changes, tallies, _, _, additions, seeded = rest
+        old = OldCall(draws, imports, changes, tallies, additions, seeded)
+        return cls._make([*row[:6], items, generation, kind, classes, "", False, True, old])
 
     @property
     def place(self) -> values.Place:
@@ -99,8 +107,6 @@ class Unsaved(NamedTuple):
     items: Items | None
     outcome: Any
     """The digest of its value or its error, as JSON has it."""
-    is_nested: bool = False
-    """Whether another checkpoint's function named it."""
 
 
 class Found(NamedTuple):
@@ -126,10 +132,15 @@ class Segment:
     """For how long the launch had run."""
     is_refused: bool = False
     """Whether the launch has turned out to differ from its run."""
-    read_tallies: list[str] = dataclasses.field(default_factory=list)
+    writes: dict[str, dict[str, Written]] = dataclasses.field(default_factory=dict)
+    """By name and path. See `rewrites`."""
 
     def count(self) -> int:
-        return sum(len(it.entries) for it in self.files)
+        return sum(_is_the_scripts(it.name) for file in self.files for it in file.entries)
+
+    def to_json(self) -> dict[str, Any]:
+        files = [(path, classes, [it[:-1] for it in entries]) for path, classes, entries in self.files]
+        return vars(self) | {"files": files}
 
     def extend(self, later: "Segment") -> None:
         self.files += later.files
@@ -139,7 +150,17 @@ class Segment:
         self.late_inputs |= later.late_inputs
         self.age_s = max(self.age_s, later.age_s)
         self.is_refused |= later.is_refused
-        self.read_tallies += later.read_tallies
+        _add_writes(self.writes, later.writes)
+
+
+def _add_writes(writes: dict[str, dict[str, Written]], later: dict[str, dict[str, Written]]) -> None:
+    for name, paths in later.items():
+        writes[name] = writes.get(name, {}) | paths
+
+
+def _is_the_scripts(name: str) -> bool:
+    """The other results that a function keeps are saved under its name, a null character and a position."""
+    return "\0" not in name
 
 
 def segment_path(folder: str, number: int) -> str:
@@ -163,23 +184,19 @@ class Index:
         self.common_inputs: dict[str, Stored] = {}
         self.late_inputs: dict[tuple[str, str], Stored] = {}
         """By launch and name."""
-        self.draw_starts: dict[str, set[str]] = {}
+        self.called_names = set[str]()
+        """Those that have a saved value, of their own or of one of their stages."""
+        self.writes: dict[str, dict[str, Written]] = {}
         self.refused_launches = set[str]()
         self.longest_launch_s = 0.0
         self.ran_s: list[float] = []
         """By segment, for how long all launches together had run."""
         self._ages_s: dict[str, float] = {}
-        self.imports, self.read_tallies = set[str](), set[str]()
-        self.has_format_1 = False
-        self.replacements: dict[str, Stamp] = {}
-        """By launch, the earliest place that has a value which it computed again."""
-        self.replaced_by: dict[tuple[str, int], str] = {}
-        """By name and generation, the launch that computed it again."""
+        self.has_format_1 = self.has_old_formats = False
+        self.old_imports = set[str]()
         self.manifest: dict[str, str] = {} if last is None else dict(last.manifest)
         self.segments: dict[str, int] = {}
         self.damaged_files = set[str]()
-        self.damaged_names = set[tuple[str, int]]()
-        """With their generations."""
         self.warnings: list[str] = []
         self._storage = storage
         if last is not None:
@@ -198,9 +215,9 @@ class Index:
         wanted = [(folder, number) for folder, count in counts for number in range(count)]
         readers = ThreadPoolExecutor(_READERS)
         try:
-            for at, (segment, is_format_1) in enumerate(readers.map(self._segment, wanted)):
+            for at, (segment, version) in enumerate(readers.map(self._segment, wanted)):
                 folder, number = wanted[at]
-                self._enter(segment, Stamp(at, folder, is_format_1))
+                self._enter(segment, Stamp(at, folder, version))
                 self.common_inputs |= segment.common_inputs
                 self.manifest |= segment.manifest
                 self.segments[folder] = number + 1
@@ -214,36 +231,39 @@ class Index:
             return [it for it in found if it.entry.generation == generation]
         return found
 
+    def intact(self, name: str) -> list[Found]:
+        found = self.latest(name)
+        return [it for it in found if it.file.path not in self.damaged_files] if self.damaged_files else found
+
+    def is_settled(self, name: str) -> bool:
+        """Whether it has only ever had the value that is saved."""
+        return name not in self.generations and name not in self.unsaved and name not in self.writes
+
     def _enter(self, segment: Segment, stamp: Stamp) -> None:
         for file in segment.files:
             for position, entry in enumerate(file.entries):
-                self._note_generation(entry, stamp)
-                self.imports.update(entry.imports)
+                self._note_generation(entry)
+                self.called_names.add(entry.name.rpartition("\0")[0] or entry.name)
+                self.old_imports.update(entry.old.imports if entry.old else ())
                 self.entries.setdefault(entry.name, []).append(Found(file, position, stamp))
-                changed = entry.changes[0] if entry.changes else {}
-                for generator, (before, _) in (changed | (entry.draws or {})).items():
-                    self.draw_starts.setdefault(generator, set()).add(before)
         for unsaved in segment.unsaved:
-            self._note_generation(unsaved, stamp)
+            self._note_generation(unsaved)
             self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
         self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
-        self.read_tallies.update(segment.read_tallies)
-        self.has_format_1 |= stamp.is_format_1
+        _add_writes(self.writes, segment.writes)
+        self.has_format_1 |= stamp.version == 1
+        self.has_old_formats |= stamp.version < 3
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
         self.longest_launch_s = max(self.longest_launch_s, segment.age_s)
         self._ages_s[stamp.launch] = max(self._ages_s.get(stamp.launch, 0), segment.age_s)
         self.ran_s.append(sum(self._ages_s.values()))
 
-    def _note_generation(self, record: Entry | Unsaved, stamp: Stamp) -> None:
+    def _note_generation(self, record: Entry | Unsaved) -> None:
         if record.generation > self.generations.get(record.name, 0):
-            replaced = self.latest(record.name)
-            earliest = self.replacements.get(stamp.launch, stamp)
-            self.replacements[stamp.launch] = min([earliest, *(it.stamp for it in replaced)])
-            self.replaced_by[record.name, self.generations.get(record.name, 0)] = stamp.launch
             self.generations[record.name] = record.generation
 
-    def _segment(self, place: tuple[str, int]) -> tuple[Segment, bool]:
-        """Also returns whether it has format 1."""
+    def _segment(self, place: tuple[str, int]) -> tuple[Segment, int]:
+        """Also returns the version of its format."""
         try:
             fields = self._document(segment_path(*place))
         except DamagedError as error:
@@ -252,9 +272,12 @@ class Index:
             except DamagedError:
                 raise error from None
             self.warnings.append(f"{error}, so its copy is used.")
-        files = [File(path, classes, [Entry(*it) for it in rows]) for path, classes, rows in fields["files"]]
-        unsaved = [Unsaved(*it) for it in fields.get("unsaved", ())]
-        return Segment(**fields | {"files": files, "unsaved": unsaved}), "unsaved" not in fields
+        version = 3 if "writes" in fields else 2 if "unsaved" in fields else 1
+        entry_of: Any = Entry.of_old_format if version < 3 else lambda row: Entry(*row)
+        files = [File(path, classes, list(map(entry_of, rows))) for path, classes, rows in fields["files"]]
+        unsaved = [Unsaved(*it[:4]) for it in fields.get("unsaved", ())]
+        fields.pop("read_tallies", None)
+        return Segment(**fields | {"files": files, "unsaved": unsaved}), version
 
     def _document(self, path: str) -> Any:
         try:
@@ -277,15 +300,12 @@ class Index:
             ):
                 continue
             self.damaged_files.add(path)
-            self.damaged_names.update((it.name, it.generation) for it in file.entries)
             if path in in_use:
                 self.warnings.append(
                     f"{self._storage.address}/{path} is {'damaged' if path in present else 'missing'}. "
                     "Its checkpoints, and those that stem from them, will be computed again."
                 )
-        self.count = sum(
-            it.file.path not in self.damaged_files for name in self.entries for it in self.latest(name)
-        )
+        self.count = sum(len(self.intact(name)) for name in self.entries if _is_the_scripts(name))
 
     def _is_whole(self, file: File) -> bool:
         return values.intact(self._storage.read(file.path), 0, [it.place for it in file.entries]) is not None

@@ -14,8 +14,8 @@ from typing import Any, NamedTuple
 from tenure import _state
 from tenure._inspection import declarations, modules
 from tenure._native import ObjectRef, checksum
-from tenure._resume import draws
 from tenure._resume.digests import Digest, Digester, Digests, Marked, combine, global_generators
+from tenure._resume.generators import digests_of
 from tenure._resume.live_digests import LiveDigester, Marker
 from tenure._resume.readings import LiveReadings, Reading, Readings
 from tenure._resume.variables import Variables
@@ -51,15 +51,8 @@ class Inputs(NamedTuple):
             return self._replace(own=self.own | {name: marked.mark})
         return self._replace(pending={**self.pending, name: marked.mark})
 
-    def with_those_of_imports(self, after: "Inputs") -> "Inputs":
-        """Its call has imported modules, whose variables could be read only afterwards."""
-        later = after.common | after.own
-        added = {
-            name: it for name, it in later.items() if name not in self.common and name not in self.pending
-        }
-        pending = {name: it for name, it in after.pending.items() if name not in self.own}
-        code = {name: it for name, it in later.items() if name.endswith(CODE)}
-        return self._replace(own=added | self.own | code, pending={**pending, **self.pending})
+
+NO_INPUTS = Inputs("", {}, {}, {})
 
 
 class Reach(NamedTuple):
@@ -75,18 +68,15 @@ class Reach(NamedTuple):
     settings: Digests
     basic: set[str]
     """The inputs that have only numbers, strings, dates and built-in containers."""
-
-    def may_have_changed(self, variable: str) -> bool:
-        """Since its module was imported."""
-        is_assigned = variable in self.settings or variable.rpartition(".")[2] in self.variables.assigned
-        return is_assigned or self.readings[variable].is_mutable
+    arguments: dict[str, object]
+    """By the names that they have as inputs."""
 
     @property
     def functions(self) -> list[FunctionType]:
         return self.variables.functions
 
 
-class _State(NamedTuple):
+class State(NamedTuple):
     digests: Digests
     marks: dict[str, Marked]
 
@@ -97,12 +87,11 @@ class _Context(NamedTuple):
     function: object
     of_function: Reading
     definitions: list[Any]
-    state: _State
+    state: State
     variables: Variables
     generators: dict[str, Any]
     compared_generators: dict[str, Any]
     inputs: Inputs
-    marks: dict[str, Marked]
 
 
 class InputReader:
@@ -111,17 +100,21 @@ class InputReader:
         self._readings = LiveReadings(root, mark, not has_format_1, despite)
         self._last: _Context | None = None
         self._common: dict[frozenset[str], Inputs] = {}
-        self._state: tuple[object, object, _State] | None = None
-        self._set_ups, self._set_ups_read = _State({}, {}), 0
-        self._sent: dict[tuple[str, str], tuple[object, _State]] = {}
+        self._state: tuple[object, object, State] | None = None
+        self._set_ups, self._set_ups_read = State({}, {}), 0
+        self._sent: dict[tuple[str, str], tuple[object, State]] = {}
         self._unsent: dict[str, tuple[object, Digest]] = {}
         self._late_modules: tuple[str, ...] = ()
         """Those that calls have imported, each with a dot. They were first read after such a call."""
         self._let_go_at = 0.0
 
-    def read(self, function: object, args: tuple[object, ...], kwargs: Mapping[str, object]) -> Reach:
+    def read(
+        self, function: object, args: tuple[object, ...], kwargs: Mapping[str, object], has_marks: bool = True
+    ) -> Reach:
+        """Without marks, the inputs leave out what is behind handles, and no handle is used."""
+        given = {f"{ARGUMENT}{key}": it for key, it in (*enumerate(args, 1), *kwargs.items())}
         digester = LiveDigester(self._root, reads_generators=True)
-        own = {f"{ARGUMENT}{key}": digester.digest(it) for key, it in (*enumerate(args, 1), *kwargs.items())}
+        own = {name: digester.digest(it) for name, it in given.items()}
         whole = Digest(" ".join(it.value for it in own.values()), "".join(it.code for it in own.values()))
         arguments = Reading((*args, *kwargs.values()), whole, digester, self._mark)
         with self._lock:
@@ -132,11 +125,11 @@ class InputReader:
         )
         key, common, others, _ = context.inputs
         own |= others
-        for name, state in draws.digests_of(context.compared_generators).items():
+        for name, state in digests_of(context.compared_generators).items():
             own[GENERATOR + name] = Digest(state, is_unstable=True)
         generators = context.generators | global_generators()
         generators |= {f"{ARGUMENT}{at}": it for at, it in enumerate(digester.generators)}
-        marks = context.marks | ({ARGUMENTS: arguments.marked} if arguments.marked else {})
+        marks = _marks_of(context, arguments) if has_marks else {}
         pending = {}
         for name, (mark, _) in marks.items():
             if isinstance(mark, Digest):
@@ -152,7 +145,16 @@ class InputReader:
             context.variables.readings | {ARGUMENTS: arguments, FUNCTION: context.of_function},
             context.state.digests,
             basic,
+            given,
         )
+
+    def variables_of(self, definitions: list[Any]) -> Variables:
+        with self._lock:
+            return Variables(definitions, self._readings)
+
+    def state(self) -> State:
+        with self._lock:
+            return self._read_state()
 
     def is_current(self, reach: Reach) -> bool:
         with self._lock:
@@ -194,11 +196,9 @@ class InputReader:
         digests = self._with_stability({FUNCTION: called} | variables.digests) | state.digests
         digests |= {module + CODE: it for module, it in variables.code().items()}
         digests |= {DRAWS + name: it for name, it in variables.unreadable.items()}
-        marks = state.marks | ({} if of_function.marked is None else {"the function": of_function.marked})
-        marks |= variables.marks
         inputs = self._divide(digests)
         self._last = _Context(
-            function, of_function, definitions, state, variables, generators, compared, inputs, marks
+            function, of_function, definitions, state, variables, generators, compared, inputs
         )
         return self._last
 
@@ -219,7 +219,7 @@ class InputReader:
         )
         return self._common[names]
 
-    def _read_state(self) -> _State:
+    def _read_state(self) -> State:
         """The set-ups, the sent values and the settings."""
         snapshot, around = _state.current(), surroundings.current()
         if self._state is None or self._state[0] is not snapshot or self._state[1] is not around:
@@ -232,10 +232,10 @@ class InputReader:
                 if not declarations.is_local(name)
             }
             marks = {name: it for each in parts for name, it in each.marks.items()}
-            self._state = snapshot, around, _State(digests, marks)
+            self._state = snapshot, around, State(digests, marks)
         return self._state[2]
 
-    def _of_set_ups(self, snapshot: _state.Snapshot) -> _State:
+    def _of_set_ups(self, snapshot: _state.Snapshot) -> State:
         for set_up in snapshot.set_ups[self._set_ups_read :]:
             name, readings = f"setup {self._set_ups_read + 1}, {set_up.name}", self._new_readings()
             call = readings.of(name, set_up.call.load())
@@ -246,12 +246,12 @@ class InputReader:
             self._set_ups_read += 1
         return self._set_ups
 
-    def _of_sent_values(self, snapshot: _state.Snapshot) -> list[_State]:
+    def _of_sent_values(self, snapshot: _state.Snapshot) -> list[State]:
         keys = {place: it[-1].key for place, it in snapshot.values.items() if it[-1].key is not None}
         for place, key in keys.items():
             if self._sent.get(place, (None,))[0] != key:
                 it = self._new_readings().of(name := ".".join(place), modules.read(place))
-                self._sent[place] = key, _State({name: it.digest}, {name: it.marked} if it.marked else {})
+                self._sent[place] = key, State({name: it.digest}, {name: it.marked} if it.marked else {})
         return [self._sent[place][1] for place in keys]
 
     def _new_readings(self) -> Readings:
@@ -285,3 +285,8 @@ class InputReader:
 
     def _digest(self, value: object) -> Digest:
         return Digester(self._root).digest(value)
+
+
+def _marks_of(context: _Context, arguments: Reading) -> dict[str, Marked]:
+    own = {"the function": context.of_function.marked, ARGUMENTS: arguments.marked}
+    return context.state.marks | context.variables.marks | {name: it for name, it in own.items() if it}

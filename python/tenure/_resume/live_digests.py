@@ -15,9 +15,19 @@ from tenure._inspection import reach
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.scope import namespace_of
 from tenure._native import ObjectRef
-from tenure._resume.digests import ATOMS, RESOURCE, UNREADABLE, Digest, Digester, Handle, Marked, is_own
+from tenure._resume.digests import (
+    ATOMS,
+    RESOURCE,
+    UNREADABLE,
+    Bundle,
+    Digest,
+    Digester,
+    Handle,
+    Marked,
+    is_own,
+)
 
-Marker = Callable[[Sequence[Handle | Marked | str]], Marked]
+Marker = Callable[[Sequence[Handle | Bundle | Marked | str]], Marked]
 
 _CHUNK_PARTS = 64
 _BASIC = dict, list, tuple, type, datetime.date, datetime.datetime, decimal.Decimal
@@ -29,7 +39,7 @@ class Chunk(NamedTuple):
     parts: tuple[object, ...]
     token: bytes
     unordered: int
-    marked: Marked | None
+    bundle: Bundle | None
 
 
 Chunks = dict[tuple[int, ...], Chunk]
@@ -37,9 +47,7 @@ Chunks = dict[tuple[int, ...], Chunk]
 
 
 class LiveDigester(Digester):
-    def __init__(
-        self, root: str, reads_generators: bool, mark: Marker | None = None, earlier: Chunks | None = None
-    ) -> None:
+    def __init__(self, root: str, reads_generators: bool, earlier: Chunks | None = None) -> None:
         """It makes chunks only if it is given those of an earlier reading."""
         super().__init__(root, reads_generators)
         self.chunks: Chunks = {}
@@ -53,7 +61,7 @@ class LiveDigester(Digester):
         self.shallow: list[object] = []
         """Dicts of which it has read only some items."""
         self.caches: list[Cache] = []
-        self._mark, self._earlier = mark, earlier
+        self._earlier = earlier
         self._unordered, self._has_order = 0, False
 
     def digest(self, value: object) -> Digest:
@@ -129,7 +137,7 @@ class LiveDigester(Digester):
         return [others] if others else []
 
     def _results_of(self, cached: Any) -> list[object]:
-        """A cache with no limit keeps them in a plain dict, which can be restored like any other."""
+        """A cache with no limit keeps them in a plain dict, which is read like any other."""
         self.caches.append(cache := Cache(cached, frozenset()))
         if cached.cache_info().maxsize is None:
             results: object = [
@@ -153,8 +161,8 @@ class LiveDigester(Digester):
             self.chunks[key] = chunk
             shorter.append(chunk.token)
             self._unordered += chunk.unordered
-            if chunk.marked is not None:
-                self.handles.append(chunk.marked)
+            if chunk.bundle is not None:
+                self.handles.append(chunk.bundle)
                 self._meetings += 1
         return shorter
 
@@ -164,8 +172,8 @@ class LiveDigester(Digester):
         digest = (digester := LiveDigester(self._root, False)).digest(parts)
         if digest.unread or digester.definitions:
             return None
-        marked = self._mark(digester.handles) if self._mark and digester.handles else None
-        return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, marked)
+        bundle = Bundle(digester.handles) if digester.handles else None
+        return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, bundle)
 
 
 def _is_a_connection(value: object) -> bool:

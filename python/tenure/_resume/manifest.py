@@ -105,9 +105,6 @@ class Manifest:
             it in kinds or f"module {it}" in self.entries or it.endswith(".py") for it in self._despite
         )
 
-    def has_compared(self, module: str) -> bool:
-        return f"module {module}" in self.entries and module not in self._unchecked_modules
-
     def check_modules(self) -> None:
         """A skipped call imports nothing. A module's folder may join `sys.path` long after `init`, though."""
         if self._unchecked_modules and self._searched != (now := (sys.path.copy(), len(sys.modules))):

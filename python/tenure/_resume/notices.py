@@ -20,4 +20,4 @@ class Reasons:
     def warn(self, name: str, reason: str) -> None:
         if reason not in self._given and len(self._given) < self._MOST:
             self._given.add(reason)
-            warn(f"The checkpoint {name!r} {self._what_follows}: {reason}.")
+            warn(f"The checkpoint {name.partition(chr(0))[0]!r} {self._what_follows}: {reason}.")

@@ -8,14 +8,13 @@ from typing import Any
 
 from tenure._inspection import reach
 from tenure._interpreter.main_module import is_marker
-from tenure._resume.digests import Digest, Digester, Marked
+from tenure._resume.digests import Bundle, Digest, Digester, Marked
 from tenure._resume.live_digests import Chunks, LiveDigester, Marker
 from tenure._values.watch import Watch
 
 _KEPT_S = 2.0
 _KEPT_FOR_EACH_S = 30.0
 """A reading that took long is kept for longer, so that reading again takes little of the job's time."""
-_FEW_ITEMS = 16
 
 
 class Reading:
@@ -24,16 +23,12 @@ class Reading:
     def __init__(self, value: object, digest: Digest, digester: Digester, mark: Marker | None) -> None:
         self.value, self.digest, self.handles = value, digest, digester.handles
         self.definitions, self.generators = digester.definitions, digester.generators
-        self.marked: Marked | None = mark(digester.handles) if mark and digester.handles else None
+        self._mark = mark
+        self.resources = digester.resources if isinstance(digester, LiveDigester) else []
         self.objects: dict[int, tuple[Any, object]] = {}
         """By `id`, each with its token."""
-        self.items: dict[int, Any] = {}
-        """By `id`, a shallow copy of each long list and dict."""
         self.chunks: Chunks = {}
         self.is_basic = isinstance(digester, LiveDigester) and digester.is_basic
-        self.has_a_cache = isinstance(digester, LiveDigester) and (
-            bool(digester.caches) or digester.has_a_cached_property
-        )
         self._references = [id(value), *digester.references] if isinstance(digester, LiveDigester) else []
         self._watch: Watch | None = None
         if isinstance(digester, LiveDigester):
@@ -44,11 +39,9 @@ class Reading:
                 self._begin_to_watch(digester)
 
     def _begin_to_watch(self, digester: LiveDigester) -> None:
-        drawn = self.generators.copy()  # `draws` follows these.
-        for key, (it, _) in self.objects.items():
-            if (type(it) is list or type(it) is dict) and len(it) > _FEW_ITEMS:
-                self.items[key] = it.copy()
-            elif type(it).__name__ == "Generator" and reach.package_of(type(it)) == "numpy":
+        drawn = self.generators.copy()  # `generators` reads these.
+        for it, _ in self.objects.values():
+            if type(it).__name__ == "Generator" and reach.package_of(type(it)) == "numpy":
                 drawn.append(it)
         self._watch = Watch()
         self._watch.begin(
@@ -58,6 +51,14 @@ class Reading:
             self._watch.add_shallow(attributes)
         if versions := [(it, it.version()) for it in digester.caches]:
             self._watch.add_probe(lambda: any(it.version() != then for it, then in versions))
+
+    @functools.cached_property
+    def marked(self) -> Marked | None:
+        """It is made only once it is needed, since it uses the handles, and so would wake dormant tasks."""
+        return self._mark(self.handles) if self._mark and self.handles else None
+
+    def plain_handles(self) -> list[Any]:
+        return [it for each in self.handles for it in (each.handles if isinstance(each, Bundle) else [each])]
 
     def has_changed(self) -> bool:
         return self._watch is not None and self._watch.has_changed()
@@ -115,7 +116,7 @@ class LiveReadings(Readings):
         if known is not None and known.value is value and not known.has_changed():
             return known
         mark, chunks = self._mark if is_compared else None, known.chunks if known else {}
-        digester = LiveDigester(self._root, False, mark, chunks if self._makes_chunks else None)
+        digester = LiveDigester(self._root, False, chunks if self._makes_chunks else None)
         digester.is_local = not is_compared
         reading = Reading(value, digester.digest(value), digester, mark)
         if name in self._despite:

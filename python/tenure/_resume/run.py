@@ -29,6 +29,9 @@ SUBMISSION_PREFIX = "submission-"
 SUBMITTED_AS = "submission"
 """The key of a claim's manifest that has the address of such a folder, if its driver was submitted."""
 
+KEPT_VALUES = "kept_values"
+"""In an end's manifest, it says that nothing confirmed the job's success, so no value was deleted."""
+
 _POLL_S = 0.25
 _LONG_AGO_S = 3600.0
 """The clocks of two machines are taken to differ by less."""
@@ -122,9 +125,16 @@ class Run:
         start = self.storage.read(claim_path(number), 0, _CLAIM_START_BYTES)
         return own.folder.encode() not in start and self.claim(number).folder != own.folder
 
-    def close(self, last: Claim) -> bool:
+    def close(self, last: Claim, keeps_values: bool = False) -> bool:
         """False if a later launch has begun."""
-        return self.make(Claim(last.number + 1, last.folder, last.time, True, {}, []))
+        manifest = {KEPT_VALUES: "1"} if keeps_values else {}
+        return self.make(Claim(last.number + 1, last.folder, last.time, True, manifest, []))
+
+    def how_to_reopen(self) -> str:
+        return (
+            "Its checkpoints are kept until the next launch there starts afresh. To resume from them, "
+            f"first run `tenure runs --reopen {self.storage.address}`."
+        )
 
     def lease(self, claim: Claim) -> Lease | None:
         return self._lease_in(claim.folder)

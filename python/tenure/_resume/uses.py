@@ -20,8 +20,6 @@ _READS_OF_GLOBALS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"
 _READS = *_READS_OF_GLOBALS, "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_DEREF"
 _STORES = "STORE_GLOBAL", "STORE_DEREF"
 _IMPORTING = "__import__", "import_module"
-_PACKING = "BUILD_", "CALL_INTRINSIC", "DICT_", "KW_NAMES", "LIST_", "LOAD_CONST"
-"""These gather a call's arguments."""
 ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
 
 
@@ -41,8 +39,6 @@ class Uses(NamedTuple):
     read_globals: list[str]
     passed_globals: list[str]
     """Those that it uses for more than to name an attribute."""
-    assigned: list[str]
-    """Variables and attributes."""
     imported: list[str]
     """A relative name starts with its dots."""
     looked_up: list[str]
@@ -70,17 +66,6 @@ def start_together(one: dis.Instruction, other: dis.Instruction) -> bool:
 
 
 @functools.lru_cache(maxsize=4096)
-def calls_in(code: CodeType) -> dict[int, list[str]]:
-    """By its offset, the words of what each call calls. Anything but a name or an attribute is empty."""
-    calls, steps = {}, steps_of(code)
-    for at, step in enumerate(steps):
-        if step.opname in ("CALL", "CALL_FUNCTION_EX", "CALL_KW"):
-            own = (it for it in steps[:at] if start_together(it, step) and not it.opname.startswith(_PACKING))
-            calls[step.offset] = [it.argval if type(it.argval) is str else "" for it in own] or [""]
-    return calls
-
-
-@functools.lru_cache(maxsize=4096)
 def uses_in(code: CodeType) -> Uses:
     steps = [step for it in with_inner(code) for step in steps_of(it)]
     bare = [it for it, then in itertools.pairwise(steps) if then.opname not in (*ATTRIBUTES, "STORE_ATTR")]
@@ -94,7 +79,6 @@ def uses_in(code: CodeType) -> Uses:
         of,
         _arguments(steps, *_READS_OF_GLOBALS),
         _arguments(bare, *_READS_OF_GLOBALS),
-        _arguments(steps, *_STORES, "STORE_ATTR"),
         sorted({"." * level + name for level, name in imports}),
         sorted({it for at in range(len(steps)) if (it := _looked_up_at(steps, at)) is not None}),
     )

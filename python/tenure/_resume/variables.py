@@ -15,7 +15,6 @@ from tenure._inspection import declarations, modules
 from tenure._inspection.modules import ABSENT
 from tenure._inspection.reach import is_code
 from tenure._interpreter.bytecode import names_in, strings_in
-from tenure._resume import progress
 from tenure._resume.digests import (
     Digest,
     Digester,
@@ -86,42 +85,28 @@ class Place(NamedTuple):
             return modules.namespace_of(self.owner).get(self.name, ABSENT)
         return getattr(self.owner, self.name)
 
-    def write(self, value: object) -> None:
-        if value is self.read():
-            return
-        if issubclass(type(self.owner), dict):
-            self.owner.pop(self.name) if value is ABSENT else self.owner.update({self.name: value})
-        else:
-            delattr(self.owner, self.name) if value is ABSENT else setattr(self.owner, self.name, value)
-
 
 class Variables:
     """Those that some definitions lead to, at one moment."""
 
     def __init__(
-        self, definitions: Iterable[Any], readings: Readings, apart_from: "Variables | None" = None
+        self, definitions: list[Any], readings: Readings, apart_from: "Variables | None" = None
     ) -> None:
         self.digests: Digests = {}
         self.generators: dict[str, Any] = {}
         self.local_generators: list[Any] = []
-        self.marks: dict[str, Marked] = {}
         self.functions: list[FunctionType] = []
         self.classes: list[Any] = []
-        self.roots = list(definitions)
         self.readings: dict[str, Reading] = {}
         """Those that are not compared have one too."""
         self.places: dict[str, tuple[Place, object]] = {}
         """Each with its value."""
-        self.tallies: dict[str, Place] = {}
+        self.added_to: dict[str, Place] = {}
         """The lists, sets and numbers to which this code only adds. Its result cannot depend on those."""
-        self.progress = set[str]()
-        """Those that no code at all reads, but to print them."""
         self.only_in_workers = set[str]()
         self.unreadable: Digests = {}
         """The local ones from which the driver may draw, with nothing to show it."""
         self.uses = defaultdict[str, Use](lambda: Use(0))
-        self.assigned = set[str]()
-        """The last words of the variables and attributes that this code may assign."""
         self.in_the_driver: list[FunctionType] = []
         """Those of the functions that may run there."""
         self._readings, self._pending, self._of_workers = readings, list[Any](), list[Any]()
@@ -134,10 +119,10 @@ class Variables:
         self._attributes, self._closures = set[str](), Counter[str]()
         self._labels: dict[int, str] = {}
         self._holders: dict[str, list[Any]] = {}
-        self._passed = [it for it in self.roots if issubclass(type(it), ModuleType)]
+        self._passed = [it for it in definitions if issubclass(type(it), ModuleType)]
         """The modules that are arguments, or parts of values."""
         self._found_by_name: list[ModuleType] = []
-        self._follow(self.roots)
+        self._follow(definitions)
         seen: dict[int, object] = {}
         while self._pending or self._of_workers or self._of_locals:
             if not self._pending and self._of_workers:
@@ -153,12 +138,12 @@ class Variables:
         self._leave_out_what_is_not_read()
 
     def _leave_out_what_is_not_read(self) -> None:
-        if added_to := {it.identity() for it in self.tallies.values()}:
-            read = {name: key for name, (it, _) in self.places.items() if (key := it.identity()) in added_to}
+        if places := {it.identity() for it in self.added_to.values()}:
+            read = {name: key for name, (it, _) in self.places.items() if (key := it.identity()) in places}
             self.uses.update({it: self.uses[it] | Use.ADD for it in read})
-            self.tallies = {
+            self.added_to = {
                 name: it
-                for name, it in self.tallies.items()
+                for name, it in self.added_to.items()
                 if name not in self.places and it.identity() not in read.values()
             }
         reads_what_it_adds = any(Use.ADD in self.uses[it] for it in self.places)
@@ -169,7 +154,6 @@ class Variables:
                 self.digests[name] = digest._replace(is_unstable=True)
             elif self.uses[name] is Use.ASSIGN:
                 del self.digests[name]
-                self.marks.pop(name, None)
             elif self.uses[name] in blind_to_order and (
                 self.uses[name] is Use.BE_APPENDED or _is_a(self.places[name][1], set, frozenset)
             ):
@@ -177,6 +161,10 @@ class Variables:
 
     def _is_of_the_driver(self, name: str) -> bool:
         return isinstance(self._readings, LiveReadings) and name not in self.only_in_workers
+
+    @functools.cached_property
+    def marks(self) -> dict[str, Marked]:
+        return {name: marked for name in self.digests if (marked := self.readings[name].marked) is not None}
 
     def of_script(self) -> Digests:
         """Closures travel with their functions as the script's variables do, whichever module made them."""
@@ -237,15 +225,9 @@ class Variables:
         self.functions += [] if self._is_in_locals else [function]
         self.in_the_driver += [] if self._is_in_workers else [function]
         self._attributes |= names_in(function.__code__)
-        self.assigned.update(uses.assigned)
         imported = uses.modules_imported_from(namespace.get("__package__"))
         self._pending += (sys.modules[it] for it in imported if is_own(it))
         self._sizes += ((it, len(it)) for it in [vars(function)] + [sys.modules] * bool(imported))
-        if Use.ADD in uses.of.values():
-            shown = progress.variables_in(function.__code__.co_filename)
-            self.progress.update(f"{own}.{it}" for it in uses.of if (it, False) in shown)
-            if module == "__main__":  # Other files can read a module's globals.
-                self.progress.update(f"{module}.{it}" for it in uses.of if (it, True) in shown)
         quoted.note(function)  # The pickler also sends the globals that strings name.
         for name in sorted({*uses.read_globals, *cloudpickle._extract_code_globals(function.__code__)}):
             self._add(f"{module}.{name}", Place(namespace, name), uses.of.get(name, Use.READ))
@@ -366,13 +348,14 @@ class Variables:
         if name in self.places:
             return
         value, is_of_a_call = place.read(), self._apart_from or isinstance(self._readings, LiveReadings)
-        if self._is_in_workers and name not in self.tallies:
+        if self._is_in_workers and name not in self.added_to:
             self.only_in_workers.add(name)
-        # A set does not show that a call has added a member which it had, so that could not be repeated.
-        is_never_restored = self._is_in_workers or self._apart_from or name in self.progress
-        is_tally = _is_a(value, list, int, float) or (_is_a(value, set) and is_never_restored)
-        if use is Use.ADD and is_of_a_call and is_tally:
-            self.tallies[name] = place
+        # The size of a set does not show that a call has added a member which it had.
+        is_a_total = _is_a(value, list, int, float) or (
+            _is_a(value, set) and (self._is_in_workers or self._apart_from)
+        )
+        if use is Use.ADD and is_of_a_call and is_a_total:
+            self.added_to[name] = place
             return
         self.places[name] = place, value
         known = self._apart_from.readings.get(name) if self._apart_from else None
@@ -380,7 +363,7 @@ class Variables:
             return
         is_local = self._is_in_locals or declarations.is_local(name)
         self.readings[name] = reading = self._readings.of(name, value, is_compared=not is_local)
-        digest, definitions, marked = reading.digest, reading.definitions, reading.marked
+        digest, definitions = reading.digest, reading.definitions
         compared = [*self.generators.values()] if self._is_in_locals and reading.generators else []
         self.generators |= {f"{name} {at}": it for at, it in enumerate(reading.generators)}
         if is_local:
@@ -397,8 +380,6 @@ class Variables:
             order = "" if self._is_in_workers or name.endswith("_keys__") else digest.order
             digest = digest._replace(order=order, is_unstable=is_unstable or digest.is_unstable)
         self.digests[name], self._holders[name] = digest, definitions
-        if marked is not None:
-            self.marks[name] = marked
         self._passed += (it for it in definitions if issubclass(type(it), ModuleType) and it is not value)
         self._follow(definitions)
 

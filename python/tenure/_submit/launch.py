@@ -18,8 +18,8 @@ from pathlib import Path
 from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
-from tenure._resume import last_segments, mounts
-from tenure._resume.run import LEASE_S, Claim
+from tenure._resume import mounts
+from tenure._resume.run import LEASE_S, Claim, Run
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
 from tenure._submit.driver import Driver, Output
@@ -31,7 +31,7 @@ _KILL_GRACE_S = 5.0
 _LONGEST_PAUSE_S = LEASE_S - TICK_S - 1.25
 """A lease may be a tick old as a pause begins, and the kernel's kill comes up to 1.1 s late."""
 _POLL_S = 0.25
-_REQUESTS_POLL_S = 0.02
+_NOTES_POLL_S = 0.02
 _EARLY_FILES_BYTES = 100 << 20
 """While the script runs only this much is saved, so that scratch files leave room for its checkpoints."""
 _FILE_PATIENCE_S = 10.0
@@ -50,7 +50,7 @@ class Launch:
         self._stop_at = math.inf
         self._killed: Outcome | None = None
         self._driver: Driver | None = None
-        self._saved_notes, self._requests = b"", job_notes.SaveRequests(scratch)
+        self._saved_notes = b""
         self._keeps_folder = self._is_abandoned = False
 
     def run(self, not_before: float) -> None:
@@ -109,11 +109,17 @@ class Launch:
                 self._save_notes()
                 self._output.save()
 
+    def _keep_notes(self) -> None:
+        """A driver that has opened a run waits for this."""
+        with self._writing:
+            self._save_notes()
+
     def _save_notes(self) -> None:
         """A later launch's success closes this one's runs too, though it may never open them."""
         if self._driver is not None and len(notes := self._driver.notes_of_runs()) > len(self._saved_notes):
             self._submission.write_notes(self.claim, notes)
             self._saved_notes = notes
+            job_notes.note_saved(self._scratch, len(notes))
 
     def _run_script(self, not_before: float) -> tuple[Outcome, bool]:
         """Also returns whether another launch might fare better."""
@@ -123,7 +129,7 @@ class Launch:
             folder = top / "parent" / "folder"
             copied_links = folders.unpack(self._submission.folder(), folder)
             files = WrittenFiles(top, folder, self._place_of_files())
-            self._requests.open()
+            job_notes.note_saved(self._scratch, 0)
             while time.monotonic() < not_before and self._stop_at == math.inf:
                 time.sleep(_POLL_S)
             despite_outages(self._job.id, self._heed_later_claim)
@@ -136,19 +142,17 @@ class Launch:
             )
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
+        _repeat(self._keep_notes, until=self._has_script_ended, pause_s=_NOTES_POLL_S)
         (saver := threading.Thread(target=self._keep_files, args=[files], daemon=True)).start()
         while (status := driver.status(within_s=_POLL_S)) is None:
             if time.monotonic() >= self._stop_at:
                 driver.kill()
         self._has_script_ended.set()
-        self._requests.close()
         saver.join()
         files.settle()
         note, notes_of_runs = driver.note(status), driver.notes_of_runs()
         is_whole = files.is_in_place()  # A node that stops moves it away before it removes any file.
         failures = self._save_for_good(files)
-        if is_whole and not failures:
-            self._save_last_names()
         if note.was_killed:
             return KILLED, False
         if self._is_abandoned and status < 0:
@@ -157,7 +161,8 @@ class Launch:
             return Outcome(1, "lost its folder before its files were saved"), True
         if note.may_pass and self.claim.number <= self._job.restarts:
             time.sleep(LEASE_S)  # Or a short outage would use up every restart.
-        outcome = _failure(status) or _misplaced(files, copied_links) or self._success(notes_of_runs)
+        outcome = _failure(status) or _misplaced(files, copied_links)
+        outcome = outcome or (Outcome(1, "exited with 0") if failures else self._success(notes_of_runs))
         return outcome._replace(
             reason=outcome.reason + _unsaved(files, failures)
         ), status < 0 or note.may_pass
@@ -169,30 +174,19 @@ class Launch:
         return open_address(f"{tempfile.gettempdir()}/tenure-files-{os.urandom(8).hex()}")
 
     def _keep_files(self, files: WrittenFiles) -> None:
-        """Unless it is asked, it rests for a tick, or for ten times as long as a save took."""
-        due_at, gives_up_at = 0.0, math.inf
-        while not self._has_script_ended.wait(_REQUESTS_POLL_S):
-            try:
-                request, began = self._requests.latest_unanswered(), time.monotonic()
-                if not request and began < due_at:
-                    continue
-                failures = self._save(files, _EARLY_FILES_BYTES)
-                due_at = (now := time.monotonic()) + max(TICK_S, 10 * (now - began))
-                has_failed = any(os.path.lexists(files.folder / it) for it in failures)
-                gives_up_at = min(gives_up_at, now + _FILE_PATIENCE_S) if has_failed else math.inf
-                if request and (not has_failed or now > gives_up_at):
-                    with self._writing:
-                        self._save_notes()
-                    self._requests.answer(request)
-            except Exception:  # The script goes on while the storage fails.
-                has_failed = True
-            self._has_script_ended.wait(TICK_S * has_failed)
+        """It rests for a tick, or for ten times as long as a save took."""
+        rest_s = TICK_S
+        while not self._has_script_ended.wait(rest_s):
+            began = time.monotonic()
+            with contextlib.suppress(Exception):  # The script goes on while the storage fails.
+                self._save(files, _EARLY_FILES_BYTES)
+            rest_s = max(TICK_S, 10 * (time.monotonic() - began))
 
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:
         if files.names() == files.saved:
             return {}
         self._submission.job()  # It raises if the folder is not mounted, or has been pruned.
-        return files.save(limit_bytes, self._requests.note_progress)
+        return files.save(limit_bytes)
 
     def _save_for_good(self, files: WrittenFiles) -> int:
         """Returns how many could not be saved."""
@@ -218,25 +212,17 @@ class Launch:
         self._keeps_folder = bool(failures)
         return len(failures)
 
-    def _save_last_names(self) -> None:
-        """Those that had waited for the script's files. Any that are not saved are computed again."""
-        for segment in last_segments.left_in(self._scratch):
-            despite_outages(self._job.id, self._keep_lease)  # It saves the notes, which come first too.
-            try:
-                segment.write()
-            except Exception as error:
-                self._output.say(f"The last names of the run at {segment.address} are not saved: {error}")
-
     def _success(self, notes: bytes) -> Outcome:
         """A run that stayed open after a success would give its values to the next job at that address."""
         earlier = despite_outages(self._job.id, lambda: self._submission.notes_before(self.claim))
-        runs, deadline = job_notes.runs_to_close(earlier + notes), time.monotonic() + _RUN_PATIENCE_S
+        runs, unconfirmed = job_notes.runs_to_close(earlier + notes)
+        deadline = time.monotonic() + _RUN_PATIENCE_S
         while True:
             try:
                 for address in runs:
                     mounts.check(address)
                     open_address(address).names()
-                return Outcome(0, "succeeded", runs)
+                return Outcome(0, "succeeded", runs, unconfirmed)
             except Exception as error:
                 is_lasting = isinstance(error, PermissionError | ImportError)
                 if is_lasting or time.monotonic() > min(deadline, self._stop_at):
@@ -265,6 +251,11 @@ class Launch:
             self._output.say(f"Job {id} {outcome.reason}. It will be started again.")
         else:
             despite_outages(id, recorded.close_runs)
+            for address in recorded.unconfirmed:
+                advice = Run(open_address(address)).how_to_reopen()
+                self._output.say(
+                    f"The run at {address} is closed, but its driver did not exit by itself. {advice}"
+                )
             self._output.say(f"Job {id} {recorded.reason}.")
         self._is_over.set()
         despite_outages(id, lambda: write(is_released=True))
@@ -277,12 +268,14 @@ class Launch:
         return self._job.environment | own | {"PYTHONHASHSEED": "0"}
 
 
-def _repeat(step: Callable[[], object], until: threading.Event) -> None:
+def _repeat(step: Callable[[], object], until: threading.Event, pause_s: float = TICK_S) -> None:
     def repeat() -> None:
         while not until.is_set():
-            with contextlib.suppress(Exception):  # The script goes on while the storage fails.
+            try:
                 step()
-            until.wait(TICK_S)
+            except Exception:  # The script goes on while the storage fails.
+                until.wait(TICK_S - pause_s)
+            until.wait(pause_s)
 
     threading.Thread(target=repeat, daemon=True).start()
 

@@ -6,13 +6,13 @@ Supervisors take turns by the same claims and leases as the drivers of a run. Th
 import contextlib
 import json
 import signal
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from tenure._api import job_notes
 from tenure._resume import documents, mounts
 from tenure._resume.documents import DamagedError
-from tenure._resume.run import SUBMISSION_PREFIX, Claim, Lease, Run
+from tenure._resume.run import KEPT_VALUES, SUBMISSION_PREFIX, Claim, Lease, Run
 from tenure._storage import open_address
 
 _ANSWER_BYTES = 4 << 20
@@ -35,13 +35,20 @@ class Outcome(NamedTuple):
     """The rest of a sentence that starts with the job."""
     runs: Mapping[str, str] = {}
     """Those that a success closes: by each one's address, the folder of the script's launch there."""
+    unconfirmed: Sequence[str] = ()
+    """The addresses of those whose values it keeps, since their own drivers may have failed."""
 
     @classmethod
     def of(cls, claim: Claim | None) -> "Outcome | None":
         if claim is None or not claim.is_end:
             return None
-        fields = {"status": "1", "reason": "was pruned", "runs": "{}"} | claim.manifest
-        return cls(int(fields["status"]), fields["reason"], json.loads(fields["runs"]))
+        fields = {"status": "1", "reason": "was pruned", "runs": "{}", "unconfirmed": "[]"} | claim.manifest
+        return cls(
+            int(fields["status"]),
+            fields["reason"],
+            json.loads(fields["runs"]),
+            tuple(json.loads(fields["unconfirmed"])),
+        )
 
     @property
     def is_kill(self) -> bool:
@@ -56,7 +63,12 @@ class Outcome(NamedTuple):
                 if last is None or last.folder != folder:
                     continue
                 # The script may have left a driver running in the background.
-                if not run.live_driver(last) and (last.is_end or run.close(last)):
+                keeps_values = address in self.unconfirmed or KEPT_VALUES in last.manifest
+                if (
+                    not run.live_driver(last)
+                    and (last.is_end or run.close(last, keeps_values))
+                    and not keeps_values
+                ):
                     with contextlib.suppress(OSError):  # The next launch or prune deletes what is left.
                         run.delete_values(before=last.number + 1)
 
@@ -93,6 +105,8 @@ class Submission:
         fields = {"status": str(outcome.status), "reason": outcome.reason}
         if outcome.runs:
             fields["runs"] = json.dumps(outcome.runs)
+        if outcome.unconfirmed:
+            fields["unconfirmed"] = json.dumps(outcome.unconfirmed)
         return self.launches.make(Claim.after(last)._replace(is_end=True, manifest=fields))
 
     def end_now(self, outcome: Outcome) -> Outcome:

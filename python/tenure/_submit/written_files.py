@@ -9,7 +9,6 @@ import ctypes
 import os
 import stat
 import weakref
-from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -59,7 +58,7 @@ class WrittenFiles:
             return self._final
         return {name: stamp for name, stamp in self._stamps().items() if stamp != self._as_sent.get(name)}
 
-    def save(self, limit_bytes: float, on_saved: Callable[[], None]) -> dict[str, Exception]:
+    def save(self, limit_bytes: float) -> dict[str, Exception]:
         """Saves as many as fit the limit, smallest first, and drops the deleted. Returns the failures."""
         written, failures = self.names(), {}
         gone = {it: set(with_folders(it)) for it in self.saved.keys() - written.keys()}
@@ -73,7 +72,6 @@ class WrittenFiles:
                         else:
                             self.storage.upload(_stored(name), file)
                     self.saved[name] = stamp
-                    on_saved()
                 except Exception as error:
                     failures[name] = error
         for name in gone if self.is_in_place() else ():

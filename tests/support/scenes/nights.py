@@ -1,7 +1,9 @@
 """A script that is launched several times at one address."""
 
+import json
 import os
 import time
+from pathlib import Path
 
 import pytest
 from cluster import program
@@ -91,3 +93,17 @@ class Desk:
 @pytest.fixture
 def desk(cluster, night):
     return Desk(cluster, night)
+
+
+def documents_in(folder, pattern):
+    return [json.loads(it.read_bytes().partition(b"\n")[2]) for it in sorted(Path(folder).glob(pattern))]
+
+
+def computed(run):
+    """The names whose results the run's last launch has computed, and not loaded."""
+    last = max(int(it.name.removeprefix("launch-")) for it in Path(run).glob("launch-*"))
+    segments = documents_in(run, f"{last}-*/index/*")
+    rows = [
+        row for it in segments for rows in (it["unsaved"], *(file[2] for file in it["files"])) for row in rows
+    ]
+    return sorted({row[0].partition("\0")[0] for row in rows})

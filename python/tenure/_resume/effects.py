@@ -1,0 +1,258 @@
+"""Watches what a checkpoint's function does outside the driver's memory. It analyses no code.
+
+Python's audit events show files, commands and sockets, and `NativeFiles` shows the files that
+native libraries open. Printing, logging, a library's import and tenure's own work do not count.
+"""
+
+import contextlib
+import fcntl
+import functools
+import io
+import os
+import stat
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from types import FrameType
+from typing import Any, NamedTuple, TypeVar
+
+from tenure._native import NativeFiles, add_audit_hook, checksum, file_checksum
+from tenure._resume.digests import is_own
+
+T = TypeVar("T")
+
+COMMAND, SOCKET = "run a command", "sent on a socket"
+"""These stand among the paths. Nothing shows what they have written, so their checksums are random."""
+
+_TARGETS = {"os.rename": 1, "os.symlink": 1, "os.link": 1, "os.truncate": 0}
+"""The events that give a path new contents, each with the position of that path."""
+_OTHER_WRITES = "os.mkdir", "os.remove", "os.rmdir"
+_COMMANDS = "os.system", "subprocess.Popen", "os.posix_spawn", "os.fork", "os.forkpty"
+_SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
+_NOT_THE_FUNCTIONS = "importlib", "_frozen_importlib", "_frozen_importlib_external", "logging", "tenure"
+_TICK_NS = 20_000_000
+"""The clock that stamps files lags by less."""
+
+_watching: list["Effects"] = []
+_lock = threading.Lock()
+
+
+class _Stamp(NamedTuple):
+    size: int
+    modified_ns: int
+
+
+class Effects:
+    """Those of one call, with the calls inside it."""
+
+    def __init__(self, resources: Iterable[object], reads_old_contents: bool) -> None:
+        """`resources` are the files, connections and the like that the call can reach."""
+        self.has_any = self.has_used_an_actor = False
+        self.has_sent = False
+        """A request by itself is no change, so that a download which was saved is not repeated."""
+        self.old_checksums: dict[str, str | None] = {}
+        """With `reads_old_contents`, those of the files before the call wrote them."""
+        self._reads_old_contents = reads_old_contents
+        self._began_ns = time.time_ns()
+        self._has_run_a_command = False
+        self._other_threads = set(threading.enumerate()) - {threading.current_thread()}
+        """What these do is not the call's doing, unless it can reach a pool, a queue or the like."""
+        self._may_use_other_threads = False
+        self._replaced, self._opened_natively, self._taken = set[str](), set[str](), set[str]()
+        self._streams, self._open_files = dict[int, tuple[io.IOBase, int]](), dict[int, _Stamp]()
+        for it in resources:
+            self._note_resource(it)
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        _add_hooks()
+        _cover_libraries(len(sys.modules))
+        with _lock:
+            _collect_native_writes()
+            _watching.append(self)
+        try:
+            yield
+        finally:
+            with _lock:
+                _collect_native_writes(is_wanted=len(_watching) > 1)
+                _watching.remove(self)
+            started = set(threading.enumerate()) - self._other_threads - {threading.current_thread()}
+            self.has_any |= any(not it.name.startswith("tenure-") for it in started)
+
+    def take_contents(self, is_last: bool) -> dict[str, str]:
+        """By path, a checksum of what the call has written since this was last asked, apart from logs.
+
+        The last answer has all its files, since it may have gone on writing one.
+        """
+        if not is_last:
+            with _lock:
+                _collect_native_writes()
+        found = {COMMAND: os.urandom(8).hex()} if self._has_run_a_command else {}
+        written = {
+            it for it in self._opened_natively if _was_written_since(it, self._began_ns)
+        } | self._replaced
+        for descriptor, then in self._open_files.items():
+            if (now := _stamp_of(descriptor)) is not None and now != then:
+                written.add(_path_of(descriptor))
+                self._open_files[descriptor] = now
+        self._has_run_a_command, self._opened_natively, self._replaced = False, set(), set()
+        self._taken |= written
+        for path in self._taken if is_last else written:
+            if (contents := _checksum_of(path)) is not None:
+                found[path], self.has_any = contents, True
+        for descriptor, (stream, size) in self._streams.items():
+            self._add_rest_of_stream(found, descriptor, stream, size)
+        return found
+
+    @contextlib.contextmanager
+    def leaving_out_contents(self) -> Iterator[None]:
+        """Around a nested call, which has its own record. Its effects still count as this one's."""
+        taken, has_sent = self._taken.copy(), self.has_sent
+        try:
+            yield
+        finally:
+            self.take_contents(is_last=False)
+            self._taken, self.has_sent = taken, has_sent
+
+    def _note_resource(self, resource: Any) -> None:
+        if type(resource).__module__ == "_thread" or any(resource is it for it in (sys.stdout, sys.stderr)):
+            return
+        try:
+            status = os.fstat(descriptor := resource.fileno())
+        except (AttributeError, OSError, TypeError, ValueError):
+            if isinstance(resource, io.IOBase):
+                self.has_any |= not resource.closed
+            else:  # It may be a database, whose file has been open since before the call.
+                self._open_files = self._open_files or _files_open_for_updates()
+                self._may_use_other_threads = True
+            return
+        if stat.S_ISSOCK(status.st_mode):
+            self.has_sent = True
+        elif isinstance(resource, io.IOBase) and resource.writable() and stat.S_ISREG(status.st_mode):
+            resource.flush()
+            self._streams[descriptor] = resource, os.fstat(descriptor).st_size
+
+    def _add_rest_of_stream(
+        self, found: dict[str, str], descriptor: int, stream: io.IOBase, size: int
+    ) -> None:
+        if stream.closed:
+            self.has_any = True
+            return
+        stream.flush()
+        if (new_size := os.fstat(descriptor).st_size) != size:
+            self.has_any, self._streams[descriptor] = True, (stream, new_size)
+            if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND:
+                with open(f"/proc/self/fd/{descriptor}", "rb") as file:
+                    file.seek(size)
+                    found[_path_of(descriptor)] = checksum(file.read())
+
+    def _is_for_this_thread(self) -> bool:
+        return self._may_use_other_threads or threading.current_thread() not in self._other_threads
+
+    def _note(self, event: str, args: tuple[Any, ...]) -> None:
+        if event in _SENDS:
+            self.has_sent = True
+            return
+        self.has_any = True
+        self._has_run_a_command |= event in _COMMANDS
+        is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
+        if is_replacing and not isinstance(target := args[_TARGETS.get(event, 0)], int):
+            self._replaced.add(path := os.path.abspath(os.fsdecode(target)))
+            if self._reads_old_contents and path not in self.old_checksums:
+                self.old_checksums[path] = _checksum_of(path)
+
+
+def call(function: Callable[[], T]) -> T:
+    """All that happens below this frame is the function's doing, even if that is a library's."""
+    return function()
+
+
+def note_use_of_an_actor() -> None:
+    for it in _watching.copy():
+        if it._is_for_this_thread():
+            it.has_any = it.has_used_an_actor = True
+
+
+@functools.cache
+def _add_hooks() -> None:
+    add_audit_hook(["open", *_TARGETS, *_OTHER_WRITES, *_COMMANDS, *_SENDS], _on_event)
+    add_audit_hook(["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching else None)
+
+
+@functools.lru_cache(maxsize=1)
+def _cover_libraries(_module_count: int) -> None:
+    NativeFiles.note_new_library()
+
+
+def _on_event(event: str, args: tuple[Any, ...]) -> None:
+    if not _watching or (event == "open" and not _opens_a_file_for_writing(args[0], args[2])):
+        return
+    if _is_the_functions_doing(sys._getframe(1)):
+        for it in _watching.copy():
+            if it._is_for_this_thread():
+                it._note(event, args)
+
+
+def _opens_a_file_for_writing(path: Any, flags: int) -> bool:
+    if not flags & os.O_ACCMODE or isinstance(path, int):
+        return False
+    return not os.fsdecode(path).startswith(("/dev/null", "/dev/std", "/dev/tty"))
+
+
+def _is_the_functions_doing(frame: FrameType | None) -> bool:
+    """It looks at the frames between the event and the job's own code. `tenure.output` acts for the job."""
+    while frame is not None:
+        module = str(frame.f_globals.get("__name__"))
+        if is_own(module) or module == "tenure._api.drafts" or frame.f_code is call.__code__:
+            return True
+        if module.partition(".")[0] in _NOT_THE_FUNCTIONS:
+            return False
+        frame = frame.f_back
+    return True
+
+
+def _collect_native_writes(is_wanted: bool = True) -> None:
+    """Nothing shows which thread has opened a file, so it counts for every call that is running."""
+    if paths := NativeFiles.note_writes(is_wanted):
+        for it in _watching:
+            it._opened_natively.update(paths)
+
+
+def _files_open_for_updates() -> dict[int, _Stamp]:
+    found = {}
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):  # Another thread has closed it.
+            status, flags = os.fstat(descriptor), fcntl.fcntl(descriptor, fcntl.F_GETFL)
+            is_named = stat.S_ISREG(status.st_mode) and status.st_nlink
+            if is_named and flags & os.O_RDWR and not flags & os.O_APPEND and descriptor > 2:
+                found[descriptor] = _Stamp(status.st_size, status.st_mtime_ns)
+    return found
+
+
+def _stamp_of(descriptor: int) -> _Stamp | None:
+    with contextlib.suppress(OSError):
+        return _Stamp((status := os.fstat(descriptor)).st_size, status.st_mtime_ns)
+    return None
+
+
+def _path_of(descriptor: int) -> str:
+    with contextlib.suppress(OSError):
+        return os.readlink(f"/proc/self/fd/{descriptor}")
+    return ""
+
+
+def _was_written_since(path: str, began_ns: int) -> bool:
+    with contextlib.suppress(OSError):
+        return os.lstat(path).st_ctime_ns >= began_ns - _TICK_NS
+    return False
+
+
+def _checksum_of(path: str) -> str | None:
+    """`None` if it is gone, as a temporary file is, or is a device."""
+    if os.path.islink(path) and not os.path.isfile(path):
+        return checksum(os.fsencode(os.readlink(path)))
+    if os.path.isdir(path):
+        members = [(it, _checksum_of(f"{path}/{it}")) for it in sorted(os.listdir(path))]
+        return checksum(ascii(members).encode())
+    return file_checksum(path) if os.path.isfile(path) else None
