@@ -28,7 +28,13 @@ TESTS = Path(__file__).parent
 CACHES = Path.home() / ".cache/tenure-tests"
 """A test's own folders are below a shared one, where a node keeps no code."""
 
-pytest_plugins = ["support.expected_failures", "support.launches", "support.ray_fixtures", "support.remedies"]
+pytest_plugins = [
+    "support.expected_failures",
+    "support.forks",
+    "support.launches",
+    "support.ray_fixtures",
+    "support.remedies",
+]
 
 
 def pytest_configure():

@@ -73,6 +73,8 @@ def test_cancel_does_not_fail_the_next_task_of_the_same_worker(site):
     driver = site.start("""
         import random
 
+        tenure.local("__main__.QUERY")
+
         @tenure.remote
         def largest():
             import polars as pl

@@ -86,7 +86,7 @@ def test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done(script, 
 @pytest.mark.parametrize(("library", "make"), [("pyarrow", "table"), ("polars", "DataFrame")])
 def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     table = getattr(pytest.importorskip(library), make)({"pnl": [1.0, 2.0]})
-    watched = leftovers.ledger_for("build", [table])
+    watched = leftovers.region_of_object("build", [table]).ledger
     read, reads = digests.contents.Contents.of_node, []
     monkeypatch.setattr(
         digests.contents.Contents, "of_node", lambda *it, **at: reads.append(1) or read(*it, **at)

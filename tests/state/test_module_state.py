@@ -541,5 +541,4 @@ REMEDIES = {
     "test_a_task_runs_a_set_up_that_the_driver_has_run[a flag in an instance]": setup(
         "case.check()", "case.FORMATS"
     ),
-    "test_a_task_runs_a_set_up_that_the_driver_has_run[beside data]": setup("case.check()", "case.RATES"),
 }

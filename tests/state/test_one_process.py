@@ -28,6 +28,7 @@ IN_ONE_PROCESS = """
             return value if num_returns == 1 else [copy.deepcopy(each) for each in value]
         return types.SimpleNamespace(remote=call)
 
+    def local(*names): pass
     def put(value): return value
     def get(value, timeout=None): return value
 """
@@ -656,6 +657,7 @@ PROGRAMS = {
     "a child keeps its table under parents that only read it": """
         import os, numpy as np
         TABLE = {}
+        tenure.local("__main__.TABLE")
         child = remote(lambda: np.append([], TABLE.setdefault("loaded", int.from_bytes(os.urandom(4))))[0])
         parent = remote(lambda: len(TABLE) * 0 + np.append([], get(child.remote()))[0])
         see(len({get(parent.remote()) for _ in range(6)}) <= 2)
@@ -987,6 +989,7 @@ PROGRAMS = {
         frame = pd.DataFrame(columns | {"desk": "a"}, index=days)
         VALUES = [frame, pl.DataFrame(columns), scipy.stats.t(4), random.gauss, model := Model()]
         CALLS, VIEW = [], get(put(np.ones(100_000)))
+        tenure.local("__main__.CALLS")
         task = remote(lambda: VALUES and CALLS.append(VIEW[0]) or len(CALLS))
         for _ in range(3):
             see(get(task.remote()))

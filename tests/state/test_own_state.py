@@ -173,7 +173,6 @@ def test_a_task_that_is_found_by_its_name_loads_its_table(site, what):
 FIRST_USE = "test_a_task_can_use_what_the_driver_has_used_first"
 CALLED_TOO = "test_a_function_that_the_driver_calls_too_costs_no_worker_for_each_call"
 REMEDIES = {
-    f"{FIRST_USE}[memo]": local("case.set_up"),
     f"{FIRST_USE}[logger]": local("case.Log"),
     f"{FIRST_USE}[set_up_beside_data]": local("case.Types"),
     f"{FIRST_USE}[control_settings]": edit(
@@ -184,7 +183,6 @@ REMEDIES = {
     f"{FIRST_USE}[expiring_connection]": local("case.link"),
     f"{FIRST_USE}[shards]": local("case.SHARDS"),
     f"{FIRST_USE}[cursors]": local("case.SHARDS"),
-    **{f"{CALLED_TOO}[{it}]": local("case.square") for it in ("memo", "default", "attribute")},
+    **{f"{CALLED_TOO}[{it}]": local("case.square") for it in ("default", "attribute")},
     f"{CALLED_TOO}[ids]": local("case.IDS"),
-    "test_a_task_that_is_found_by_its_name_loads_its_table": local("case.TABLE"),
 }

@@ -132,7 +132,7 @@ SINGLETON = """
     """
 program("lazy singleton that only tasks use", 'import fx\nprint("OUT", runner.run(fx.convert, ["EUR", "GBP"]))', fx=SINGLETON)
 program("lazy singleton that the driver uses too", 'import fx\nprint("OUT", runner.run(fx.convert, list(fx.market().spots)))',
-    "fx._market", declare('tenure.local("fx._market")'), fx=SINGLETON)
+    fx=SINGLETON)
 MEMO = """
     _memo = {}
     def annuity(n):
@@ -141,7 +141,7 @@ MEMO = """
     """
 program("hand-written cache that only tasks fill", 'import rates\nprint("OUT", runner.run(rates.annuity, [5, 5, 9]), runner.run(rates.annuity, [5]))', rates=MEMO)
 program("hand-written cache that the driver fills too", 'import rates\nprint("OUT", rates.annuity(5), runner.run(rates.annuity, [5, 9]))',
-    "rates._memo", ("_memo = {}\n", "_memo = {}; __tenure_local__ = ['_memo']\n"), rates=MEMO)
+    rates=MEMO)
 PRICER = "import config\ndef value(n): return round(n * (1 + config.RATE), 6), config.PATHS"
 program("argparse assigns to a config module", """
     import argparse, config, pricer

@@ -7,43 +7,7 @@ import textwrap
 
 import pytest
 
-RUN = """
-import os, pickle, tenure
-
-def in_a_fork(number):
-    read, write = os.pipe()
-    if not (pid := os.fork()):
-        os.write(write, pickle.dumps(work(number)))
-        os._exit(0)
-    os.waitpid(pid, 0)
-    return pickle.loads(os.read(read, 1 << 16))
-
-expected = [in_a_fork(it) for it in range(6)]
-tenure.init(num_cpus=1)
-task = tenure.remote(lambda number: (work(number), os.getpid()))
-values, pids = zip(*(tenure.get(task.remote(it)) for it in range(6)))
-assert list(values) == expected, (values, expected)
-print("workers", len(set(pids)))
-"""
-
-
-@pytest.fixture(params=["module", "script"])
-def workers(request, script, tmp_path):
-    """Runs the case's `work`, checks its answers, and returns how many workers it took."""
-
-    def run(source, before=""):
-        source = "import os\n" + textwrap.dedent(source)
-        if request.param == "module":
-            (tmp_path / "model.py").write_text(source)
-            source = "from model import *"
-        home = "model" if request.param == "module" else "__main__"
-        program = script(f"import tenure\n{source}\n{before.replace('HOME', home)}\n{RUN}")
-        program.succeed()
-        return int(program.stdout.split("workers")[1])
-
-    run.home = request.param
-    return run
-
+from support.forks import fills_in_workers
 
 CONTAINERS = """
 import collections, dataclasses, functools, types
@@ -95,8 +59,8 @@ def work(number, seen=[]):
 
 
 @pytest.mark.by_version
-def test_changes_to_plain_data_cost_no_worker(workers):
-    assert workers(CONTAINERS) == 1
+def test_changes_to_plain_data_cost_no_worker(count_workers):
+    assert count_workers(CONTAINERS) == 1
 
 
 SHIFT = "import calendar\ndef shift(): calendar.setfirstweekday(calendar.firstweekday() + 1)\n"
@@ -123,12 +87,12 @@ GUARDS = {
 
 @pytest.mark.by_version
 @pytest.mark.parametrize("guard", GUARDS)
-def test_a_variable_that_guards_a_set_up_is_never_undone(workers, guard):
+def test_a_variable_that_guards_a_set_up_is_never_undone(count_workers, guard):
     work = "\ndef work(number): return prepare(number), calendar.firstweekday()"
-    assert workers(SHIFT + textwrap.dedent(GUARDS[guard]) + work) == 6
+    assert count_workers(SHIFT + textwrap.dedent(GUARDS[guard]) + work) == 6
 
 
-def test_nothing_is_undone_beside_a_flag_that_lasts(workers):
+def test_nothing_is_undone_beside_a_flag_that_lasts(count_workers):
     source = """
         READY, TABLE = False, {}
         def work(number):
@@ -138,7 +102,7 @@ def test_nothing_is_undone_beside_a_flag_that_lasts(workers):
                 READY = True
             return TABLE["rate"]
         """
-    workers(source, "tenure.local('HOME.READY')")
+    count_workers(source, "tenure.local('HOME.READY')")
 
 
 def test_a_local_variable_lasts_beside_one_that_is_undone(script):
@@ -161,7 +125,7 @@ def test_a_local_variable_lasts_beside_one_that_is_undone(script):
         """).succeed()
 
 
-def test_a_change_that_cannot_be_undone_reaches_no_later_task(workers):
+def test_a_change_that_cannot_be_undone_reaches_no_later_task(count_workers):
     source = """
         import numpy as np, pandas as pd
         FRAME, LARGE, TAGS = pd.DataFrame({"x": [1.0]}), np.zeros(2_000_000), set([8, 16, 1])
@@ -172,7 +136,7 @@ def test_a_change_that_cannot_be_undone_reaches_no_later_task(workers):
             if number == 4: TAGS.update(range(100))
             return found
         """
-    assert workers(source) <= (4 if workers.home == "module" else 1)
+    assert count_workers(source) <= (4 if count_workers.home == "module" else 1)
 
 
 CACHED = """
@@ -191,11 +155,6 @@ def work(number):
 """
 
 
-def fills_in_workers(folder):
-    """Forks and workers have different parents, and each fork fills the cache."""
-    return min(len(it.read_text().split()) for it in folder.glob("fills-*"))
-
-
 @pytest.mark.by_version
 @pytest.mark.parametrize("decorator", ["cache", "lru_cache(2)"])
 @pytest.mark.parametrize(
@@ -208,24 +167,27 @@ def fills_in_workers(folder):
         pytest.param("curve('EUR')[0] += number == 0; return curve('EUR')[0]", 2, id="its task changes it"),
     ],
 )
-def test_a_cached_result_lasts_as_it_was_returned(workers, tmp_path, decorator, work, fills):
+def test_a_cached_result_lasts_as_it_was_returned(count_workers, tmp_path, decorator, work, fills):
     assert (
-        workers(CACHED.format(decorator=decorator, work=work), f"import os; os.chdir({str(tmp_path)!r})") == 1
+        count_workers(
+            CACHED.format(decorator=decorator, work=work), f"import os; os.chdir({str(tmp_path)!r})"
+        )
+        == 1
     )
     assert fills_in_workers(tmp_path) == fills
 
 
-def test_a_cached_function_recurses_as_deeply_as_in_its_caller(workers):
+def test_a_cached_function_recurses_as_deeply_as_in_its_caller(count_workers):
     source = """
         import functools
         @functools.cache
         def depth(n): return depth(n - 1) + 1 if n else 0
         def work(number): return depth(400)
         """
-    assert workers(source) == 1
+    assert count_workers(source) == 1
 
 
-def test_a_cached_set_up_does_not_run_twice_in_a_worker(workers):
+def test_a_cached_set_up_does_not_run_twice_in_a_worker(count_workers):
     source = """
         import functools
         TABLE = {}
@@ -235,7 +197,7 @@ def test_a_cached_set_up_does_not_run_twice_in_a_worker(workers):
             TABLE.update(rate=5)
         def work(number): return prepare(), calendar.firstweekday(), TABLE["rate"]
         """
-    workers(SHIFT + textwrap.dedent(source))
+    count_workers(SHIFT + textwrap.dedent(source))
 
 
 SETTINGS = {
@@ -253,12 +215,14 @@ SETTINGS = {
 
 
 @pytest.mark.parametrize("setting", SETTINGS)
-def test_a_setting_is_put_back_in_place(workers, setting):
+def test_a_setting_is_put_back_in_place(count_workers, setting):
     imports, read, write = SETTINGS[setting]
-    assert workers(f"{imports}\ndef work(number):\n found = {read}\n {write}\n return found, {read}") == 1
+    assert (
+        count_workers(f"{imports}\ndef work(number):\n found = {read}\n {write}\n return found, {read}") == 1
+    )
 
 
-def test_a_variable_that_a_library_may_have_read_once_costs_the_worker(workers):
+def test_a_variable_that_a_library_may_have_read_once_costs_the_worker(count_workers):
     source = """
         import time
         def work(number):
@@ -267,7 +231,7 @@ def test_a_variable_that_a_library_may_have_read_once_costs_the_worker(workers):
                 time.tzset()
             return time.localtime(0).tm_hour
         """
-    assert workers(source) == 3
+    assert count_workers(source) == 3
 
 
 @pytest.mark.parametrize(

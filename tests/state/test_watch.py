@@ -151,6 +151,7 @@ def test_a_task_sees_a_change_to(site, name):
 def test_a_function_keeps_its_state_beside(site, name):
     calls = """
         CALLS = []
+        tenure.local("__main__.CALLS")
         task = tenure.remote(lambda: CALLS.append(X) or len(CALLS))
         report([tenure.get(task.remote(), timeout=60) for _ in range(3)])
         """

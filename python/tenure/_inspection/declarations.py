@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import NamedTuple
 
-from tenure._inspection import digests, modules
+from tenure._inspection import digests, memos, modules
 from tenure._interpreter.main_module import script_globals
 
 _FILE = "tenure.toml"
@@ -157,7 +157,7 @@ def _of_module(module: ModuleType) -> Declared:
         listed = _listed(namespace.get(variable, ()), f"{namespace['__name__']}.{variable}")
         return frozenset(f"{namespace['__name__']}.{it}" for it in listed)
 
-    return Declared(send=names("__tenure_send__"), local=names("__tenure_local__"))
+    return Declared(send=names("__tenure_send__"), local=names("__tenure_local__") | memos.flags_of(module))
 
 
 def _folders(job: dict[str, ModuleType]) -> set[str]:

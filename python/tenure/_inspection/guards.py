@@ -8,34 +8,49 @@ import functools
 from collections.abc import Iterable
 from types import CodeType, FunctionType
 
+from tenure._inspection.digests.ledger import Change
+from tenure._inspection.memo_shapes import shapes_in
 from tenure._interpreter import bytecode
 
 
 class Guards:
     def __init__(self, functions: Iterable[FunctionType]) -> None:
         self._codes = {it for each in functions for it in bytecode.with_inner(each.__code__)}
-        self._answers: dict[str, bool] = {}
+        self._answers: dict[tuple[str, tuple[str, ...]], bool] = {}
+
+    def covers(self, change: Change) -> bool:
+        """Whether the change is to a guard, or inside one.
+
+        A memo is trusted to guard nothing, except that a singleton's constructor must not run twice.
+        """
+        trusted = (
+            ("flag", "keyed") if change.old is None or not change.can_undo else ("flag", "keyed", "singleton")
+        )
+        return any(self._is_guard(it, trusted) for it in change.words)
 
     def has_any(self, words: Iterable[str]) -> bool:
-        """Whether a variable, an attribute or a key with one of these names is tested and then filled."""
-        return any(map(self._is_guard, words))
+        """For variables that are never undone. Even a memo among them may depend on what is."""
+        return any(self._is_guard(it, ("flag",)) for it in words)
 
-    def _is_guard(self, word: str) -> bool:
+    def _is_guard(self, word: str, trusted: tuple[str, ...]) -> bool:
         if word not in self._words:
             return False
-        if word not in self._answers:
+        if (word, trusted) not in self._answers:
+            shapes = ((it, each) for it in self._users_of({word}) for each in shapes_in(it))
+            memos = {code for code, it in shapes if it.name == word and it.kind in trusted}
             # The test and the fill may each be in a function of its own.
-            users = self._users_of({word})
+            users = [it for it in self._users_of({word}) if it not in memos]
             readers = {word, *map(_name_of, users)}
             fillers = {_name_of(it) for it in users if word in bytecode.conditions_in(it)[0].filled}
             fillers |= set(map(_name_of, self._users_of(fillers)))
-            self._answers[word] = any(
+            self._answers[word, trusted] = any(
                 not readers.isdisjoint(it.tested)
                 and (word in it.filled or not fillers.isdisjoint(it.mentioned))
                 for code in self._users_of(readers)
+                if code not in memos
                 for it in bytecode.conditions_in(code)
             )
-        return self._answers[word]
+        return self._answers[word, trusted]
 
     @functools.cached_property
     def _words(self) -> frozenset[str]:

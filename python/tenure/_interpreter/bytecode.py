@@ -3,6 +3,7 @@
 It relies only on instructions that every supported Python has.
 """
 
+import bisect
 import collections
 import dis
 import functools
@@ -10,7 +11,7 @@ import inspect
 import itertools
 from collections.abc import Container, Iterator
 from types import CodeType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
 _FILLERS = frozenset({*_MUTATORS, "discard", "insert", "remove", "setattr"})
@@ -140,6 +141,91 @@ def conditions_in(code: CodeType) -> list[Guarded]:
         if "JUMP" in action or action.startswith(("POP_TOP", "RETURN")) or (filled and "STORE" in action):
             statement = set()
     return [Guarded(*map(frozenset, it)) for it in found]
+
+
+class Step(NamedTuple):
+    """An instruction, in words that are the same for every version of Python."""
+
+    action: str
+    argument: Any
+    """For a `branch`, its condition and the position of the step that it jumps to."""
+    offset: int
+    start: object
+    """The place in the source at which its expression begins."""
+    is_exit: bool = False
+    """Whether it is the call that ends a `with` block."""
+
+
+_ACTIONS = {
+    **dict.fromkeys(("CALL", "CALL_FUNCTION_EX", "CALL_KW"), "call"),
+    **dict.fromkeys(("LOAD_ATTR", "LOAD_METHOD"), "attribute"),
+    **dict.fromkeys(("LOAD_CLOSURE", "LOAD_DEREF"), "cell"),
+    **dict.fromkeys(("LOAD_CONST", "LOAD_SMALL_INT"), "constant"),
+    **dict.fromkeys(("DELETE_SUBSCR", "STORE_SLICE"), "store attribute"),
+    **dict.fromkeys(("DELETE_ATTR", "STORE_ATTR"), "store attribute"),
+    **dict.fromkeys(("DELETE_GLOBAL", "STORE_GLOBAL"), "store global"),
+    "BINARY_SUBSCR": "item",
+    "BUILD_TUPLE": "tuple",
+    "CONTAINS_OP": "in",
+    "IMPORT_FROM": "import",
+    "LOAD_GLOBAL": "global",
+    "POP_TOP": "drop",
+    "RETURN_VALUE": "return",
+    "STORE_DEREF": "store cell",
+    "STORE_SUBSCR": "store item",
+    "YIELD_VALUE": "yield",
+}
+_WITHOUT_MEANING = ("EXTENDED_ARG", "NOP", "NOT_TAKEN", "PRECALL", "PUSH_NULL", "RESUME", "TO_BOOL")
+_OF_A_TEST = frozenset(code for name, code in dis.opmap.items() if name.startswith("POP_JUMP") and code < 256)
+_OF_A_STORE = frozenset(dis.opmap[f"STORE_{it}"] for it in ("ATTR", "DEREF", "GLOBAL", "SUBSCR"))
+
+
+def may_test_and_store(code: CodeType) -> bool:
+    """It is far quicker than `steps_of`."""
+    operations = set(code.co_code[::2])
+    return not operations.isdisjoint(_OF_A_TEST) and not operations.isdisjoint(_OF_A_STORE)
+
+
+def parameters_of(code: CodeType) -> tuple[str, ...]:
+    starred = bool(code.co_flags & inspect.CO_VARARGS) + bool(code.co_flags & inspect.CO_VARKEYWORDS)
+    return code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + starred]
+
+
+@functools.lru_cache(maxsize=4096)
+def steps_of(code: CodeType) -> list[Step]:
+    """A variable that inner functions share counts as `local`, and only an outer function's as `cell`."""
+    steps: list[Step] = []
+    for it in dis.get_instructions(code):
+        if it.opname not in _WITHOUT_MEANING:
+            is_exit = [each[:2] for each in steps[-3:]] == [("constant", None)] * 3 and it.opname == "CALL"
+            steps += (Step(*each, it.offset, _start_of(it), is_exit) for each in _actions_of(it, code))
+    offsets = [it.offset for it in steps]
+    return [
+        it._replace(argument=(it.argument[0], bisect.bisect_left(offsets, it.argument[1])))
+        if it.action == "branch"
+        else it
+        for it in steps
+    ]
+
+
+def _actions_of(instruction: dis.Instruction, code: CodeType) -> Iterator[tuple[str, Any]]:
+    name, argument = instruction.opname, instruction.argval
+    if "FAST" in name:  # From Python 3.13, one instruction may name two variables.
+        verbs = [it for it in name.split("_") if it in ("DELETE", "LOAD", "STORE")]
+        for verb, variable in zip(verbs, argument if len(verbs) > 1 else [argument], strict=True):
+            kind = "cell" if variable in code.co_freevars else "local"
+            if not name.endswith("CLEAR"):  # A comprehension puts aside any variable that it hides.
+                yield kind if verb == "LOAD" else f"store {kind}", variable
+    elif name.startswith("POP_JUMP"):
+        yield "branch", (name.partition("_IF_")[2].lower(), argument)
+    elif name == "RETURN_CONST":
+        yield from (("constant", argument), ("return", None))
+    elif name == "BINARY_OP" and instruction.argrepr == "[]":
+        yield "item", None
+    elif (action := _ACTIONS.get(name, name)).endswith("cell") and argument not in code.co_freevars:
+        yield action.replace("cell", "local"), argument
+    else:
+        yield action, argument
 
 
 def _start_of(instruction: dis.Instruction) -> object:

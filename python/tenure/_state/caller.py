@@ -11,7 +11,7 @@ from tenure._inspection import declarations, digests, history, modules
 from tenure._interpreter import expiry
 from tenure._native import Parts, Signs, checksum
 from tenure._script_globals import keys
-from tenure._state import copies, proof, sent, set_ups
+from tenure._state import copies, memo_calls, proof, sent, set_ups
 from tenure._state.snapshot import EMPTY, Facts, Snapshot
 from tenure._values import references
 
@@ -202,6 +202,7 @@ def _take() -> Snapshot:
             declared=declarations.in_force,
             roots=roots,
             clearings=digests.clearings.copy(),
+            memos=memo_calls.of_caller(job, given.facts.memos),
         )
         references.forget_places()
         values = _values(given, job, scope, facts)

@@ -12,6 +12,7 @@ from tenure._inspection.declarations import Declared
 from tenure._native import ObjectRef, checksum
 from tenure._state import baselines
 from tenure._state.copies import Copy
+from tenure._state.memo_calls import Filled
 from tenure._state.sent import Values
 from tenure._state.set_ups import SetUp
 
@@ -26,6 +27,7 @@ class Facts(NamedTuple):
     declared: Declared
     roots: frozenset[str]
     clearings: Any
+    memos: Filled = Filled()
 
 
 @dataclasses.dataclass(frozen=True)

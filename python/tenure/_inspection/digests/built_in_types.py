@@ -20,6 +20,32 @@ class Members(NamedTuple):
     items: list[object]
 
 
+class MemoTable(dict[object, object]):
+    """Takes the place of a memo's dict in a worker, and reports each entry before it is stored.
+
+    A digest and a pickle take it for a dict. A ledger passes over it, since its entries last.
+    """
+
+    name: str
+    on_store: Callable[[object], bool]
+    """It is given the value, and returns whether a task has computed it."""
+    of_tasks: list[object]
+    """The keys of those entries."""
+
+    def __setitem__(self, key: object, value: object) -> None:
+        if self.on_store(value):
+            self.of_tasks.append(key)
+        super().__setitem__(key, value)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (), None, None, iter(self.copy().items())
+
+    def forget(self, last: int | None = None) -> None:
+        """Drops the entries that tasks have stored, or only the last of those."""
+        for _ in range(len(self.of_tasks) if last is None else min(last, len(self.of_tasks))):
+            self.pop(self.of_tasks.pop(), None)
+
+
 def _items(view: Iterable[tuple[object, object]]) -> list[object]:
     return [*chain.from_iterable(list(view))]
 

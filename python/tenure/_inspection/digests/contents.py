@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
 from tenure._inspection.digests import annotations, caches, definitions, libraries, sql
-from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members
+from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members, MemoTable
 from tenure._inspection.digests.layouts import Layout, layout_of, name_of_class, package_of
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 from tenure._inspection.reach import Cached
@@ -118,7 +118,7 @@ class Contents:
         read_value = IMMUTABLE.get(kind) if type(kind) is type else None
         is_special = (
             read_value
-            or issubclass(kind, StandIn | logging.Logger | libraries.Memory)
+            or issubclass(kind, StandIn | logging.Logger | libraries.Memory | MemoTable)
             or definitions.is_remote(kind)
             or sql.applies_to(kind)
             or layout.defining_attributes
@@ -175,6 +175,8 @@ class Contents:
             return self._parts_of_immutable(value.__wrapped__, type(value.__wrapped__), content)
         if definitions.is_definition(kind):
             return self._parts_of_name(value, content)
+        if kind is MemoTable:
+            return None if self.scope.is_for_calls else ["memo"]
         if kind is dict or kind is list:
             module = sys.modules.get(value.get("__name__", "")) if kind is dict else None
             return ["of the interpreter", module] if _is_of_the_interpreter(value) else None
@@ -218,6 +220,9 @@ class Contents:
         if (kind := type(obj)) is getattr(sys.modules.get("numpy"), "ndarray", None):
             content.is_volatile = True
             return ["array", *libraries.parts_of_array(obj)]
+        if kind is MemoTable:
+            hold(obj)
+            return ["dict", *NATIVE_BASES[dict](obj)]
         if kind is libraries.Memory:
             base = obj.owner.base
             self.has_met_results |= type(base.obj if type(base) is memoryview else base) is Buffer

@@ -17,7 +17,7 @@ from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
 from tenure._inspection.digests.objects import Node, Objects
-from tenure._inspection.digests.properties import Assignments
+from tenure._inspection.digests.properties import Assignments, OnResult
 from tenure._inspection.digests.restoring import Former, is_same
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 from tenure._inspection.digests.variables import Root, Search
@@ -113,7 +113,8 @@ class Ledger:
         self._tables: list[_Table] = []
         self._table_parts, self._table_signs = Parts(()), Signs()
         self._with_signs: dict[int, Signs] = {}
-        self._assignments = Assignments(None)
+        self._assignments = Assignments(None, None)
+        self._on_property: OnResult | None = None
         self._digests: dict[str, int] | None = None
         """If it must hold no object, those of the variables. It then reads them all at each check."""
 
@@ -166,8 +167,33 @@ class Ledger:
         """Those that the variables lead to."""
         return [it for it in self._graphed().graph.objects() if type(it) is FunctionType]
 
+    def variables(self) -> list[tuple[str, object]]:
+        """By their dotted names, with the objects that `add` was given."""
+        if self._digests is not None:
+            roots = self._search_all(Objects(Contents(self.scope), watches=False))
+            return [(name, it.value) for name, it in roots.items()]
+        found = [
+            (f"{module}.{at}", it.value)
+            for module, each in self._listings.items()
+            for at, it in each.roots.items()
+        ]
+        return found + [
+            (name, self._objects.graph[it]) for (name, _), each in self._values.items() for it in each
+        ]
+
+    def has_one_holder_of(self, value: object) -> bool:
+        """Whether only one variable, attribute or cell refers to it."""
+        objects, count = self._graphed(), sum(it is value for _, it in self.variables())
+        parents = [] if (node := objects.node_of(value)) is None else objects.graph.parents_of(node)
+        # A class of the script is a node, and its attributes may be variables too.
+        return count + sum(not count or not issubclass(type(objects.graph[it]), type) for it in parents) == 1
+
     def caches(self) -> Iterable[Cache]:
         return self._graphed().caches.values()
+
+    def observe_properties(self, on_result: OnResult) -> None:
+        if self._on_property is None:
+            self._on_property, self._assignments = on_result, Assignments(self._objects, on_result)
 
     def _graphed(self) -> Objects:
         if self._digests is None:
@@ -221,7 +247,7 @@ class Ledger:
         self._objects.keep(roots := [*self._names], [])
         if self.scope.constant:
             self._objects.keep(roots, self._objects.constants({it[0]: at for at, it in self._names.items()}))
-        self._assignments = Assignments(self._objects)
+        self._assignments = Assignments(self._objects, self._on_property)
 
     def _search_all(self, objects: Objects) -> dict[str, Root]:
         found, local_values = dict[str, Root](), set[tuple[str, int]]()

@@ -18,7 +18,13 @@ _ABSENT = object()
 _look_up = functools.cached_property.__get__
 
 
+OnResult = Callable[[object, str, str, object], object]
+"""It is given an object, its property's name, that one's dotted name, and the value just computed."""
+
+
 class _Holder:
+    on_result: OnResult | None = None
+
     def __init__(self, obj: object, names: dict[str, str]) -> None:
         """`names` has the dotted name of each property."""
         self.obj, self.names, self.attributes = obj, names, object.__getattribute__(obj, "__dict__")
@@ -40,15 +46,15 @@ _holders = weakref.WeakValueDictionary[int, _Holder]()
 class Assignments:
     """For the objects in a graph, and the properties that the job's own classes define."""
 
-    def __init__(self, objects: Objects | None) -> None:
+    def __init__(self, objects: Objects | None, on_result: OnResult | None) -> None:
         self._holders, self._parts = list[_Holder](), Parts(())
         if objects is None:
             return
         for cache in objects.caches.values():
-            if names := _names_of(cache, objects.contents):
+            if names := names_of(cache, objects.contents):
                 functools.cached_property.__get__ = _look_up_and_note  # type: ignore[method-assign]
                 holder = _holders.setdefault(id(cache.holder), _Holder(cache.holder, names))
-                holder.known = holder.read()
+                holder.known, holder.on_result = holder.read(), on_result or holder.on_result
                 self._parts.add(len(self._holders), holder.attributes)
                 self._holders.append(holder)
 
@@ -81,11 +87,7 @@ def forget(obj: object, name: str) -> None:
         holder.known[name] = _ABSENT
 
 
-on_result: Callable[[object, str, str, object], None] | None = None
-"""It is given a watched object, its property's name, that one's dotted name, and the value just computed."""
-
-
-def _names_of(cache: Cache, contents: Contents) -> dict[str, str]:
+def names_of(cache: Cache, contents: Contents) -> dict[str, str]:
     if not cache.properties or type(getattr(cache.holder, "__dict__", None)) is not dict:
         return {}
     bases, scope, names = peek(type(cache.holder), "__mro__"), contents.scope, dict[str, str]()
@@ -112,6 +114,6 @@ def _look_up_and_note(self: Any, instance: Any, owner: type | None = None) -> An
                 holder.known.update(
                     (name, it) for name, it in holder.read().items() if it is not before[name]
                 )
-                if on_result is not None and self.attrname in holder.names:
-                    on_result(instance, self.attrname, holder.names[self.attrname], value)
+                if holder.on_result is not None and self.attrname in holder.names:
+                    holder.on_result(instance, self.attrname, holder.names[self.attrname], value)
     return value

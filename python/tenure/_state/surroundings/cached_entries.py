@@ -8,7 +8,7 @@ import functools
 import gc
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Protocol
 
 from tenure._inspection import digests
@@ -35,8 +35,8 @@ class Store(Protocol):
     def results(self, last: int | None = None) -> list[object]:
         """With `last`, at least that many of the newest."""
 
-    def drop(self, is_only_new: bool) -> bool:
-        """Empties it, or may drop only this task's entries. Returns whether their code may run again."""
+    def drop(self, last: int | None) -> bool:
+        """Drops all, or at least the newest. Returns whether this worker may compute them again."""
 
 
 class _Function:
@@ -53,7 +53,7 @@ class _Function:
     def results(self, last: int | None = None) -> list[object]:
         return [] if (cached := self._cached()) is None else Cache(cached, frozenset()).results(last)
 
-    def drop(self, is_only_new: bool) -> bool:
+    def drop(self, last: int | None) -> bool:
         """A function that has returned `None` was called for its effect, so its cache is a set-up's flag."""
         may_run_again = not any(it is None for it in self.results())
         if (cached := self._cached()) is not None:
@@ -68,6 +68,7 @@ class _Property:
 
     def __init__(self, holder: object, attribute: str, name: str) -> None:
         self._holder, self._attribute, self.name = holder, attribute, name
+        self.place = id(holder), attribute
 
     def size(self) -> int:
         return len(self.results())
@@ -75,7 +76,7 @@ class _Property:
     def results(self, last: int | None = None) -> list[object]:
         return [it for _, it in Cache(self._holder, frozenset([self._attribute])).entries()]
 
-    def drop(self, is_only_new: bool) -> bool:
+    def drop(self, last: int | None) -> bool:
         properties.forget(self._holder, self._attribute)
         return True
 
@@ -91,14 +92,17 @@ class _Fresh:
 
 
 class Entries:
-    def __init__(self, scope: digests.Scope, has_task_changed: Callable[[], bool]) -> None:
-        self._scope, self._has_task_changed = scope, has_task_changed
+    """Those of one region's caches."""
+
+    def __init__(self, scope: digests.Scope) -> None:
         self._contents = Contents(scope)
         self.ledger = Ledger(scope)
         self._sizes: dict[Store, int] = {}
         """For the caches that the ledger has results of."""
         self._fresh: dict[Store, _Fresh] = {}
         self._observed = weakref.WeakSet[Any]()
+        self._functions: list[Store] = []
+        self._properties = set[tuple[int, str]]()
         self._began = self._spent_s = 0.0
         self._is_noting = False
 
@@ -112,8 +116,15 @@ class Entries:
             bool(self._sizes) and any(it.size() != size for it, size in self._sizes.items())
         )
 
-    def observe(self, caches: Iterable[Cache], scope: digests.Scope, on_result: Callable[..., None]) -> None:
+    def observe(
+        self, caches: list[Cache], scope: digests.Scope, on_result: Callable[[Store, object], object]
+    ) -> None:
         """`on_result` is to pass each store and result on to `note`."""
+        filled = [it for it in caches if it.properties and it.entries()]
+        names = (
+            (it.holder, *each) for it in filled for each in properties.names_of(it, self._contents).items()
+        )
+        self.take(*(_Property(*it) for it in names if (id(it[0]), it[1]) not in self._properties))
         for cached in [it.holder for it in caches if not it.properties and it.holder not in self._observed]:
             self._observed.add(cached)
             name = f"{vars(cached).get('__module__')}.{vars(cached).get('__qualname__')}"
@@ -123,15 +134,23 @@ class Entries:
             if function is not None and not scope.is_local(name):
                 store = _Function(cached, name)
                 observe_misses(cached, function, functools.partial(on_result, store))
+                self._functions.append(store)
                 self.take(store)
 
-    def take(self, store: Store) -> None:
-        """Its entries are an import's or a set-up's."""
-        if store.size():
-            self._keep(store, None)
+    def take(self, *stores: Store) -> None:
+        """Their entries are an import's or a set-up's."""
+        if filled := [it for it in stores if it.size() != self._sizes.get(it, 0) and it not in self._fresh]:
+            for store in filled:
+                self._keep(store, None)
             self.ledger.accept()
 
-    def note(self, store: Store, result: object) -> None:
+    def accept(self) -> None:
+        """Imports or set-ups have run, which may have filled caches or changed their results."""
+        self.take(*self._functions)
+        if self.ledger.may_have_changed():
+            self.ledger.accept()
+
+    def note(self, store: Store, result: object, has_task_changed: Callable[[], bool]) -> None:
         """A function has computed a result, which is about to be stored."""
         if not self._fresh:
             self._began, self._spent_s = time.perf_counter(), 0.0
@@ -147,7 +166,7 @@ class Entries:
             return
         self._is_noting = True
         try:
-            fresh.is_beside_a_change = fresh.is_beside_a_change or self._has_task_changed()
+            fresh.is_beside_a_change = fresh.is_beside_a_change or has_task_changed()
             if (digest := self._digest_of(result)) is not None:
                 fresh.digests[id(result)] = digest
         except RecursionError:  # The cached function itself has stayed within the limit.
@@ -178,25 +197,23 @@ class Entries:
             ]
         )
 
-    def end_task(self, has_undone: bool, is_ledger_spoilt: bool) -> list[str]:
-        """Drops what must not last. Returns the names of the caches that a new worker must fill instead."""
-        fresh, self._fresh, stuck = self._fresh, {}, []
-        spoilt = {it.name for it in self.ledger.changes()} if is_ledger_spoilt else set()
-        for store in [it for it in self._sizes if it.name in spoilt or (is_ledger_spoilt and not spoilt)]:
-            stuck += [] if store.drop(is_only_new=False) else [store.name]
+    def end_task(self, has_undone: bool, spoilt: set[str], trusts_new: bool) -> list[str]:
+        """Drops what must not last. Returns the names of the caches that a new worker must fill instead.
+
+        `spoilt` names those with a change that is not undone. Without `trusts_new`, the task has changed a
+        result of its own, from which it may have computed any other.
+        """
+        fresh, self._fresh = self._fresh, {}
+        stuck = [it.name for it in self._sizes if it.name in spoilt and not it.drop(None)]
         for store, stored in fresh.items():
-            if stored.is_unchecked or (stored.is_beside_a_change and (has_undone or store.is_strict)):
-                stuck += [] if store.drop(is_only_new=True) else [store.name]
+            is_doubtful = stored.is_beside_a_change and (has_undone or store.is_strict)
+            if (stored.is_unchecked or is_doubtful or not trusts_new) and not store.drop(stored.count):
+                stuck.append(store.name)
         changed = [it for it in {*fresh, *self._sizes} if it in fresh or it.size() != self._sizes[it]]
         renewed = [it for it in changed if self._keep(it, fresh.get(it))]
-        if renewed or is_ledger_spoilt:
+        if renewed or spoilt:
             self.ledger.accept()
         return stuck
-
-    def distrust_new(self) -> None:
-        """Any of them may have been computed from a result that has been changed."""
-        for fresh in self._fresh.values():
-            fresh.is_unchecked = True
 
     def _keep(self, store: Store, fresh: _Fresh | None) -> bool:
         """Returns whether the ledger has other results than before."""
@@ -210,8 +227,12 @@ class Entries:
         self._sizes[store] = size
         if not size:
             del self._sizes[store]
+        if isinstance(store, _Property):
+            (self._properties.add if size else self._properties.discard)(store.place)
         return True
 
 
-def store_for_property(holder: object, attribute: str, name: str) -> Store:
-    return _Property(holder, attribute, name)
+def note_property(
+    on_result: Callable[[Store, object], object], holder: object, attribute: str, name: str, result: object
+) -> None:
+    on_result(_Property(holder, attribute, name), result)

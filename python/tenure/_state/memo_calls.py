@@ -1,0 +1,137 @@
+"""A worker repeats the calls by which its caller has filled a memo, and then compares the modules as usual.
+
+To send the entries would skip whatever else those calls have done, such as setting up a library. So a wrong
+guess here can only end in the error that a filled memo would give anyway.
+"""
+
+import contextlib
+import functools
+import inspect
+import itertools
+import sys
+import threading
+import traceback
+from types import CodeType, ModuleType
+from typing import NamedTuple
+
+from tenure._inspection import declarations, history, memos, modules
+from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.memo_shapes import shapes_in
+from tenure._interpreter import bytecode
+from tenure._interpreter.main_module import script_globals
+from tenure._state.surroundings import file_guard, leftovers
+
+
+class Filled(NamedTuple):
+    """What a call says of its caller's memos."""
+
+    keys: dict[str, tuple[object, ...]] = {}  # noqa: RUF012  # It is never changed.
+    """By dotted name. A singleton has the one key `None`."""
+    mentioned: frozenset[str] = frozenset()
+    """The last parts of the names of those that other code of the script mentions, and so may clear."""
+
+
+def _memos_of(job: dict[str, ModuleType]) -> list[memos.Memo]:
+    variables = (
+        (f"{name}.{at}", it) for name, module in job.items() for at, it in modules.variables_of(module)
+    )
+    return memos.memos_in(variables, modules.is_job)
+
+
+def of_caller(job: dict[str, ModuleType], inherited: Filled) -> Filled:
+    found = _memos_of(job)
+    keys = {name: it for name, it in inherited.keys.items() if modules.split(name)[0] not in job}
+    for memo in (it for it in found if not declarations.is_local(it.name)):
+        if memo.shape.kind == "singleton" and memo.read() is not None:
+            keys[memo.name] = (None,)
+        elif memo.shape.kind == "keyed" and type(table := memo.read()) in (dict, MemoTable):
+            keys |= {memo.name: tuple(table)} if table and all(map(memos.is_plain_key, [*table])) else {}
+    of_modules, of_script = _mentions_in(code) if (code := _running_script()) else (frozenset(), frozenset())
+    assigned = {name for _, name in history.assigned.copy()}
+    mentioned = (of_modules | assigned) & {it.shape.name for it in found}
+    return Filled(keys, inherited.mentioned | mentioned | of_script)
+
+
+def _running_script() -> CodeType | None:
+    top = sys._current_frames().get(threading.main_thread().ident or 0)
+    frames = [it for it, _ in traceback.walk_stack(top) if it.f_globals is script_globals()] if top else []
+    return frames[-1].f_code if frames else None
+
+
+@functools.lru_cache(maxsize=1)
+def _mentions_in(script: CodeType) -> tuple[frozenset[str], frozenset[str]]:
+    """The names by which it may reach a module's memo, and those of its own that it clears or shares."""
+    top, *functions = bytecode.with_inner(script)
+    own = {it.name for code in functions for it in shapes_in(code) if it.variable == (("global", it.name),)}
+    shared = {name for name in own if sum(name in it.co_names for it in functions) > 1}
+    steps = bytecode.steps_of(top) if own else []
+    cleared = {it.argument for it, then in itertools.pairwise(steps) if then[:2] == ("attribute", "clear")}
+    return memos.attributes_in(script), frozenset(
+        shared | own.intersection(it for it in cleared if type(it) is str)
+    )
+
+
+class Repeater:
+    def __init__(self) -> None:
+        self._repeated: dict[str, tuple[object, ...]] = {}
+
+    def enter(self, filled: Filled) -> None:
+        """The comparison must find the caller's entries, and none that this worker's tasks have stored."""
+        if (filled.keys or self._repeated) and self.is_due(filled):
+            for memo in _memos_of(modules.job_modules()):
+                if type(table := memo.read()) is MemoTable and self._repeated.get(
+                    memo.name
+                ) != filled.keys.get(memo.name):
+                    table.forget()
+        leftovers.note_mentions(filled.mentioned)
+
+    def is_due(self, filled: Filled) -> bool:
+        return any(self._repeated.get(it) != filled.keys.get(it) for it in self._loaded(filled))
+
+    def _loaded(self, filled: Filled) -> list[str]:
+        names = (
+            it
+            for it in {*filled.keys, *self._repeated}
+            if (module := modules.split(it)[0]) and modules.is_job(module)
+        )
+        return [it for it in names if modules.is_ready(sys.modules[modules.split(it)[0]])]
+
+    def repeat(self, filled: Filled) -> None:
+        if not self.is_due(filled):
+            return
+        leftovers.before_loading()
+        due = {
+            it: filled.keys.get(it)
+            for it in self._loaded(filled)
+            if self._repeated.get(it) != filled.keys.get(it)
+        }
+        self._repeated = {name: it for name, it in (self._repeated | due).items() if it is not None}
+        for memo in (it for it in _memos_of(modules.job_modules()) if it.name in due):
+            with (
+                contextlib.suppress(Exception),
+                history.setting_up(),
+                file_guard.repeating_set_up(memo.name, memo.function),
+            ):
+                _fill(memo, due[memo.name] or ())  # If that raises, the comparison names the variable.
+
+
+def _fill(memo: memos.Memo, keys: tuple[object, ...]) -> None:
+    if memo.shape.kind != "keyed":
+        if keys and memo.read() is None:
+            memo.function(*memo.receiver)
+        return
+    table, names = memo.read(), memo.shape.key
+    for key in keys:
+        if key not in table and names is not None:
+            _call(memo, {names: key} if isinstance(names, str) else dict(zip(names, key, strict=True)))  # type: ignore[call-overload]
+    wanted = {key: table[key] for key in keys}
+    dict.clear(table)
+    dict.update(table, wanted)
+
+
+def _call(memo: memos.Memo, values: dict[str, object]) -> None:
+    """It raises if the function needs an argument that is not in the key."""
+    signature = inspect.signature(memo.function, follow_wrapped=False)
+    call = signature.bind_partial(*memo.receiver)
+    call.arguments.update(values)
+    memo.function(*call.args, **call.kwargs)

@@ -1,0 +1,127 @@
+"""Lets a memo last in a worker, as a cache of `functools` does. Each fill must be seen as it happens.
+
+A keyed memo's dict is replaced by a `MemoTable`, which only its own function can tell. Nothing can stand in
+for a singleton's `None`, so a worker traces its first tasks until those are filled. A fill that is not seen
+is an ordinary change to a variable that is tested and then filled, and so costs the worker.
+"""
+
+import functools
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Container
+from types import FrameType
+from typing import Any
+
+from tenure._inspection import memos, modules
+from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.digests.ledger import Ledger
+from tenure._inspection.memos import Memo
+
+_MOST_EVENTS = 500_000
+"""That is about 0.2 s of tracing in a worker's life, if no task uses the singleton."""
+_EVENTS_OF_A_TASK = 2000
+"""From Python 3.12, to start and stop tracing costs as much as this many."""
+
+
+def _is_job(module: str) -> bool:
+    return module == "__main__" or modules.is_job(module)
+
+
+def find(ledger: Ledger, mentioned: Container[str]) -> dict[str, tuple[Memo, bool]]:
+    """Each memo that the ledger covers, and whether it may last. Code that mentions one may clear it."""
+    found = [it for it in memos.memos_in(ledger.variables(), _is_job) if not ledger.scope.is_local(it.name)]
+    functions = ledger.functions() if found else []
+
+    def may_last(memo: Memo) -> bool:
+        value = memo.read()
+        is_new_table = memo.shape.kind == "keyed" and type(value) is not MemoTable
+        if is_new_table and (type(value) is not dict or not ledger.has_one_holder_of(value)):
+            return False
+        return memo.shape.name not in mentioned and not memos.is_mentioned_elsewhere(memo, functions)
+
+    return {it.name: (it, may_last(it)) for it in found}
+
+
+class Table:
+    """A keyed memo, as a store for `cached_entries`."""
+
+    is_strict = True
+
+    def __init__(self, memo: Memo, on_result: Callable[["Table", object], bool]) -> None:
+        """`on_result` returns whether the entry is a task's, and not an import's or a repeated call's."""
+        table = MemoTable(memo.read())
+        self.name = table.name = memo.name
+        table.on_store, table.of_tasks = functools.partial(on_result, self), []
+        self._table = weakref.ref(table)
+        memo.write(table)
+
+    def size(self) -> int:
+        return len(self._table() or ())
+
+    def results(self, last: int | None = None) -> list[object]:
+        if (table := self._table()) is None:
+            return []
+        return (
+            [*table.values()] if last is None else [table[it] for it in table.of_tasks[-last:] if it in table]
+        )
+
+    def drop(self, last: int | None) -> bool:
+        """An entry that no task has stored is the caller's too, so no later task may miss it."""
+        if (table := self._table()) is not None:
+            table.forget(last)
+        return last is not None or not table
+
+
+class Tracer:
+    def __init__(self, on_fill: Callable[[Memo], None]) -> None:
+        self._on_fill, self._events_left = on_fill, _MOST_EVENTS
+        self._waiting: dict[int, list[Memo]] = {}
+        """By the `id` of their functions' code."""
+        self._depth, self._is_tracing = 0, False
+        self._trace = self._on_call
+
+    def start(self, singletons: list[Memo]) -> None:
+        is_main = threading.current_thread() is threading.main_thread()
+        if self._events_left > 0 and is_main and sys.gettrace() in (None, self._trace):
+            self._waiting = {}
+            for memo in (it for it in singletons if it.is_empty()):
+                self._waiting.setdefault(id(memo.function.__code__), []).append(memo)
+            if self._waiting:
+                self._events_left -= _EVENTS_OF_A_TASK
+                self._is_tracing = True
+                sys.settrace(self._trace)
+
+    def stop(self) -> None:
+        if self._is_tracing:
+            self._waiting, self._depth, self._is_tracing = {}, 0, False
+            if sys.gettrace() is self._trace:
+                sys.settrace(None)
+
+    def _on_call(self, frame: FrameType, event: str, _: object) -> Any:
+        if id(frame.f_code) in self._waiting:
+            self._depth += 1
+            return self._in_memo
+        if self._depth:
+            return None
+        # Python 3.11 slows a loop that calls nothing too, so the job's lines count.
+        count = self._count(frame, event, None)
+        return count if _is_job(str(frame.f_globals.get("__name__"))) else None
+
+    def _count(self, frame: FrameType, event: str, _: object) -> Any:
+        self._events_left -= 1
+        if self._events_left <= 0:
+            self.stop()
+        return self._count
+
+    def _in_memo(self, frame: FrameType, event: str, _: object) -> Any:
+        waiting = self._waiting.get(id(frame.f_code), [])
+        for memo in [it for it in waiting if not it.is_empty()]:
+            waiting.remove(memo)
+            self._on_fill(memo)
+        self._depth -= event == "return"
+        if not any(self._waiting.values()):
+            self.stop()
+        elif not waiting:
+            self._waiting.pop(id(frame.f_code), None)
+        return self._in_memo

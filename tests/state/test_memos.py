@@ -1,0 +1,200 @@
+"""A memo of one of the two shapes lasts in its worker, which repeats the calls that filled its caller's."""
+
+import textwrap
+
+import pytest
+
+from support.forks import fills_in_workers
+from tenure._inspection.memo_shapes import shapes_in
+
+SHAPES = {
+    "keyed": [
+        "if k not in X: X[k] = g(k)\nreturn X[k]",
+        "if k in X: return X[k]\nX[k] = g(k)\nreturn X[k]",
+        "if k in X: return X[k]\nit = g(k)\nX[k] = it\nreturn it",
+        "if k in X: return X[k]\nit = X[k] = g(k)\nreturn it",
+        "if (k, a) not in X: X[k, a] = g(k, a)\nreturn X[k, a]",
+        "key = k, a\nif key not in X: X[key] = g(k, a)\nreturn X[key]",
+        "if k not in X: X[k] = sum(n * k for n in range(9))\nreturn X[k] * a",
+        "if k not in X: X[k] = [n * k for n in range(9)]\nreturn X[k]",
+        "if k not in X:\n rows = []\n for n in g(k):\n  rows.append(n)\n X[k] = rows\nreturn X[k]",
+        "if k not in X:\n log.info('loading')\n with open(k) as file: X[k] = file.read()\nreturn X[k]",
+        "if k not in X:\n with LOCK:\n  if k not in X: X[k] = g(k)\nreturn X[k]",
+        "if k not in self.x: self.x[k] = self.g(k)\nreturn self.x[k]",
+    ],
+    "singleton": [
+        "global X\nif X is None: X = g()\nreturn X",
+        "global X\nif X is not None: return X\nX = g()\nreturn X",
+        "global X\nif X is None:\n import json\n with open('a') as file: X = json.load(file)\nreturn X[k]",
+        "global X\nif X is None:\n with LOCK:\n  if X is None: X = g()\nreturn X",
+        "if self.x is None: self.x = self.g()\nreturn self.x",
+        "if Model.x is None: Model.x = g()\nreturn Model.x",
+    ],
+    "flag": [
+        "global X\nif not X:\n logging.basicConfig(level=1)\n X = True\nreturn logging.getLogger(k)",
+        "global X\nif not X:\n X = True\n print('slow')",
+    ],
+    None: [
+        "if k not in X: X[k] = g(k, a)\nreturn X[k]",
+        "if k not in X: X[k] = len(X)\nreturn X[k]",
+        "if k not in X:\n g(k)\n X[k] = 1\nreturn X[k]",
+        "if k not in X:\n X[k] = 1\n g(k)\nreturn X[k]",
+        "if k not in X: X[k] = g(k)\nreturn X[k] + X[a]",
+        "if k not in X: X[k] = g(k)\nelse: g(a)\nreturn X[k]",
+        "b = a + 1\nif k not in X: X[k] = g(b)\nreturn X[k]",
+        "if k not in X and a: X[k] = a\nreturn X[k]",
+        "if k in X: return X[k]\nX[k] = g(k)\nreturn 0",
+        "if k in X: return False\nX.add(k)\nreturn True",
+        "global N\nif k not in X:\n X[k] = g(k)\n N += 1\nreturn X[k]",
+        "global X\nif X is None: X = g(a)\nreturn X",
+        "global X\nif X is None:\n X = g()\n X.load()\nreturn X",
+        "global X\nif not X: X = True",
+        "global X\nif not X:\n g()\n X = True",
+        "global X\nif not X:\n X = True\n return 'first'\nreturn 'later'",
+    ],
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize(("kind", "body"), [(kind, it) for kind, each in SHAPES.items() for it in each])
+def test_only_the_two_shapes_and_flags_of_logging_are_memos(kind, body):
+    exec(f"class Model:\n def f(self, k, a):\n{textwrap.indent(body, '  ')}", namespace := {})
+    assert [it.kind for it in shapes_in(namespace["Model"].f.__code__)] == [kind] * bool(kind)
+
+
+FILL = """
+RATE = 1
+def fill(key=0):
+    os.write(LOGS[os.getppid()], b"fill ")
+    return [RATE + key]
+
+class Logs:
+    def __getitem__(self, parent):
+        import ctypes  # Its calls raise no audit event, so they do not count as the writing of a file.
+        return ctypes.CDLL(None).open(f"fills-{parent}".encode(), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+LOGS = Logs()
+"""
+MEMOS = {
+    "a dict": "C = {}\ndef get(k=0):\n if k not in C: C[k] = fill(k)\n return C[k]",
+    "a singleton": "S = None\ndef get():\n global S\n if S is None: S = fill()\n return S",
+    "a closure": """
+        def memoize(function):
+            seen = {}
+            def wrapper(*args):
+                if args not in seen:
+                    seen[args] = function(*args)
+                return seen[args]
+            return wrapper
+        get = memoize(fill)
+        """,
+    "a class's dict": """
+        class Curves:
+            _known = {}
+            @classmethod
+            def get(cls, k=0):
+                if k not in cls._known:
+                    cls._known[k] = fill(k)
+                return cls._known[k]
+        def get(): return Curves.get()
+        """,
+    "a class's singleton": """
+        class Model:
+            _instance = None
+            @classmethod
+            def get(cls):
+                if cls._instance is None:
+                    cls._instance = fill()
+                return cls._instance
+        def get(): return Model.get()
+        """,
+    "an object's property": """
+        class Config:
+            def __init__(self): self._limits = None
+            @property
+            def limits(self):
+                if self._limits is None:
+                    self._limits = fill()
+                return self._limits
+        CONFIG = Config()
+        def get(): return CONFIG.limits
+        """,
+}
+
+
+@pytest.fixture
+def run(count_workers, tmp_path):
+    """Returns how many workers the six tasks took, and how often they filled the memo."""
+
+    def run(memo, work, before=""):
+        source = f"{FILL}\n{textwrap.dedent(memo)}\ndef work(number):\n global RATE\n {work}"
+        count = count_workers(source, f"import os; os.chdir({str(tmp_path)!r})\n{before}")
+        return count, fills_in_workers(tmp_path)
+
+    run.home = count_workers.home
+    return run
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("memo", MEMOS)
+def test_a_memo_that_tasks_fill_is_filled_once_and_keeps_no_later_change(run, memo):
+    assert run(MEMOS[memo], "get()[0] += number; RATE = 7; return get()[0]") == (1, 1)
+
+
+@pytest.mark.parametrize("memo", MEMOS)
+def test_a_worker_repeats_the_call_that_has_filled_its_callers_memo(run, memo):
+    assert run(MEMOS[memo], "get()[0] += 1; return get()[0]", "get()")[0] == 1
+
+
+@pytest.mark.parametrize(("memo", "expected"), [("a dict", (1, 3)), ("a singleton", (3, 3))])
+@pytest.mark.parametrize(
+    "work",
+    [
+        pytest.param("RATE += number < 2; found = get()[0]; RATE = 1", id="a change that it puts back"),
+        pytest.param("number < 2 and open('out', 'w').close(); found = get()[0]", id="a file"),
+    ],
+)
+def test_an_entry_that_is_stored_beside_a_change_does_not_last(run, memo, expected, work):
+    assert run(MEMOS[memo], f"{work}; return found * (number < 3)") == expected
+
+
+@pytest.mark.parametrize(("memo", "fills"), [("a dict", 2), ("a singleton", 1)])
+def test_the_task_that_fills_a_memo_cannot_change_it_for_the_next(run, memo, fills):
+    assert run(MEMOS[memo], "get()[0] += number == 0; return get()[0]") == (1, fills)
+
+
+def test_a_memo_that_other_code_reads_does_not_last(run):
+    assert run(MEMOS["a dict"], "return get(number), len(C)") == (1, 6)
+
+
+def test_a_memo_that_the_script_clears_does_not_last(script, tmp_path):
+    loader = "C = {}\ndef load(path):\n if path not in C: C[path] = open(path).read()\n return C[path]\n"
+    (tmp_path / "model.py").write_text(loader)
+    script(f"""
+import pathlib, tenure, model
+{loader}
+tenure.init(num_cpus=1)
+path, tasks = pathlib.Path({str(tmp_path / "rate")!r}), [tenure.remote(it) for it in (load, model.load)]
+for rate in "123":
+    path.write_text(rate)
+    C.clear(), model.C.clear()
+    assert [tenure.get(it.remote(str(path))) for it in tasks * 2] == [rate] * 4
+""").succeed()
+
+
+def test_a_caller_may_fill_a_memo_between_its_calls(script, tmp_path):
+    (tmp_path / "model.py").write_text("C = {}\ndef get(k):\n if k not in C: C[k] = [k]\n return C[k]")
+    script("""
+        import os, pytest, tenure, model
+        tenure.init(num_cpus=1)
+        task = tenure.remote(lambda key: (model.get(key), os.getpid()))
+        results = [tenure.get(task.remote(model.get(it)[0] + 2)) for it in range(6)]
+        assert results == [([it + 2], results[0][1]) for it in range(6)], results
+        model.get(0)[0] = 5
+        with pytest.raises(tenure.exceptions.StateError, match="model.C"):
+            tenure.get(task.remote(0))
+        """).succeed()
+
+
+def test_a_child_has_the_entries_of_its_parent(run):
+    child = "tenure.get(tenure.remote(lambda: get(1)).remote()) if tenure.is_initialized() else get(1)"
+    run("import tenure\n" + MEMOS["a dict"], f"return get(number), {child}")
