@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.scenes.nights import REFUSED, answer
+from support.scenes.nights import REFUSED, answer, computed
 
 OPEN_CASES = {
     "test_a_loaded_model_has_the_parameters_that_it_was_built_with[class_attribute]": "nightshift-3",
@@ -77,6 +77,41 @@ print(len(set().union(*results)))
     night.succeed(DESKS="01")
     unbroken = night.succeed(RUN=f"{night.address}-unbroken")
     assert answer(night) in (unbroken, REFUSED)
+
+
+SETS = {
+    "result": "tenure.remote(trades).remote",
+    "put": "lambda: tenure.put(trades())",
+    "called_again": "lambda: rows.append(1) or tenure.remote(trades).remote()",
+    "batch": "lambda: tenure.remote(lambda _: trades()).map([0, 1])",
+    "of_a_plain_handle": "lambda: tenure.remote(lambda _: trades()).remote(one)",
+}
+
+
+@pytest.mark.by_version
+@pytest.mark.parametrize("case", SETS)
+@pytest.mark.parametrize("holder", ["[ids, ids, np.ones(9000)]", "[frozenset(map(str, ids)), Book(ids)]"])
+def test_a_set_is_saved_and_has_its_order_in_every_launch(night, case, holder):
+    night.write(f"""
+        import random, numpy as np
+        class Book:
+            def __init__(self, ids): self.ids = ids
+            def __iter__(self): return iter(self.ids)
+        def trades():
+            ids = set(random.Random(1).sample(range(10**6), 4800))
+            return {holder}
+        def show(value):
+            value = value[1] if {case == "batch"} else value
+            return hash(tuple(tuple(it) for it in value)), value[0] is value[1]
+        init()
+        rows, one = [], tenure.put(1)
+        value = tenure.checkpoint("trades", {SETS[case]})
+        in_a_task = tenure.remote(lambda it: show(tenure.get(it[0]))).remote([value])
+        print(show(tenure.get(value)), tenure.get(in_a_task))
+    """)
+    first = night.start(PYTHONHASHSEED="0")
+    assert (first.succeed().strip(), first.stderr) == (night.succeed(PYTHONHASHSEED="0"), "")
+    assert computed(night.address) == []
 
 
 @pytest.mark.parametrize("short_end", ["self.short_end", "self.rates[:5]"], ids=["slice", "control"])

@@ -9,10 +9,6 @@ from support.processes import command
 from support.scenes.nights import answer, computed
 from support.scenes.nights import desk as desk
 
-OPEN_CASES = {
-    "test_a_run_resumes_with_the_market_that_it_saved[set]": "secondnight-1",
-}
-
 COUNTING = """
         import cProfile, pstats
         def calls_of(function):

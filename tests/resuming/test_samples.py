@@ -39,7 +39,7 @@ def test_each_field_of_format_2_that_is_still_read_is_used_in_a_sample():
     segments = documents("format-2/run/*/index/*", "format-2-launches/run/*/index/*")
     entries = [Entry.of_old_format(row) for it in segments for _, _, rows in it["files"] for row in rows]
     used = {name for it in entries for name, value in (it._asdict() | it.old._asdict()).items() if value}
-    assert used == {*Entry._fields, *OldCall._fields} - {"computation", "is_skippable"}
+    assert used == {*Entry._fields, *OldCall._fields} - {"computation", "has_ordered_sets", "is_skippable"}
     assert {it.kind for it in entries} == {"", "put", "record"}
 
 

@@ -118,6 +118,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(value::pickle_built_in, module)?)?;
     module.add_function(wrap_pyfunction!(value::resume_collecting, module)?)?;
     module.add_function(wrap_pyfunction!(value::unpickle, module)?)?;
+    module.add_function(wrap_pyfunction!(value::unpickle_with, module)?)?;
     module.add_function(wrap_pyfunction!(worker::add_audit_hook, module)?)?;
     module.add_function(wrap_pyfunction!(worker::call_unconfined, module)?)?;
     module.add_function(wrap_pyfunction!(worker::die_with_node, module)?)?;

@@ -70,6 +70,8 @@ class Entry(NamedTuple):
     kind: Kind
     classes: list[str] | None
     """Those of its file's that it needs. Format 1 does not say."""
+    has_ordered_sets: bool
+    """See `set_orders`."""
     computation: str
     """It is the same for the values that one run of a stage has made."""
     is_skippable: bool
@@ -85,7 +87,7 @@ class Entry(NamedTuple):
         rest = row[6:] + defaults[len(row) - 6 :]
         draws, items, generation, imports, kind, classes, changes, tallies, _, _, additions, seeded = rest
         old = OldCall(draws, imports, changes, tallies, additions, seeded)
-        return cls._make([*row[:6], items, generation, kind, classes, "", False, True, old])
+        return cls._make([*row[:6], items, generation, kind, classes, False, "", False, True, old])
 
     @property
     def place(self) -> values.Place:

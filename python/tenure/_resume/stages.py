@@ -202,7 +202,7 @@ class Stages:
         for kept, found in zip(stage.kept, saved, strict=True):
             intact = index.intact(found[0].entry.name)
             is_batch = isinstance(kept.handle, Batch) and stage.may_be_completed
-            if not (is_whole(intact) or (intact and is_batch)) or not _fits(kept.handle, found[0]):
+            if not (is_whole(intact) or (intact and is_batch)) or not _fits(kept, found[0]):
                 raise OutdatedError("not all the results that its function keeps or waits for were saved")
             self._tools.check(intact, [stage.outside.sources] if stage.outside else [])
 
@@ -223,8 +223,11 @@ def is_whole(saved: list[Found]) -> bool:
     return sum(span[1] - span[0] for it in saved if (span := it.entry.items)) == items[2]
 
 
-def _fits(handle: Handle, found: Found) -> bool:
-    items = found.entry.items
+def _fits(kept: Kept, found: Found) -> bool:
+    """A task with several results gets copies of the loaded values, which may reorder a set."""
+    handle, items = kept.handle, found.entry.items
+    if kept.returns > 1 and found.entry.has_ordered_sets:
+        return False
     return (items and items[2]) == (len(handle) if isinstance(handle, Batch) else None)
 
 

@@ -21,7 +21,7 @@ from tenure._api.options import STREAMING
 from tenure._api.remote import TaskFunction
 from tenure._batches.batch import Batch
 from tenure._native import Client, ObjectRef
-from tenure._resume import effects, handles, long_lists
+from tenure._resume import effects, handles, long_lists, set_orders
 from tenure._resume.digests import Digest, Digester, Handle, Marked, joined
 from tenure._resume.task_inputs import TaskInputs, Used
 
@@ -63,6 +63,14 @@ class _Submission:
     readers: int = 0
     is_pinned: bool = False
     """Whether a function's variable has one of its results. Caches hold those for a while too."""
+
+
+class _ArgumentDigester(Digester):
+    def _parts(self, value: Any) -> Iterable[object]:
+        """A task gets such a set in an order that follows from the driver's, and may shard by it."""
+        return (
+            [type(value).__name__, *value] if set_orders.has_a_fixed_order(value) else super()._parts(value)
+        )
 
 
 class Listener(Protocol):
@@ -247,7 +255,7 @@ class Recorder:
     def _read(
         self, task: TaskFunction[Any] | None, what: Sequence[object], is_submitted: bool = True
     ) -> Used:
-        digester = Digester(self._marks.root)
+        digester = _ArgumentDigester(self._marks.root)
         digest = digester.digest([long_lists.shortened(it, self._marks.root) for it in what])
         return self._task_inputs.used_by(task, is_submitted, digest, digester)
 

@@ -24,6 +24,7 @@ const MANY_OBJECTS_BYTES: usize = 32 << 10;
 thread_local! {
     /// The handles of the pickle that this thread is loading.
     static HANDLES: RefCell<Vec<Py<ObjectRef>>> = const { RefCell::new(Vec::new()) };
+    static OTHER_LOADS: RefCell<Option<Py<PyAny>>> = const { RefCell::new(None) };
 }
 
 /// The handles inside a value.
@@ -92,7 +93,8 @@ pub fn unpickle<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     static LOADS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let py = pickle.py();
-    let loads = LOADS.import(py, "pickle", "loads")?;
+    let other = OTHER_LOADS.with_borrow(|it| it.as_ref().map(|it| it.bind(py).clone()));
+    let loads = other.map_or_else(|| LOADS.import(py, "pickle", "loads").cloned(), Ok)?;
     let keywords = PyDict::new(py);
     keywords.set_item(intern!(py, "buffers"), buffers)?;
     // Unpickling runs the user's code, which may itself read a value.
@@ -100,6 +102,12 @@ pub fn unpickle<'py>(
     let value = loads.call((pickle,), Some(&keywords));
     drop(HANDLES.replace(outer));
     value
+}
+
+/// Has this thread call the function in place of `pickle.loads`, until it is given `None`.
+#[pyfunction]
+pub fn unpickle_with(loads: Option<Py<PyAny>>) {
+    drop(OTHER_LOADS.replace(loads));
 }
 
 /// What the runtime's pickler turns a handle into.
