@@ -10,7 +10,7 @@ import os
 import pickle
 import sys
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, ClassVar
 
 from tenure import _native
 from tenure._api.results import get
@@ -20,6 +20,7 @@ Orders = dict[int, tuple[Any, list[Any]]]
 
 _OPCODES = b"\x8f\x94", b"\x91\x94"
 """A pickle that has a set or a frozen set has one of these."""
+_STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 
 
 def may_be_in(data: bytes) -> bool:
@@ -56,7 +57,7 @@ def _has_a_fixed_hash(member: Any) -> bool:
 
 
 class _Recording(pickle._Unpickler):
-    dispatch: Any = pickle._Unpickler.dispatch.copy()
+    dispatch: ClassVar[Any] = _STEPS.copy()
     stack: list[Any]
 
     def __init__(self, data: bytes, buffers: Iterable[Any] | None, orders: Orders) -> None:
@@ -65,12 +66,12 @@ class _Recording(pickle._Unpickler):
 
     def _add_members(self) -> None:
         members = self.stack.copy()
-        pickle._Unpickler.dispatch[pickle.ADDITEMS[0]](self)
+        _STEPS[pickle.ADDITEMS[0]](self)
         self._note(members)
 
     def _make_frozen_set(self) -> None:
         members = self.stack.copy()
-        pickle._Unpickler.dispatch[pickle.FROZENSET[0]](self)
+        _STEPS[pickle.FROZENSET[0]](self)
         self._note(members)
 
     def _note(self, members: list[Any]) -> None:
