@@ -34,6 +34,7 @@ __all__ = [
     "Signs",
     "StreamReader",
     "Template",
+    "Twister",
     "Worker",
     "__version__",
     "add_audit_hook",
@@ -189,6 +190,7 @@ class Sharing:
         columns: Sequence[tuple[Iterator[object], bool]],
         values: list[Any],
         should_stop: Callable[[], bool] | None,
+        between: tuple[Callable[[], bool], Callable[[], None]] | None = None,
     ) -> bool: ...
 
 @final
@@ -204,6 +206,15 @@ class Signs:
     def spend(self) -> None: ...
     def have_changed(self) -> bool: ...
     def hold(self) -> bool: ...
+
+@final
+class Twister:
+    @staticmethod
+    def of_python(generator: object) -> Twister: ...
+    @staticmethod
+    def of_numpy(generator: object) -> Twister: ...
+    def start(self, seed: int) -> None: ...
+    def has_moved(self) -> bool: ...
 
 @final
 class Encoder:

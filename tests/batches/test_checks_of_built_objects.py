@@ -5,6 +5,7 @@ import sqlite3
 
 import pytest
 
+from support.remedies import local
 from tenure._inspection import digests
 from tenure._state.surroundings import leftovers
 
@@ -98,4 +99,14 @@ def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
 OPEN_CASES = {
     "test_a_table_is_not_read_again_after_a_task[polars-DataFrame]": "quants-9",
     "test_a_table_is_not_read_again_after_a_task[pyarrow-table]": "quants-9",
+}
+
+
+REMEDIES = {
+    **{
+        f"test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done[a seed-{cause}]": local(
+            "random"
+        )
+        for cause in ("a change", "another function")
+    },
 }

@@ -560,7 +560,7 @@ def test_a_value_that_cannot_be_sent_fails_only_the_calls_that_load_its_module(r
     run(main=main, config="SHOCKS = [1]\ndef rate(): return 1\ndef shocks(): return list(SHOCKS)")
 
 
-def test_what_is_only_read_is_no_difference_but_a_process_id_and_a_time_are(run):
+def test_what_is_only_read_is_no_difference_but_a_time_inside_a_list_is(run):
     data = """
         import datetime, decimal, enum, logging, numpy as np, os, pandas as pd, pathlib, re, scipy.sparse
         from scipy.stats import norm
@@ -578,7 +578,9 @@ def test_what_is_only_read_is_no_difference_but_a_process_id_and_a_time_are(run)
         data.norm.rvs(), data.BELL.rvs(), data.MATRIX @ data.MATRIX, data.Kind.A | data.Kind.B
         with pytest.raises(tenure.exceptions.StateError) as raised:
             in_a_pool(lambda: data.FRAME.size)
-        assert raised.value.variables == ["data.OTHERS", "data.PID"], raised.value
+        assert raised.value.variables == ["data.OTHERS"], raised.value
+        tenure.local("data.OTHERS")
+        assert in_a_pool(lambda: vars(data)["PID"]) == data.PID
         """
     run(main=main, data=data)
 
@@ -695,7 +697,11 @@ REMEDIES = {
         "@tenure.setup\ndef _(): config.Model.Options.steps = config.read.shock = config.Desk.RATES.limit = 2",
         "config.Model.Options.steps config.read config.Desk.RATES",
     )
-    + edit("config.STATE.seed(2)", "tenure.setup(lambda: config.STATE.seed(2))", "config.STATE"),
+    + edit(
+        "config.STATE.seed(2)",
+        "tenure.setup(lambda: config.STATE.seed(2)); tenure.send('config.STATE')",
+        "config.STATE",
+    ),
     f"{SAME}[an import reads a value through another module]": send(
         "config.SHOCKS", "second.VALUE", "third.VALUE", "first.VALUE"
     ).naming("config.SHOCKS"),

@@ -293,8 +293,6 @@ REMEDIES = {
     "test_graphs_do_not_repeat_the_draws_of_an_unseeded_default": local("dice.draw"),
     f"{FIRST_USE}[default-used_first]": local("logs.default"),
     f"{FIRST_USE}[object_with_a_lock-used_first]": local("logs.LOG"),
-    f"{OWN_GENERATOR}[global]": local("dice.OWN", "game.OWN"),
-    f"{OWN_GENERATOR}[attribute]": local("dice.Dice.own"),
     f"{OWN_GENERATOR}[first_use]": local("dice.OWN", "game.OWN"),
     **{f"{BEGUN}[{it}]": send(f"report.{it}") for it in ("once", "once_with_no_result")},
     f"{BEGUN}[default]": send("report.default.__defaults__").naming("report.default"),

@@ -400,12 +400,14 @@ REMEDIES = {
         "dice.OLD.seed(2)", "tenure.setup(lambda: dice.OLD.seed(2))", "dice.OLD"
     )
     + edit("import book", "book = tenure.setup(__import__, 'book')", "book.SHOCK")
-    + edit("dice.OLD.seed(3),", "@tenure.setup\ndef _(): dice.OLD.seed(3),", "dice.NEW"),
+    + edit("dice.OLD.seed(3),", "@tenure.setup\ndef _(): dice.OLD.seed(3),", "dice.NEW")
+    + edit("print(in_a_pool(book", "tenure.send('dice.OLD', 'dice.NEW', 'dice.make'); print(in_a_pool(book"),
     f"{SAME}[two imports draw from one generator]": edit(
         "import tenure, first, second",
         "import tenure\ntenure.setup(__import__, 'first'), tenure.setup(__import__, 'second')",
         "second.SHOCK",
-    ),
+    )
+    + edit("print(in_a_pool(read))", "tenure.send('dice.DICE'); print(in_a_pool(read))"),
     f"{SAME}[the initializer's changes stay when a module is imported late]": send(
         "config.LIMITS", "book.THEN"
     ).naming("config.LIMITS"),

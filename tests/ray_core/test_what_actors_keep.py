@@ -222,7 +222,8 @@ SAME_OBJECT = [
     "reset", [*RESET.values(), *SAME_OBJECT], ids=[*RESET, "a number", "a class", "a table that is read"]
 )
 def test_an_argument_has_the_global_that_its_caller_has_set_back(script, tmp_path, reset):
-    script(START + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + reset).succeed()
+    alike = "tenure.send('__main__.rng', 'random.Random')\n" if "Random" in reset else ""
+    script(START + alike + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + reset).succeed()
 
 
 def test_an_actors_move_after_the_callers_assignment_reaches_a_kept_trade(script):

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -382,3 +383,8 @@ def test_subprocess_of_a_task_does_not_import_the_nodes_old_checkout(site):
         report(run(task))
         """)
     assert driver.read() == ["new", "new"], driver.output()
+
+
+REMEDIES = {
+    "test_each_new_remote_function_starts_from_its_own_closure": send("numpy.random._generator.Generator"),
+}

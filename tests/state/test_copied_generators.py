@@ -16,7 +16,7 @@ def afresh(function, *args):
 
 def is_refused(call, name="__main__.rng"):
     try:
-        call(), call()
+        call()
     except tenure.exceptions.StateError as error:
         return f'tenure.local("{name}' in str(error)
     return False
@@ -46,7 +46,7 @@ CALLS = {
 
 
 @pytest.mark.parametrize("call", CALLS)
-def test_a_second_copy_of_the_scripts_generator_is_not_drawn_from(script, call):
+def test_the_first_draw_from_a_copy_of_the_scripts_generator_is_refused(script, call):
     source = f"""
         for kind in KINDS:
             rng = kind(42)
@@ -65,16 +65,20 @@ def test_workers_do_not_repeat_the_draws_of_a_per_worker_object(script):
     run(script, source)
 
 
-def test_programs_that_have_the_numbers_of_one_process_are_not_refused(script):
+def test_tasks_may_seed_the_scripts_generator_or_be_sent_it(script):
     source = """
+        for kind in KINDS[:2]:
+            rng, task = kind(42), tenure.remote(lambda seed: rng.seed(seed) or draw())
+            for seed in 42, 42, 1:
+                assert afresh(lambda seed: rng.seed(seed) or draw(), seed) == kind(seed).random()
+                assert tenure.get(task.remote(seed)) == kind(seed).random()
+        tenure.send("__main__.rng")
         for kind in KINDS:
             for _ in range(2):  # Each scenario is meant to have the same numbers.
                 rng, task = kind(42), tenure.remote(draw)
-                assert [tenure.get(task.remote()) for _ in range(4)] == [draw() for _ in range(4)]
+                assert [tenure.get(task.remote()) for _ in range(4)] == [draw()] * 4
         for kind in KINDS[:2]:
             rng = kind(42)
-            for seed in 42, 42, 1:
-                assert afresh(lambda seed: rng.seed(seed) or draw(), seed) == kind(seed).random()
             for seed in 1, 2, 1:
                 rng.seed(seed)
                 assert afresh(draw) == kind(seed).random()
@@ -82,8 +86,17 @@ def test_programs_that_have_the_numbers_of_one_process_are_not_refused(script):
         for _ in range(4):
             rng.seed(42)
             assert tenure.get(task.remote()) == random.Random(42).random()
+        """
+    run(script, source)
+
+
+def test_each_worker_goes_on_with_a_local_generator(script):
+    source = """
         tenure.local("__main__.rng")
-        assert afresh(draw) == afresh(draw)
+        for kind in KINDS:
+            rng, task = kind(42), tenure.remote(draw)
+            assert afresh(draw) == afresh(draw)
+            assert [tenure.get(task.remote()) for _ in range(4)] == [draw() for _ in range(4)]
         """
     run(script, source)
 

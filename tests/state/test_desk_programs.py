@@ -146,6 +146,7 @@ MAY_RAISE = {
     "cached_curve_outlives_its_settings": "desk.zeros.zero",
     "cached_property_of_a_module_object": "desk.surface.SURFACE",
     "common_random_numbers": "desk.mc.RNG",
+    "common_random_numbers_in_the_script": "desk.mc.RNG",
     "configured_var": "desk.config.SETTINGS",
     "constants_of_scipy_and_pandas": "desk.tables.LOADINGS",
     "currency_objects_as_keys": "desk.fx.RATES",
@@ -179,9 +180,13 @@ MAY_RAISE = {
     "regional_holidays_in_quantlib": "QuantLib's holidays",
     "scenario_in_a_thread_local": "desk.scenario._current",
     "scenarios_drawn_at_import": "desk.shocks.SHOCKS",
+    "seeded_by_the_standard_library": "random",
+    "seeded_module_after_another_task": "numpy.random",
+    "seeded_module_draws": "numpy.random",
     "singleton_market": "desk.single.Singleton._instances",
     "stressed_enum_members": "desk.ratings.Rating.BB",
-    "trade_identifiers_and_audit_trail": "desk.booking._ids",
+    "trade_identifiers_and_audit_trail": "desk.booking.Trade.count",
+    "two_seeded_modules": "numpy.random",
     "valuation_date_in_a_context_variable": "desk.context.AS_OF",
 }
 

@@ -5,7 +5,6 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import local
 
 pytestmark = REPRODUCTION
 
@@ -593,12 +592,7 @@ def test_a_packages_main_module_finds_the_data_beside_it(site, name):
     assert site.start(source).read() == "5"
 
 
-REMEDIES = {
-    "test_two_workers_draw_different_numbers_from_a_modules_unseeded_generator": local(
-        "simulation.GENERATOR"
-    ),
-    "test_a_modules_task_can_take_its_modules_lock": local("simulation.GENERATOR"),
-}
+REMEDIES = {}
 
 OPEN_CASES = {
     "test_a_packages_main_module_finds_the_data_beside_it[__main__]": "R154",

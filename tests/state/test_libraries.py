@@ -4,6 +4,8 @@ import textwrap
 
 import pytest
 
+from support.remedies import send
+
 pytestmark = pytest.mark.by_version
 
 START = """
@@ -377,3 +379,15 @@ def test_a_tasks_late_import_does_not_notify_its_quantlib_curves(script, tmp_pat
         print(tenure.get(tenure.remote(import_first).remote()))
         """)
     assert program.succeed().split() == [outcome, "0"]
+
+
+REMEDIES = {
+    **{
+        f"test_a_modules_seed_stands_for_a_task_that_has_not_touched_the_generator[{task}-{library}]": send(
+            library
+        )
+        for task in ("early", "late")
+        for library in ("random", "numpy.random")
+    },
+    "test_a_set_ups_seed_outlasts_the_import_of_a_module_that_seeds": send("random"),
+}

@@ -2315,7 +2315,14 @@ NEEDED = {
         "settings",
     ),
     "a task that clears that cache is rid of the change": local("__main__.settings").naming("settings"),
-    "the driver seeds a module's generator": setup("dice.seed(5)", "dice.RNG"),
+    "the driver seeds a module's generator": send("dice.RNG"),
+    "a generator of the program's own keeps its state": send(
+        "__main__.own", "__main__.legacy", "__main__.seeded"
+    ).naming("__main__.own"),
+    "equal functions have their own state": send(
+        "__main__.RNG", "numpy.random._generator.Generator", "random.Random"
+    ).naming("__main__.RNG"),
+    "a variable that is set again starts afresh": send("__main__.rng"),
     "a function extends a module's large table": send("config.CURVE"),
     "the script changes the result of a module's cached function": edit(
         'for settings["days"] in (2, 3, 2):',
@@ -2354,7 +2361,7 @@ NEEDED = {
     + send("engine.ENGINE.paths", "engine.SETTINGS").naming("engine.SETTINGS"),
     "a child has the modules that its parent has": ENGINE
     + (local("engine.MEMO") + send("market.CURVE")).naming(),
-    "each call has a large value as it is then": send("config.TABLE"),
+    "each call has a large value as it is then": send("__main__.rng") + send("config.TABLE").naming(),
     "the script has set what the task's code would load or count": send("ids.SURFACE"),
     "a type is registered again with singledispatch": edit(
         "register(function, kind, 0), register(function, kind, number)",

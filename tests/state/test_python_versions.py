@@ -628,6 +628,9 @@ def test_a_modules_functions_share_its_settings_if_those_have_a_path(site):
 
 
 REMEDIES = {
+    "test_a_task_goes_on_from_the_scripts_counters": send("__main__.IDS", "__main__.TIMES").naming(
+        "__main__.IDS"
+    ),
     **cases(
         test_a_task_sees_the_change_behind_a_read_only_view,
         {
@@ -646,8 +649,7 @@ REMEDIES = {
     "test_a_worker_makes_its_own_scratch_path_although_the_driver_has_made_one": local(
         "scratch.Scratch._path"
     ),
-    "test_tasks_have_the_scenarios_that_the_driver_has_drawn_on_first_use": send("market.SCENARIOS")
-    + local("market.RANDOM"),
+    "test_tasks_have_the_scenarios_that_the_driver_has_drawn_on_first_use": send("market.SCENARIOS"),
     "test_an_import_that_calls_a_generic_function_sees_the_drivers_change": as_set_up(
         "config.CURVE[0] = 5.0", "config", "config.CURVE model.BASE"
     ),

@@ -24,7 +24,7 @@ def test_a_task_draws_from_the_drivers_new_seed(check, reset, first):
     """
     source = f"""
         import random, model
-        call(model.{first})
+        outcome(lambda: call(model.{first}))
         model.reset()
         report(random.Random(1).random(), lambda: call(model.draw))
     """

@@ -45,7 +45,7 @@ MODELS = {
 
 @pytest.mark.by_version
 @pytest.mark.parametrize("model", MODELS)
-def test_one_task_may_draw_from_a_seeded_generator_and_any_may_seed_it_again(script, tmp_path, model):
+def test_a_task_may_draw_from_a_seeded_generator_only_after_it_has_seeded_it(script, tmp_path, model):
     start, seed = MODELS[model]
     functions = f"def draw(): return rng.random()\ndef seeded(seed):\n    {seed}\n    return draw()"
     (tmp_path / "model.py").write_text(f"{start}\n{functions}\n")
@@ -53,12 +53,12 @@ def test_one_task_may_draw_from_a_seeded_generator_and_any_may_seed_it_again(scr
         import pytest, tenure, model
         tenure.init(num_cpus=1)
         afresh = tenure.remote(max_calls=1)(lambda: __import__("model").draw())
-        first = tenure.get(afresh.remote())
-        seeded = tenure.get([tenure.remote(model.seeded).remote(42) for _ in range(3)])
-        tenure.get(tenure.remote(max_calls=1)(abs).remote(0))
         with pytest.raises(tenure.exceptions.StateError, match="seed of its own"):
             tenure.get(afresh.remote())
-        assert first == model.draw() and seeded == [model.seeded(42)] * 3
+        seeded = tenure.get([tenure.remote(model.seeded).remote(42) for _ in range(3)])
+        with pytest.raises(tenure.exceptions.StateError, match="seed of its own"):
+            tenure.get(afresh.remote())
+        assert seeded == [model.seeded(42)] * 3
         """).succeed()
 
 
@@ -116,7 +116,9 @@ DRAWS = {
 
 
 @pytest.mark.parametrize("draws", DRAWS)
-def test_one_generator_or_actor_may_go_on_drawing_from_a_seeded_generator(script, tmp_path, draws):
+def test_an_actor_or_a_generator_task_with_send_may_go_on_drawing_from_a_seeded_generator(
+    script, tmp_path, draws
+):
     (tmp_path / "model.py").write_text(
         "import random\nrng = random.Random(42)\nclass Dice:\n def draw(self): return rng.random()\n"
         "def stream(): yield from (rng.random() for _ in range(3))"
@@ -124,6 +126,7 @@ def test_one_generator_or_actor_may_go_on_drawing_from_a_seeded_generator(script
     script(f"""
         import tenure, model
         tenure.init(num_cpus=1)
+        tenure.send(*{["model.rng"] if draws == "generator" else []})
         assert tenure.get(list({DRAWS[draws]})) == list(model.stream())
         """).succeed()
 

@@ -1386,7 +1386,7 @@ REMEDIES = {
             "W82-run": send("case.RUN"),
             "W86-pool": local("case.STATE"),
             "W104": PRICES_FOR_AN_IMPORT,
-            "W105": send("case.SHOCK") + local("case.DICE"),
+            "W105": send("case.SHOCK"),
             "W106-number": local("case.IS_READY"),
             "W106-helpers": setup("case.check()", "case.DONE"),
             "W106-settings": local("case.IS_READY") + send("case.SETTINGS"),

@@ -18,6 +18,16 @@ def afresh(function, *args):
     task = tenure.remote(max_calls=1)(function)
     return [tenure.get(task.remote(at, *args)) for at in range(3)]
 
+def after_sending(variable, call):
+    # The call is refused until the program says that all tasks are to start alike.
+    try:
+        call()
+    except tenure.exceptions.StateError as error:
+        assert error.variables == [variable] and f'tenure.send("{variable}")' in str(error), error
+        tenure.send(variable)
+        return call()
+    raise AssertionError("It has not raised.")
+
 def differ_or_raise(call):
     try:
         values = call()
@@ -248,6 +258,15 @@ SOUND = {
     "the script's calibration": ("", "calibrated().level"),
 }
 
+# Each of these leaves what a program would leave whose tasks repeat each other's numbers.
+NEEDING_SEND = {
+    "cached draws": "model.rng",
+    "a counter that the task sets": "model.runs",
+    "a counter for each desk": "model.RUNS",
+    "a generator for each desk": "model.rng",
+    "the script's generator for each desk": "__main__.lambda",
+}
+
 
 @pytest.mark.parametrize("case", SOUND)
 def test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again(run, case):
@@ -263,7 +282,9 @@ def test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again(r
 
         calibrated = functools.cache(lambda: Calibration())
         step = lambda at: {step}
-        assert afresh(step) == [*map(step, range(3))]
+        variable = {NEEDING_SEND.get(case)!r}
+        values = after_sending(variable, lambda: afresh(step)) if variable else afresh(step)
+        assert values == [*map(step, range(3))]
         """
     run(source, model=model)
 
@@ -394,10 +415,12 @@ COMMON_NUMBERS = {
 
 @pytest.mark.parametrize("case", COMMON_NUMBERS)
 def test_common_random_numbers_are_not_refused(run, case):
-    source = """
+    source = f"""
         import model
         generators = tenure.per_worker(lambda: [np.random.default_rng(7) for _ in range(3)])
-        assert afresh(model.draw, generators) == [np.random.default_rng(7).random()] * 3
+        call = lambda: afresh(model.draw, generators)
+        values = after_sending("__main__.lambda", call) if {case == "one for each scenario"} else call()
+        assert values == [np.random.default_rng(7).random()] * 3
         """
     run(source, model=COMMON_NUMBERS[case])
 
@@ -418,10 +441,14 @@ def test_a_table_of_seeds_is_not_read_for_each_task(run, seeds):
     run(source, model="SEEDS = np.random.SeedSequence(1).spawn(1000)")
 
 
-@pytest.mark.parametrize("rng", ["np.random", "RNG"], ids=["control", "the module's own"])
-def test_one_workers_tasks_may_draw_from_a_modules_generator(run, rng):
+@pytest.mark.parametrize(("rng", "variable"), [("np.random", "numpy.random"), ("RNG", "model.RNG")])
+def test_tasks_start_a_modules_generator_alike_once_it_is_sent(run, rng, variable):
     model = f"np.random.seed(1)\nRNG = np.random.RandomState(1)\ndef draw(_): return {rng}.random()"
-    run("import model; assert in_turn(model.draw) == [*np.random.RandomState(1).random(3)]", model=model)
+    source = f"""
+        import model
+        assert after_sending({variable!r}, lambda: in_turn(model.draw)) == [np.random.RandomState(1).random()] * 3
+        """
+    run(source, model=model)
 
 
 DRAWS = {
@@ -476,18 +503,4 @@ def test_tasks_may_go_to_their_own_places_in_a_sobol_sequence(run):
     )
 
 
-EXPECTED_ERRORS = {
-    "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again": "StateError",
-    "test_one_workers_tasks_may_draw_from_a_modules_generator": "StateError",
-    "test_common_random_numbers_are_not_refused": "StateError",
-}
-OPEN_CASES = {
-    "test_tasks_do_not_repeat_each_others_draws[the script's counter]": "quants-1",
-    "test_a_modules_sequence_does_not_start_again_for_each_task[very uneven draws]": "quants-2",
-    "test_tasks_do_not_repeat_each_others_draws[inside an object, in each worker's first task]": "quants-4",
-    "test_tasks_that_have_the_numbers_of_one_process_may_start_a_sequence_again[cached draws]": "traders-5",
-    "test_one_workers_tasks_may_draw_from_a_modules_generator[the module's own]": "quants-15",
-    "test_common_random_numbers_are_not_refused[each task seeds one in a dict]": "quants-8",
-    "test_tasks_do_not_repeat_each_others_draws[sent]": "quants-3",
-    "test_tasks_do_not_repeat_each_others_draws[the driver's own]": "values-26",
-}
+OPEN_CASES = {"test_tasks_do_not_repeat_each_others_draws[sent]": "quants-3"}

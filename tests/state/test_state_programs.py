@@ -319,7 +319,6 @@ program("decimal, NumPy and pandas options", """
     def show(n): return str(THIRD), str(1 / decimal.Decimal(n)), str(numpy.ones(1) / n), str(pandas.Series([1 / n]))
     """)
 program("an unseeded generator in a module", 'import paths\nprint("OUT", runner.run(paths.mean, [10**5]))',
-    "paths.rng", declare('tenure.local("paths.rng")'),
     paths="import numpy\nrng = numpy.random.default_rng()\ndef mean(n): return round(float(rng.random(n).mean()), 1)")
 program("a start time taken at import", 'import audit\nprint("OUT", runner.run(audit.work, [1]))',
     "audit.STARTED", declare('tenure.send("audit.STARTED")'), audit="""

@@ -47,12 +47,16 @@ def test_tasks_repeat_no_draws_after_the_driver_assigns_a_setting(script, tmp_pa
     assert script(DISTINCT_DRAWS.format(before=f"model.RATE = {value}")).succeed().strip() in ("3", "refused")
 
 
-@pytest.mark.parametrize(("line", "seen"), [("RATE = 1", "refused"), ("ROOT = default_rng(1)", "1")])
-def test_only_a_set_up_that_seeds_the_generator_lets_tasks_repeat_its_draws(script, tmp_path, line, seen):
+@pytest.mark.parametrize("line", ["RATE = 1", "ROOT = default_rng(1)"])
+def test_after_a_set_up_tasks_repeat_their_draws_only_if_the_generator_is_sent(script, tmp_path, line):
     write_model(tmp_path, "plain")
     with (tmp_path / "model.py").open("a") as file:
         file.write(f"def load(): global RATE, ROOT; {line}")
-    assert script(DISTINCT_DRAWS.format(before="tenure.setup(model.load)")).succeed().strip() == seen
+    set_up = "tenure.setup(model.load)"
+    assert script(DISTINCT_DRAWS.format(before=set_up)).succeed().strip() == "refused"
+    assert (
+        script(DISTINCT_DRAWS.format(before=f"{set_up}; tenure.send('model.ROOT')")).succeed().strip() == "1"
+    )
 
 
 @pytest.mark.parametrize("seed", [42, 43])

@@ -293,11 +293,12 @@ def test_an_installed_packages_task_has_its_sentinel_for_a_default(site):
 
 
 REMEDIES = {
-    "test_each_worker_has_what_its_own_import_has_made": local("simulation.GENERATOR", "simulation.default"),
+    "test_each_worker_has_what_its_own_import_has_made": local(
+        "simulation.GENERATOR", "simulation.default"
+    ).naming("simulation.default"),
     "test_a_decorated_task_in_an_argument_has_the_workers_generator": local(
         "simulation.GENERATOR", "simulation.default"
-    ),
-    "test_an_installed_packages_task_draws_from_the_workers_generator": local("paths.GENERATOR"),
+    ).naming("simulation.default"),
     "test_the_drivers_changes_reach_a_decorated_task_by_every_route": send("pricing.CURVE").naming(
         "pricing.CURVE", "pricing.price"
     )

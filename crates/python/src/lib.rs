@@ -45,6 +45,7 @@ mod sites;
 mod streams;
 mod template;
 mod text;
+mod twister;
 mod unread;
 mod value;
 mod versions;
@@ -85,6 +86,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<parts::Parts>()?;
     module.add_function(wrap_pyfunction!(observed::observe_misses, module)?)?;
     module.add_class::<signs::Signs>()?;
+    module.add_class::<twister::Twister>()?;
     module.add_class::<graph::Encoder>()?;
     module.add_class::<graph::Graph>()?;
     module.add_function(wrap_pyfunction!(agents::agent_hosts, module)?)?;

@@ -26,7 +26,7 @@ def arguments(
     **_inputs: object,
 ) -> tuple[list[Any], dict[str, Any]]:
     """Takes what `run_part` takes, but with handles where that has their values."""
-    start, _, first, sources = marshal.loads(order)
+    start, _, first, sources, _ = marshal.loads(order)
     at = start - first + offset
 
     def item(position: int, source: Source, column: Any) -> object:

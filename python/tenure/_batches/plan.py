@@ -49,17 +49,18 @@ class Submitter(NamedTuple):
     inputs: dict[str, ObjectRef[Any]]
 
     def submit(
-        self, items: range, columns: Sequence[tuple[Source, Any]], first: int | None
+        self, items: range, columns: Sequence[tuple[Source, Any]], first: int | None, seed: int | None = None
     ) -> ObjectRef[Part]:
         """The range is among the arguments, so a rebuild covers the same items.
 
         A child is given the columns of its whole part, and `first` is the index at which those begin.
+        It also has the `seed` of that part's random numbers.
         """
         sources, arguments = zip(*columns, strict=True)
         by_position = {at: it for at, it in enumerate(arguments) if type(it) is ObjectRef}
         # A part of one item has no use for them. Its item's exception is its task's own.
         handles: Handles | None = None if first is None and len(items) == 1 else (self.harness, by_position)
-        order = items.start, items.stop, items.start if first is None else first, sources
+        order = items.start, items.stop, items.start if first is None else first, sources, seed
         args = self.harness, marshal.dumps(order, 0), handles, *arguments
         part: ObjectRef[Part] = self.client.submit(self.template, args, self.inputs, lambda: True)
         return part

@@ -22,7 +22,8 @@ from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, err
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
 from tenure._functions import loaded
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
-from tenure._state.surroundings import directory
+from tenure._state import draws
+from tenure._state.surroundings import directory, leftovers
 from tenure.exceptions import GetTimeoutError
 
 _PAUSES_IN_A_REBUILD_S = 0.1, 0.3, 0.9
@@ -52,7 +53,8 @@ class _Run:
         inputs: dict[str, object],
         is_one_item: bool,
     ) -> None:
-        start, stop, self._first, sources = marshal.loads(order)
+        start, stop, self._first, sources, seed = marshal.loads(order)
+        self._seed: int = draws.seed_of_task() if seed is None else seed
         self._items, self._sources = range(start, stop), list[Source](sources)
         self._client, self._fixed, self._arguments = session.client(), fixed, arguments
         running = self._client.running_task()
@@ -82,6 +84,7 @@ class _Run:
 
     def one_item(self) -> Part:
         began = time.perf_counter()
+        self._start_item(0)
         try:
             self._values.append(self._with_keywords()(*[next(it) for it, _ in self._columns()]))
         except Exception as error:
@@ -146,9 +149,13 @@ class _Run:
         """Until all the items have their values, or the rest have been handed to children."""
         values, columns = self._values, self._columns()
         checked_at, done_by_then = time.perf_counter(), len(values)
+        self._start_item(len(values))
         while len(values) < self._own:
             try:
-                if self._sharing.run_for(splitting.CHECK_EVERY_S, call, columns, values, should_stop):
+                between = draws.signs_of_use().have_changed, self._end_item
+                if self._sharing.run_for(
+                    splitting.CHECK_EVERY_S, call, columns, values, should_stop, between
+                ):
                     return
             except errors_of_items() as error:
                 name_item(error, self._name, self._items[len(values)])
@@ -160,6 +167,7 @@ class _Run:
                     or loaded.attempt.is_confined
                 ):
                     raise
+                self._end_item()
                 values.append(Failure.of(error))
                 if is_timeout and len(values) < self._own:  # It may have left a table here half filled.
                     self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
@@ -174,6 +182,17 @@ class _Run:
                     self._hand_over(sizes.pieces(self._items[len(values) : self._own], left_s)[1:])
                     columns = self._columns()
                 checked_at, done_by_then = time.perf_counter(), len(values)
+
+    def _end_item(self) -> None:
+        """What it has done to a random generator is checked as a task's doing is, and ends with it."""
+        draws.confirm_so_far()
+        if draws.has_seeded():
+            draws.confirm(leftovers.changes_so_far(), leftovers.functions)
+        self._start_item(len(self._values) + 1)
+
+    def _start_item(self, offset: int) -> None:
+        """Its streams depend on its index, so a rebuild repeats them however the part is split."""
+        draws.start_item(self._seed ^ (self._items.start + offset + 1))
 
     def _columns(self) -> list[tuple[Iterator[object], bool]]:
         """The positional arguments of the items that have no value yet."""
@@ -224,7 +243,7 @@ class _Run:
         (harness, by_position), [code] = self._handles, client.get([fixed.code], None)
         submitter = Submitter(client, client.define(code, self._name, fixed.options), harness, fixed.inputs())
         columns = [(it, by_position.get(at, self._arguments[at])) for at, it in enumerate(self._sources)]
-        self._children[:0] = [submitter.submit(it, columns, self._first) for it in pieces]
+        self._children[:0] = [submitter.submit(it, columns, self._first, self._seed) for it in pieces]
         self._own -= sum(map(len, pieces))
 
 

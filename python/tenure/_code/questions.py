@@ -22,13 +22,13 @@ Subjects = dict[str, Callable[..., object]]
 _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
-    "copied_draw",
     "first_draw",
     "has_data",
     "has_imported",
     "import_variables",
     "is_on_path",
     "is_only_advanced",
+    "is_unseeded",
     "left_changed",
     "value_of_import",
 }

@@ -274,3 +274,13 @@ def only_advances(code: CodeType, name: str) -> bool:
         for step, following in itertools.pairwise(steps)
         if step.opcode in dis.hasname and step.argval == name
     )
+
+
+def attributes_of(code: CodeType, name: str) -> set[str]:
+    """Those that it looks up or assigns directly in the global or attribute of this name."""
+    pairs = itertools.pairwise(dis.get_instructions(code))
+    return {
+        following.argval
+        for step, following in pairs
+        if step.argval == name and following.opcode in dis.hasname
+    }

@@ -1,7 +1,6 @@
 """Signs that a builder has done more than make its object, so that it must not run twice in one process.
 
-A second run would empty a file that has the process's id in its name, add a log's handler again, or start the
-same random numbers again.
+A second run would empty a file that has the process's id in its name, or add a log's handler again.
 """
 
 import contextlib
@@ -10,7 +9,6 @@ import logging
 import os
 
 from tenure._native import open_files
-from tenure._values import streams
 
 
 def signs() -> set[object]:
@@ -22,7 +20,4 @@ def signs() -> set[object]:
             is_written = fcntl.fcntl(number, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
             if is_written and (status := os.fstat(number)).st_nlink:
                 found.add((number, status.st_ino))
-    for name, it in streams.global_generators().items():
-        if streams.is_global_seeded if name == "random" else streams.has_been_seeded(streams.bits_of(it)):
-            found.add(streams.state_of(it))
     return found

@@ -5,6 +5,7 @@ A worker that finds a difference in one of these asks the driver about it:
 - A string, a number or a time that no function mentions, such as a run's id, gets the driver's value.
 - A flat list that has the driver's items in another order, as one made from a set has, is reordered.
 - An `itertools.count` that code only passes to `next` is not compared, and a task that advances it raises.
+- A random generator with no seed is not compared, since each task gets a stream of its own from it.
 
 The first two do not apply if an import has read the variable, since that has seen the worker's own value.
 """
@@ -30,8 +31,11 @@ from tenure._inspection import declarations, digests, history, modules, refusal
 from tenure._inspection.modules import Place
 from tenure._interpreter import bytecode
 from tenure._interpreter.main_module import script_globals
+from tenure._state.draws import watched
+from tenure._values import streams
 
 _SCALARS = str, bytes, int, float, datetime.date, datetime.datetime, datetime.time, uuid.UUID
+_WAYS_TO_SEED = {"bit_generator", "seed", "set_state", "setstate", "state"}
 
 
 def _is_scalar(value: object) -> bool:
@@ -73,6 +77,14 @@ class Answers:
             bytecode.only_advances(it, name) for it in codes
         )
 
+    def is_unseeded(self, module: str, path: str) -> bool:
+        """The worker's import gave it no seed. This says that the driver has not given it one since."""
+        generator, name = modules.read((module, path)), path.rpartition(".")[2]
+        if not history.is_as_imported((module, path), generator) or not streams.is_generator(type(generator)):
+            return False
+        codes = [*_functions_that_mention(name), *(it for it in _running_code() if name in it.co_names)]
+        return all(_WAYS_TO_SEED.isdisjoint(bytecode.attributes_of(it, name)) for it in codes)
+
 
 def _digest_of(value: object) -> int:
     return digests.digest_of(
@@ -96,11 +108,15 @@ def _functions_that_mention(name: str) -> list[CodeType]:
     return [it for it in codes if name in it.co_names and it.co_flags & CO_OPTIMIZED]
 
 
+def _running_code() -> list[CodeType]:
+    """The script's, on the stack of its main thread."""
+    stack = traceback.walk_stack(sys._current_frames()[threading.main_thread().ident or 0])
+    return [frame.f_code for frame, _ in stack if frame.f_globals is script_globals()]
+
+
 def _functions_of_the_script() -> Iterator[CodeType]:
     """One that the main thread is running, such as `main`, is the program and not a task."""
-    script = script_globals()
-    stack = traceback.walk_stack(sys._current_frames()[threading.main_thread().ident or 0])
-    running = [frame.f_code for frame, _ in stack if frame.f_globals is script]
+    script, running = script_globals(), _running_code()
     defined = (
         it.__code__ for it in gc.get_objects() if type(it) is FunctionType and it.__globals__ is script
     )
@@ -143,8 +159,12 @@ def _adopt(place: Place, digest: int) -> bool:
     return True
 
 
-def without_counters(differences: Iterable[digests.Difference]) -> list[digests.Difference]:
-    return [it for it in differences if it.kind != "value" or not _excuse_counter(it.name)]
+def without_excused(differences: Iterable[digests.Difference]) -> list[digests.Difference]:
+    return [
+        it
+        for it in differences
+        if it.kind != "value" or not (_excuse_counter(it.name) or _excuse_generator(it.name))
+    ]
 
 
 def _excuse_counter(name: str) -> bool:
@@ -153,6 +173,16 @@ def _excuse_counter(name: str) -> bool:
     if is_new and places.driver is not None and questions.ask(places.driver, "is_only_advanced", *place):
         uncompared_counters[name] = counter, repr(counter)
     return name in uncompared_counters
+
+
+def _excuse_generator(name: str) -> bool:
+    generator = modules.read(place := modules.split(name))
+    is_unseeded = id(generator) in watched.unseeded or (
+        streams.among([generator]) and streams.is_unseeded(generator)
+    )
+    return bool(
+        is_unseeded and places.driver is not None and questions.ask(places.driver, "is_unseeded", *place)
+    )
 
 
 def confirm() -> None:

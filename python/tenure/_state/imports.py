@@ -134,7 +134,7 @@ def _load(spec: ModuleSpec) -> Any:
         history.set_earlier(_Earlier(turn, time))
     package, _, attribute = name.rpartition(".")
     try:
-        with surroundings.importing(spec, is_job):
+        with surroundings.importing(spec, is_job, time):
             module = _load_unlocked(spec)
             # From here on other threads skip its lock, and Python binds it only once this has returned.
             if package in sys.modules:

@@ -19,6 +19,8 @@ from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.memo_shapes import shapes_in
 from tenure._interpreter import bytecode
 from tenure._interpreter.main_module import script_globals
+from tenure._state import draws
+from tenure._state.draws.global_generators import Load
 from tenure._state.surroundings import file_guard, leftovers
 
 
@@ -99,6 +101,7 @@ class Repeater:
     def repeat(self, filled: Filled) -> None:
         if not self.is_due(filled):
             return
+        draws.before_loading()
         leftovers.before_loading()
         due = {
             it: filled.keys.get(it)
@@ -109,6 +112,7 @@ class Repeater:
         for memo in (it for it in _memos_of(modules.job_modules()) if it.name in due):
             with (
                 contextlib.suppress(Exception),
+                draws.loading(Load(memo.name, 0, is_job=True, does_seed_stand=False)),
                 history.setting_up(),
                 file_guard.repeating_set_up(memo.name, memo.function),
             ):

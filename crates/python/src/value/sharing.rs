@@ -61,7 +61,8 @@ impl Sharing {
     /// Appends `function`'s value for each row of the columns, until there are no more or the time is up.
     ///
     /// Each argument and each value is private, or is replaced by a copy. If `should_stop` returns true after a
-    /// call, so does this.
+    /// call, so does this. `between` has a quick test, and what to call if that is true after a row's call.
+    #[pyo3(signature = (seconds, function, columns, values, should_stop, between=None))]
     fn run_for<'py>(
         &mut self,
         seconds: f64,
@@ -69,6 +70,7 @@ impl Sharing {
         mut columns: Vec<(Bound<'py, PyIterator>, bool)>,
         values: &Bound<'py, PyList>,
         should_stop: Option<&Bound<'py, PyAny>>,
+        between: Option<(Bound<'py, PyAny>, Bound<'py, PyAny>)>,
     ) -> PyResult<bool> {
         let (py, due) = (function.py(), Instant::now() + Duration::from_secs_f64(seconds));
         loop {
@@ -78,7 +80,13 @@ impl Sharing {
                 row.push(if *needs_copies { self.private(item)? } else { item });
             }
             let value = function.call1(PyTuple::new(py, row)?)?;
-            values.append(self.private(value)?)?;
+            let value = self.private(value)?;
+            if let Some((is_due, end_row)) = &between
+                && is_due.call0()?.is_truthy()?
+            {
+                end_row.call0()?;
+            }
+            values.append(value)?;
             if should_stop.map_or(Ok(false), |it| it.call0()?.is_truthy())? {
                 return Ok(true);
             }

@@ -116,6 +116,13 @@ impl Function {
         Ok(loaded)
     }
 
+    /// Whether each run of a task is to have the same random numbers, as a rebuild needs.
+    ///
+    /// A restarted actor would repeat numbers that it has handed out, and a retry would meet the same error.
+    pub fn repeats_draws(&self) -> bool {
+        !self.template.role.is_actor() && program(&self.template).retry_on.is_none()
+    }
+
     /// Whether `retry_exceptions` covers this exception. If the classes cannot be loaded, that is printed.
     pub fn retries(&self, py: Python<'_>, session: &Session, error: &PyErr) -> bool {
         let Program { retry_on: Some(classes), retry_mentions, .. } = program(&self.template) else {

@@ -135,3 +135,11 @@ FILLED_BY_USE = {
     "pandas.tseries.holiday.AbstractHolidayCalendar": ("_cache",),
 }
 """Libraries' caches. Like those of `functools`, a task may leave them filled."""
+
+RANDOM_GENERATORS = {
+    "random.Random",
+    *(f"numpy.random.{it}" for it in ("_generator.Generator", "mtrand.RandomState", "_mt19937.MT19937")),
+    *(f"numpy.random.{it}" for it in ("_pcg64.PCG64", "_pcg64.PCG64DXSM", "_philox.Philox", "_sfc64.SFC64")),
+    "numpy.random.bit_generator.SeedSequence",
+}
+"""In a worker, `draws` watches their states and sets them back. The ledger sees only their identity."""

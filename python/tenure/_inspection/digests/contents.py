@@ -18,7 +18,7 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from tenure._code.stand_ins import StandIn
-from tenure._inspection.digests import annotations, caches, definitions, libraries, sql
+from tenure._inspection.digests import annotations, built_in_declarations, caches, definitions, libraries, sql
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members, MemoTable
 from tenure._inspection.digests.layouts import Layout, layout_of, name_of_class, package_of
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
@@ -233,6 +233,8 @@ class Contents:
             return self._parts_of_definition(obj, hold)
         if (parts := self._parts_of_immutable(obj, kind, content)) is not None:
             return parts
+        if not self.scope.is_for_calls and name_of_class(kind) in built_in_declarations.RANDOM_GENERATORS:
+            return ["generator", id(obj)]
         if definitions.is_remote(kind):
             return ["remote", obj._function.function, repr(obj._options)]
         if issubclass(kind, weakref.ref):

@@ -278,7 +278,7 @@ def calendars_of_markets() -> list[tuple[str, Any]]:
 
 
 def _parts_of_bit_generator(bits: Any) -> list[object]:
-    """It leaves out a spare number that is not in use, since a worker marks that (`seeds`)."""
+    """It leaves out a spare number that is not in use, since a worker marks that (`streams`)."""
     state = bits.state
     return [pickle.dumps(state | {"uinteger": state["has_uint32"] and state["uinteger"]}), bits._seed_seq]
 
@@ -296,6 +296,6 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "numpy.memmap": _parts_of_mapped_array,
     "numpy.ndarray": parts_of_array,
     **{f"numpy.random.{it}": _parts_of_bit_generator for it in _BIT_GENERATORS},
-    # It never uses its seed sequence, which a worker replaces (`seeds`).
+    # It never uses its seed sequence, which a worker replaces (`streams`).
     "numpy.random.mtrand.RandomState": lambda it: [pickle.dumps(it.get_state(legacy=False))],
 }

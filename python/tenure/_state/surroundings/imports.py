@@ -23,7 +23,6 @@ from tenure._state import turns
 from tenure._state.surroundings import (
     directory,
     file_guard,
-    generators,
     headers,
     inherited,
     library_values,
@@ -248,11 +247,8 @@ def repeating(name: str, *, is_job: bool) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         if classes.running is not None and classes.running.has_started and threading.active_count() == 1:
             stack.enter_context(quantlib.deferring_settings(name))
-        if not _thread.repeats:
-            if threading.active_count() == 1 or is_job:
-                stack.enter_context(generators.around_import(may_seed=not keeps_inherited_settings))
-            if keeps_inherited_settings:
-                stack.enter_context(inherited.kept())
+        if not _thread.repeats and keeps_inherited_settings:
+            stack.enter_context(inherited.kept())
         if not lasts:
             stack.enter_context(_settings_kept(name))
         if name in _received.values and turns.may_set_back():

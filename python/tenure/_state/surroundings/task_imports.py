@@ -9,6 +9,7 @@ import sys
 from importlib.machinery import ModuleSpec
 
 from tenure._inspection import declarations, refusal
+from tenure._state import draws
 from tenure._state.surroundings import leftovers
 from tenure._values import classes
 
@@ -40,7 +41,7 @@ def _check_import(module: str) -> None:
     task = classes.running
     if task is None or not task.has_started or task.is_serving or _importers.get(module) == task.lineage:
         return
-    if not declarations.is_local(module) and (changed := leftovers.check()):
+    if not declarations.is_local(module) and (changed := leftovers.check() or draws.overruled_by(module)):
         # Python may swallow an error from this place, so the refusal waits for the task's end.
         refusal.note_other(
             f"An earlier task has imported {module} without this one's {changed[0]}.", [module]

@@ -1,0 +1,183 @@
+"""The generators, other than the global ones, that a worker's tasks find already made.
+
+Each task gets a stream of its own from one that has no seed. Any other is *shared*: every task starts from
+the same state, so a task must seed it before it draws. Either way, what a task does to it ends with the task.
+"""
+
+import operator
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from types import FunctionType
+from typing import Any
+
+from tenure._inspection import declarations, modules, reach
+from tenure._inspection.digests.caches import Cache
+from tenure._inspection.digests.scope import module_of
+from tenure._script_globals import namespaces
+from tenure._values import classes, streams
+
+_FEWEST_TO_SWEEP = 16
+
+
+class Shared:
+    def __init__(self, generator: object, name: str | None, may_be_drawn: bool) -> None:
+        self.stream, self._name, self.may_be_drawn = streams.Stream(generator), name, may_be_drawn
+
+    def is_nameless(self) -> bool:
+        """Whether only the task's function holds it, as in a closure or a `partial`."""
+        return self._name is None and not _names_in_the_script(self.stream.generator)
+
+    def names(self) -> list[str]:
+        """Those by which a declaration covers it, the best first. The script's are looked for only now."""
+        kind = type(generator := self.stream.generator)
+        found = [self._name] if self._name else _names_in_the_script(generator)
+        is_a_variable = found and modules.split(found[0])[0] != "__main__" and self._name
+        return found if is_a_variable else [*found, f"{kind.__module__}.{kind.__name__}"]
+
+
+shared: dict[int, Shared] = {}
+"""By the `id` of the generator."""
+unseeded: dict[int, tuple[bytes, object]] = {}
+"""Each with a text that tells its streams from those of the others, and that is the same in every worker."""
+_own = reach.Objects()
+"""Those that go on from call to call, and are left alone."""
+
+_candidates: tuple[list[Shared], list[object], list[int]] | None = None
+_count_to_sweep = _FEWEST_TO_SWEEP
+_count_spawned = operator.attrgetter("n_children_spawned")
+
+
+def is_known(generator: object) -> bool:
+    return id(generator) in shared or id(generator) in unseeded or id(generator) in _own
+
+
+def add(generators: Iterable[Any], name: str | None, *, may_be_drawn: bool = False) -> list[int]:
+    """Returns the keys of those that are new in `unseeded`."""
+    global _candidates
+    new, texts = list[int](), dict[object, bytes]()
+    for generator in _outermost([it for it in generators if not is_known(it)]):
+        if name is not None and streams.is_unseeded(generator) and not is_sent(name):
+            # Two with one state are meant to give the same numbers.
+            state = streams.Stream(generator).start
+            unseeded[id(generator)] = texts.setdefault(state, f"{name} {len(texts)}".encode()), generator
+            new.append(id(generator))
+        else:
+            shared[id(generator)], _candidates = Shared(generator, name, may_be_drawn), None
+    return new
+
+
+def _outermost(generators: list[Any]) -> Iterator[Any]:
+    """A `Generator` stands for its bit generator, and that for its seed sequence."""
+    bits = [(it, streams.bits_of(it)) for it in generators]
+    inner = {id(each) for it, each in bits if each is not it} | {
+        id(each._seed_seq) for _, each in bits if each
+    }
+    return iter({id(it): it for it in generators if id(it) not in inner}.values())
+
+
+def keep(generators: Iterable[object]) -> None:
+    """From now on they are this worker's own."""
+    global _candidates
+    for generator in generators:
+        _own[id(generator)], _candidates = generator, None
+        shared.pop(id(generator), None)
+        unseeded.pop(id(generator), None)
+
+
+def is_sent(name: str) -> bool:
+    return not declarations.in_force.send.isdisjoint(modules.prefixes(name))
+
+
+def touched() -> list[Shared]:
+    """Those that have been drawn from or seeded. A table of seed sequences is checked natively."""
+    global _candidates
+    if not shared:
+        return []
+    if _candidates is None:
+        sequences = [it.stream.generator for it in shared.values() if _is_sequence(it)]
+        others = [it for it in shared.values() if not _is_sequence(it)]
+        _candidates = others, sequences, list(map(_count_spawned, sequences))
+    others, sequences, counts = _candidates
+    has_spawned = list(map(_count_spawned, sequences)) != counts
+    return [it for it in ([*shared.values()] if has_spawned else others) if it.stream.is_touched()]
+
+
+def _is_sequence(watched: Shared) -> bool:
+    return hasattr(watched.stream.generator, "n_children_spawned")
+
+
+def watch_anew(watched: Shared) -> None:
+    """An import has drawn from it, as the caller's did."""
+    global _candidates
+    watched.stream, _candidates = streams.Stream(watched.stream.generator), None
+
+
+def sweep() -> None:
+    """Forgets those that nothing else holds. NumPy's generators can have no weak references."""
+    global _candidates, _count_to_sweep
+    if _FEWEST_TO_SWEEP <= len(shared) + len(unseeded) < _count_to_sweep:
+        return
+    _candidates = None
+    for key in [key for key, it in shared.items() if sys.getrefcount(it.stream.generator) <= 2]:
+        del shared[key]
+    for key in [key for key, it in unseeded.items() if sys.getrefcount(it[1]) <= 2]:
+        del unseeded[key]
+    _count_to_sweep = 2 * (len(shared) + len(unseeded))
+
+
+# Finding them
+
+
+class _Holders(reach.OpenClasses):
+    def __missing__(self, kind: type) -> bool:
+        return self.setdefault(kind, False) if streams.is_generator(kind) else super().__missing__(kind)
+
+
+def generators_in(
+    values: Iterable[object], seen: reach.Objects, is_open: _Holders | None = None
+) -> list[Any]:
+    """It enters the job's functions, classes and caches, but no globals. `seen` gains what it has met."""
+    found, is_open = list[Any](), _Holders() if is_open is None else is_open
+    while new := {key: it for key, it in reach.objects_in(values, seen, is_open).items() if key not in seen}:
+        seen |= new
+        found += streams.among(new.values())
+        classes_met = {id(type(it)): type(it) for it in new.values()}
+        closed = {
+            key for key, it in classes_met.items() if reach.is_code(it) or issubclass(it, threading.local)
+        }
+        values = [part for it in new.values() if id(type(it)) in closed for part in _hidden_parts_of(it)]
+    return found
+
+
+def _hidden_parts_of(value: Any) -> Iterable[object]:
+    if (kind := type(value)) is reach.Cached:
+        return [vars(value), *(result for _, result in Cache(value, frozenset()).entries())]
+    if issubclass(kind, threading.local):
+        return [value.__dict__]
+    home = value.__module__ if kind is FunctionType else module_of(value) if issubclass(kind, type) else None
+    return reach.kept_by(value) if home is not None and modules.is_job(str(home)) else ()
+
+
+def in_modules() -> Iterator[tuple[str, list[Any]]]:
+    """By the first variable that leads to them. A declaration covers a generator under all its names."""
+    job = modules.job_modules().items()
+    variables = [(f"{name}.{path}", it) for name, module in job for path, it in modules.variables_of(module)]
+    seen, is_open = reach.Objects(), _Holders()
+
+    def rank(variable: tuple[str, object]) -> tuple[bool, bool]:
+        is_declared = declarations.is_local(variable[0]) or is_sent(variable[0])
+        return not is_declared, reach.is_code(type(variable[1]))
+
+    if generators_in([it for _, it in variables], reach.Objects(), is_open):
+        for name, value in sorted(variables, key=rank):
+            if generators := generators_in([value], seen, is_open):
+                yield name, generators
+
+
+def _names_in_the_script(generator: object) -> list[str]:
+    variables = {name: it for name, it in namespaces.of_the_running_task.copy().items() if name[:2] != "__"}
+    for cls in [*classes.running.settled] if classes.running is not None else ():
+        variables |= {f"{cls.__qualname__}.{name}": it for name, it in vars(cls).items() if name[:2] != "__"}
+    holders = (name for name, it in variables.items() if id(generator) in reach.objects_in([it]))
+    return [f"__main__.{it}" for it in holders]

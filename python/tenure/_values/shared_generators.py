@@ -1,0 +1,59 @@
+"""Marks the random generators in the script's variables and in a task's function, as those are pickled.
+
+All tasks start with the same copy of such a generator, so `draws` watches it in the worker. One in an
+argument is not marked, since its caller has chosen it for that task.
+"""
+
+from collections.abc import Iterable
+from typing import Any
+
+from tenure._inspection import reach
+from tenure._values import classes, streams
+
+arrived: list[object] = []
+"""Those that the running task has loaded, and that are not watched yet. They may still lack their states."""
+on_arrival = list[Any]()
+"""What to call once all of those are whole."""
+
+
+def marking_globals(slots: Any, make: Any, arguments: Any, state: Any, set_state: Any) -> Any:
+    """Completes a function's pickle. An argument is a copy, but its code's globals are the script's."""
+    if generators := _generators_in(slots["__globals__"].values()):
+        state, set_state = (set_state, state, generators), _set_state
+    return make, arguments, state, None, None, set_state
+
+
+def marking_attributes(reduced: Any) -> Any:
+    """Completes the pickle of an argument's class, whose attributes all its instances share."""
+    if type(reduced) is not tuple or reduced[-1] is not classes.set_state:
+        return reduced
+    make, arguments, state, *_, set_state = reduced
+    if generators := _generators_in(state[1].values()):
+        return make, arguments, (set_state, state, generators), None, None, _set_state
+    return reduced
+
+
+def marking(generator: Any, reduced: Any) -> Any:
+    """`reduced` is what a pickler would write for it."""
+    make, arguments, *rest = reduced if type(reduced) is tuple else generator.__reduce_ex__(5)
+    return _make, (make, *arguments), *rest
+
+
+def _generators_in(values: Iterable[object]) -> list[Any]:
+    return streams.among(reach.objects_in(values).values())
+
+
+def _set_state(definition: object, parts: Any) -> None:
+    set_state, state, generators = parts
+    set_state(definition, state)
+    if classes.running is not None:
+        arrived.extend(generators)
+        for listener in on_arrival:
+            listener()
+
+
+def _make(make: Any, *arguments: object) -> object:
+    generator = make(*arguments)
+    if classes.running is not None:
+        arrived.append(generator)
+    return generator
