@@ -168,27 +168,31 @@ print(results)
     assert answer(night) in (unbroken, REFUSED)
 
 
-def test_a_helpers_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night):
+@pytest.mark.parametrize(
+    "make", ["lambda: tenure.put(Trade())", "tenure.remote(lambda: Trade()).remote"], ids=["put", "result"]
+)
+@pytest.mark.parametrize("part", ["MARKET", "MARKET['curves'][0]"], ids=["whole", "part"])
+def test_a_helpers_shock_to_a_global_reaches_the_loaded_trade_that_holds_it(night, make, part):
     night.write(f"""
-MARKET = {{"rate": 1}}
+MARKET = {{"rate": 1, "curves": [{{"rate": 1}}]}}
 class Trade:
     def __init__(self):
-        self.market = MARKET
+        self.market = {part}
     def shocked_price(self):
         shock(1)
         price = 100 * self.market["rate"]
         shock(-1)
         return price
 def shock(size):
-    MARKET["rate"] += size
-make = lambda: tenure.put(Trade())
+    {part}["rate"] += size
+make = {make}
 use = tenure.remote(lambda trade, desk: trade.shocked_price())
 {DESKS}
 print(results)
 """)
     night.succeed(DESKS="01")
     unbroken = night.succeed(RUN=f"{night.address}-unbroken")
-    assert answer(night) in (unbroken, REFUSED)
+    assert (answer(night), computed(night.address)) == (unbroken, ["2", "3"])
 
 
 def test_a_value_with_an_orderly_set_or_a_global_that_it_only_reads_is_saved(night):

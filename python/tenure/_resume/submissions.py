@@ -94,7 +94,7 @@ class Recorder:
         self.on_map: Callable[[Batch[Any], object], None] | None = None
         self.has_waited = False
         self.must_be_called = False
-        """Whether it has left a task that its result does not wait for, or has put part of a variable."""
+        """Whether it has left a task that its result does not wait for."""
         self._count = 0
         self._positions: dict[Hashable, Position] = {}
         self._positions_of_batches = weakref.WeakKeyDictionary[Batch[Any], Position]()
@@ -141,7 +141,6 @@ class Recorder:
             self.settle()
         self._positions[handle.binary()] = self._enter(used), 0
         self._puts[handle.binary()] = None if used.handles or used.in_variables else used.digest
-        self.must_be_called |= used.has_part_of_a_variable  # A loaded value would have a copy of it.
         return handle
 
     def begin_map(self, task: TaskFunction[Any], table: list[Any], keywords: Mapping[str, Any]) -> int:

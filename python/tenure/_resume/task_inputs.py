@@ -18,8 +18,6 @@ class Used(NamedTuple):
     handles: list[Any]
     """Those in the arguments, as `Digester.handles` has them."""
     in_variables: list[Any]
-    has_part_of_a_variable: bool
-    """Whether the arguments share an object with a variable that their own code mentions."""
 
 
 class _Read(NamedTuple):
@@ -41,18 +39,14 @@ class TaskInputs:
     ) -> Used:
         """Until the task has been submitted, the runtime has not looked for changes to what it is sent."""
         parts = [self._of_task(task, task._template if is_submitted else None)] if task is not None else []
-        is_shared = False
-        if digester.definitions:
-            parts.append(code := self._of_code_in(digester.definitions))
-            readings = code.variables.readings.values() if task is None else ()
-            is_shared = any(digester.has_met(it) for each in readings for it in each.mutable_objects())
+        parts += [self._of_code_in(digester.definitions)] if digester.definitions else []
         digests = [arguments, *(it.digest for it in parts)]
         digest = Digest(
             "".join(it.value for it in digests),
             joined([it.code for it in digests]),
             unread=max(it.unread for it in digests),
         )
-        return Used(digest, digester.handles, [handle for it in parts for handle in it.handles], is_shared)
+        return Used(digest, digester.handles, [handle for it in parts for handle in it.handles])
 
     def let_go(self) -> None:
         """Keeps nothing alive for long that the program has dropped, since that may have handles."""
