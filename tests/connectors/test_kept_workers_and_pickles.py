@@ -3,6 +3,7 @@
 import pytest
 
 from support.marks import REPRODUCTION
+from support.remedies import edit
 
 pytestmark = REPRODUCTION
 
@@ -166,3 +167,16 @@ def test_a_new_worker_has_the_rows_of_earlier_calls_or_raises(site, name):
                 report("broken")
         """)
     assert driver.read() in (2, "broken")
+
+
+REMEDIES = {
+    "test_a_chain_that_starts_from_an_instance_keeps_its_count_in_a_class": edit(
+        "self.number = Trade.count = Trade.count + 1", "self.number = 1", "__main__.Trade.count"
+    )
+    + edit("lambda last: Trade()", "lambda last: setattr(last, 'number', last.number + 1) or last"),
+    "test_a_task_has_what_a_parents_child_has_fitted_in_a_class": edit(
+        "Model.slope = 7", "(model := Model()).slope = 7; return model", "__main__.Model"
+    )
+    + edit("Model.rate = 2", "rate = 2")
+    + edit("model: Model.slope", "model: model and model.slope"),
+}

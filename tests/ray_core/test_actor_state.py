@@ -105,6 +105,9 @@ class Desk:
     def ask(self, model: Model):
         return model.price(), LIMITS.get(model)
 
+    def count(self, trade):
+        return Trade.made
+
     def bump(self):
         global BUMP
         BUMP, Model.scale = 5, 3
@@ -112,21 +115,28 @@ class Desk:
 LIMITS = {Model(): 2}
 tenure.init(num_cpus=1)
 desk = Desk.remote()
-BUMP, Model.scale, Model.extra = 2, 2, 7
-assert tenure.get(desk.echo.remote(Model(), Trade(Side.BUY)))[1] == Trade(Side.BUY)
-BUMP, Model.scale = 1, 1
-desk.bump.remote()
-assert tenure.get(desk.ask.remote(Model())) == (15, None)
-assert tenure.get(desk.__ray_call__.remote(lambda _: BUMP)) == 5
+def refusal_of(handle):
+    try:
+        raise AssertionError(tenure.get(handle))
+    except tenure.exceptions.StateError as error:
+        return str(error)
+
+for _ in range(2):
+    assert tenure.get(desk.count.remote(Trade(Side.BUY))) == 0
 BUMP = 2
-try:
-    raise AssertionError(tenure.get(desk.__ray_call__.remote(lambda _: BUMP)))
-except tenure.exceptions.StateError as error:
-    assert "both changed BUMP" in str(error)
+assert "sender has another __main__.BUMP" in refusal_of(desk.echo.remote(Model(), Trade(Side.BUY)))
+BUMP, Model.extra = 1, 7
+assert "sender has another __main__.Model.extra" in refusal_of(desk.echo.remote(Model(), Trade(Side.BUY)))
+del Model.extra
+assert tenure.get(desk.echo.remote(Model(), Trade(Side.BUY)))[1] == Trade(Side.BUY)
+desk.bump.remote()
+assert "actor has changed __main__.BUMP" in refusal_of(desk.__ray_call__.remote(lambda _: BUMP))
+assert "actor has changed" in refusal_of(desk.ask.remote(Model()))
+assert tenure.get(desk.count.remote(None)) == 1
 """
 
 
-def test_a_call_raises_only_if_it_reads_what_cannot_be_had(script):
+def test_a_call_raises_for_any_difference_but_a_count_of_instances(script):
     script(PRELUDE + SOUND).succeed()
 
 
@@ -152,7 +162,7 @@ first, BUMP = desk.ask.remote(Quote), 2
 try:
     assert tenure.get(desk.ask.remote(Quote)) == 2
 except tenure.exceptions.StateError:
-    pass
+    desk.ask.remote(int)  # The first call is still waiting for a second.
 assert tenure.get(first) == 1
 """
 

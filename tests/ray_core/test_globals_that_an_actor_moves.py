@@ -1,10 +1,8 @@
-"""An argument's code has the value that an actor has given a global, as it would in one process."""
+"""An argument's code has the value that an actor has given a `local` global. Undeclared, the call raises."""
 
 import pytest
 
-OPEN_CASES = {
-    "test_an_argument_and_an_actor_write_to_one_ledger[one helper]": "encore-1",
-}
+from support.remedies import local
 
 DESK = """
 import tenure
@@ -59,3 +57,11 @@ def test_a_shock_after_each_reload_reaches_the_argument(script, rates):
 def test_an_arguments_write_follows_the_actors_move(script, first):
     calls = f"{first}; desk.change.remote(5); assert run(price_once) == 500"
     script(DESK.format(change=MOVES["control"]) + calls).succeed()
+
+
+REMEDIES = {
+    "test_an_argument_with_a_memo_sees_the_actors_move": local("__main__.MARKET"),
+    "test_an_argument_and_an_actor_write_to_one_ledger": local("__main__.LEDGER"),
+    "test_a_shock_after_each_reload_reaches_the_argument": local("__main__.MARKET"),
+    "test_an_arguments_write_follows_the_actors_move": local("__main__.MARKET"),
+}

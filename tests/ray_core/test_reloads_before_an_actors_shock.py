@@ -28,7 +28,7 @@ def test_an_argument_sees_a_shock_that_its_actor_repeats(check, step):
     check(source)
 
 
-def test_an_argument_sees_a_reload_after_its_actors_shock(check):
+def test_an_argument_is_refused_after_a_reload_that_follows_its_actors_shock(check):
     source = """
         CURVE = [1]
         @tenure.remote
@@ -39,6 +39,6 @@ def test_an_argument_sees_a_reload_after_its_actors_shock(check):
         engine = Engine.remote()
         tenure.get(engine.move.remote())
         CURVE = [1]
-        report(1, lambda: tenure.get(engine.run.remote(lambda: CURVE[0])))
+        report("StateError", lambda: tenure.get(engine.run.remote(lambda: CURVE[0])))
     """
     check(source, may_refuse=False)

@@ -2,12 +2,18 @@
 
 import pytest
 
+from support.remedies import local
+
 START = "import functools, tenure\ntenure.init(num_cpus=1)\n"
 
-
-def known(*values, bug):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=bug))
-
+REFUSED = """
+def is_refused(handle, name):
+    try:
+        tenure.get(handle)
+    except tenure.exceptions.StateError as error:
+        return f'tenure.local("__main__.{name}")' in str(error)
+"""
+START += REFUSED
 
 MARKET = """
 QUOTES = {{"EUR": 1}}
@@ -32,7 +38,7 @@ DESKS = [
     "Desk.remote(Market())",
     "Desk.remote(tenure.put(Market()))",
     "Desk.remote(tenure.remote(lambda: Market()).remote())",
-    known("Desk.remote(None); desk.keep.remote(Market())", bug="quants-19"),
+    "Desk.remote(None); desk.keep.remote(Market())",
 ]
 
 
@@ -42,9 +48,9 @@ def test_an_arguments_arrival_does_not_undo_an_actors_update(script, quotes, des
     script(START + MARKET.format(quotes=quotes, desk=desk)).succeed()
 
 
-def test_a_callers_reset_reaches_a_class_that_came_with_a_call(script):
+def test_a_callers_reset_is_refused_for_a_class_that_came_with_a_call(script):
     program = MARKET.format(quotes="QUOTES", desk="Desk.remote(None); desk.keep.remote(Market())")
-    reset = "QUOTES['EUR'] = 1; assert tenure.get(desk.rate.remote(Market())) == 1"
+    reset = "QUOTES['EUR'] = 1; assert is_refused(desk.rate.remote(Market()), 'QUOTES')"
     script(START + program.partition("rates =")[0] + reset).succeed()
 
 
@@ -102,8 +108,8 @@ TRADES = [
     "def value(self): return fx()",
     "def value(self): return MEMO.setdefault(0, FX['EUR'])",
     "value, fix = lambda _: FX['EUR'], lambda _: FX.update(EUR=2)",
-    known("fx = FX; value = lambda self: self.fx['EUR']", bug="quants-20"),
-    known("def value(self, fx=FX): return fx['EUR']", bug="quants-20"),
+    "fx = FX; value = lambda self: self.fx['EUR']",
+    "def value(self, fx=FX): return fx['EUR']",
 ]
 
 
@@ -112,9 +118,9 @@ def test_a_trade_that_an_actor_keeps_follows_its_market(script, trade):
     script(START + BOOK.format(trade=trade) + MOVE).succeed()
 
 
-@pytest.mark.xfail(strict=True, reason="quants-20")
 def test_a_kept_trade_follows_the_market_after_the_caller_has_changed_another_global(script):
-    script(START + BOOK.format(trade="def value(self): return SCALE * fx()") + "SCALE = 2" + MOVE).succeed()
+    refused = "SCALE = 2; assert is_refused(book.add.remote(Trade()), 'SCALE'); book = Book.remote()"
+    script(START + BOOK.format(trade="def value(self): return SCALE * fx()") + refused + MOVE).succeed()
 
 
 def test_an_arguments_write_reaches_the_actor(script):
@@ -122,7 +128,6 @@ def test_an_arguments_write_reaches_the_actor(script):
     script(START + BOOK.format(trade="def value(self): FX['EUR'] += 1") + calls).succeed()
 
 
-@pytest.mark.xfail(strict=True, reason="quants-20")
 def test_an_arguments_write_reaches_an_actor_that_only_reads(script):
     book = BOOK.format(trade="def value(self): FX['EUR'] += 1").replace('FX["EUR"] = rate', "pass")
     calls = "book.add.remote(Trade()), book.value.remote(); assert tenure.get(book.rate.remote()) == 2"
@@ -158,16 +163,26 @@ ask(value)
 }
 
 
+CONFLICTS = {
+    "a memo of a setting that the caller has changed": "MEMO",
+    "a cached helper that is defined again": "fx",
+    "a set-up behind a flag": "is_ready",
+}
+
+
 @pytest.mark.parametrize("case", UNSHARED)
-def test_an_argument_keeps_its_own_globals_where_the_actors_would_mislead_it(script, case):
+def test_an_argument_is_refused_where_the_actors_globals_would_mislead_it(script, case):
     ask = "def ask(function): return tenure.get(book.__ray_call__.remote(function))"
-    script(START + BOOK.format(trade="pass") + ask + UNSHARED[case] + "assert ask(value) == 2").succeed()
+    name = CONFLICTS.get(case)
+    last = (
+        f"assert is_refused(book.__ray_call__.remote(value), {name!r})" if name else "assert ask(value) == 2"
+    )
+    script(START + BOOK.format(trade="pass") + ask + UNSHARED[case] + last).succeed()
 
 
 RESETS = """
 import random
 RATE, CURVE, MEMO, rng = 1, [1], {}, random.Random(1)
-FIRST = random.Random(1).random()
 
 @functools.cache
 def quote(): return float(open("quote").read())
@@ -187,43 +202,42 @@ class Engine:
         RATE, CURVE[0] = 5, 5
     def run(self, function): return function()
 
+def memo(): return MEMO.setdefault(0, n)
+
 def bumped():
     CURVE[0] += 1
     return CURVE[0]
 
-def bumped_class(cls):
-    cls.bump += 1
-    return cls.bump
+def bump():
+    Model.bump += 1
+    return Model.bump
 
 def quoted(text):
     with open("quote", "w") as file: file.write(text)
 
 def run(function): return tenure.get(engine.run.remote(function))
+def refuses(function, name): return is_refused(engine.run.remote(function), name)
 quoted("1")
 engine = Engine.remote(Model())
 tenure.get([engine.read.remote(), engine.move.remote()])
 for n in 2, 3, 4:
     """
 RESET = {
-    "a new generator": "rng = random.Random(1); assert run(lambda: rng.random()) == FIRST",
-    "a new table": "CURVE = [1]; assert run(bumped) == 2",
-    "a cleared memo": "MEMO.clear(); assert run(lambda: MEMO.setdefault(0, n)) == n",
-    "a memo of both": "TABLE.clear(); assert run(lambda: lookup(n)) == n",
+    "a new generator": "rng = random.Random(1); assert refuses(lambda: rng.random(), 'rng')",
+    "a new table": "CURVE = [1]; assert refuses(bumped, 'CURVE')",
+    "a cleared memo": "MEMO.clear(); assert run(memo) == 2 if n == 2 else refuses(memo, 'MEMO')",
+    "a memo of both": "TABLE.clear(); assert refuses(lambda: lookup(n), 'TABLE')",
     "a cleared cache": "quoted(str(n)); quote.cache_clear(); assert run(lambda: quote()) == n",
+    "a number": "RATE = 1; assert refuses(lambda: RATE, 'RATE')",
+    "a class": "Model.bump = 0; assert run(bump) == 1 if n == 2 else refuses(bump, 'Model.bump')",
+    "a table that is read": "CURVE = [1]; assert refuses(lambda: CURVE[0], 'CURVE')",
 }
-SAME_OBJECT = [
-    known("RATE = 1; assert run(lambda: RATE) == 1", bug="traders-4"),
-    known("Model.bump = 0; assert run(lambda: bumped_class(Model)) == 1", bug="traders-4"),
-    "CURVE = [1]; assert run(lambda: CURVE[0]) == 1",
-]
 
 
-@pytest.mark.parametrize(
-    "reset", [*RESET.values(), *SAME_OBJECT], ids=[*RESET, "a number", "a class", "a table that is read"]
-)
-def test_an_argument_has_the_global_that_its_caller_has_set_back(script, tmp_path, reset):
-    alike = "tenure.send('__main__.rng', 'random.Random')\n" if "Random" in reset else ""
-    script(START + alike + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + reset).succeed()
+@pytest.mark.parametrize("reset", RESET)
+def test_an_argument_never_misses_that_its_caller_has_set_back_a_global(script, tmp_path, reset):
+    alike = "tenure.send('__main__.rng', 'random.Random')\n" if "generator" in reset else ""
+    script(START + alike + RESETS.replace('"quote"', repr(str(tmp_path / "quote"))) + RESET[reset]).succeed()
 
 
 def test_an_actors_move_after_the_callers_assignment_reaches_a_kept_trade(script):
@@ -252,10 +266,62 @@ CONSUMERS = [
     ("SEEN.append(0) or len(SEEN)", "trades.get().price()"),
     ("SEEN.append(0) or BUMP", "trades.get().price()"),
     ("SEEN.append(0) or min(BUMP, len(SEEN))", "trades.get().price()"),
-    known("BUMP", "Trade.price(trades.get())", bug="docket-9"),
 ]
 
 
 @pytest.mark.parametrize(("price", "call"), CONSUMERS)
 def test_a_queues_consumer_prices_each_item_as_one_process_would(script, price, call):
     script(START + "BUMP = 1" + CONSUMER.format(price=price, call=call)).succeed()
+
+
+def test_a_consumer_that_started_with_the_class_is_refused_a_later_value_of_its_global(script):
+    program = CONSUMER.format(price="BUMP", call="Trade.price(trades.get())").partition("for BUMP in")[0]
+    items = """
+trades.put(Trade())
+assert prices.get(timeout=60) == 1
+BUMP = 2
+trades.put(Trade())
+assert is_refused(consumer, "BUMP") and prices.empty()
+"""
+    script(START + "BUMP = 1" + program + items).succeed()
+
+
+SHOCKS = {
+    "a table of functions": "def shock(self, rate): MOVES['set'](rate)",
+    "an operator": "def shock(self, rate): self.shifter << rate",
+}
+
+
+@pytest.mark.parametrize("shock", SHOCKS)
+def test_an_argument_never_misses_a_shock_that_its_actor_repeats_indirectly(script, shock):
+    program = f"""
+MARKET = {{"rate": 1}}
+def move(rate): MARKET["rate"] = rate
+MOVES = {{"set": move}}
+class Shifter:
+    def __lshift__(self, rate): MARKET["rate"] = rate
+class Trade:
+    def price(self): return MARKET["rate"]
+
+@tenure.remote
+class Desk:
+    shifter = Shifter()
+    {SHOCKS[shock]}
+    def price(self, trade): return trade.price()
+
+desk, prices = Desk.remote(), []
+for day in range(3):
+    desk.shock.remote(5)
+    prices.append(tenure.get(desk.price.remote(Trade())))
+    MARKET = {{"rate": 1}}
+assert prices == [5, 5, 5], prices
+"""
+    script(START + program).succeed()
+
+
+UPDATE = "test_an_arguments_arrival_does_not_undo_an_actors_update"
+REMEDIES = {
+    **{f"{UPDATE}[QUOTES-{it}]": local("__main__.QUOTES") for it in DESKS},
+    **{f"{UPDATE}[self.quotes-{it}]": local("__main__.Market.quotes") for it in DESKS},
+    "test_an_argument_never_misses_a_shock_that_its_actor_repeats_indirectly": local("__main__.MARKET"),
+}

@@ -17,7 +17,7 @@ import tenure
 from support.clusters import ON_MODEL
 from support.tasks import echo, get
 from tenure._native import digest
-from tenure._values.digests import dump_result
+from tenure._script_globals.arguments import dump_result
 
 
 @dataclasses.dataclass(frozen=True, slots=True, order=True)
@@ -141,7 +141,7 @@ DOUBTED = {
 
 
 def opaque_type(value):
-    return dump_result(value, True).opaque_type
+    return dump_result(value).opaque_type
 
 
 @pytest.mark.parametrize("kind", TRUSTED)

@@ -50,13 +50,17 @@ def test_a_change_that_a_thread_takes_back_during_a_pickle_reaches_no_later_call
                 self.rate = rate
 
             def __reduce__(self):
+                if not is_first_call:  # Otherwise the later call would itself overlap the change.
+                    return int, ()
                 (thread := threading.Thread(target=RATES.__setitem__, args=(0, self.rate))).start()
                 thread.join()
                 return int, ()
 
         BOOK = [Moment(2), RATES := [1], Moment(1)]
         read = tenure.remote(lambda: BOOK[1][0])
+        is_first_call = True
         read.remote()
+        is_first_call = False
         report(RATES[0], lambda: tenure.get(read.remote()))
     """)
 
@@ -75,14 +79,33 @@ def test_a_shared_set_that_items_return_has_one_order_whatever_the_parts(check):
 
 
 def test_an_operand_of_reduce_is_the_object_that_its_class_knows(check):
-    check("""
+    check(
+        """
         class Side:
             pass
 
         Side.BUY = Side()
         sides = tenure.remote(lambda _: Side.BUY).map(range(2))
         report(True, lambda: tenure.get(sides.reduce(lambda one, other: one is type(one).BUY)))
-    """)
+    """,
+        may_refuse=False,
+    )
+
+
+def test_reduce_raises_if_it_changes_a_variable_that_its_operands_hold(check):
+    source = """
+        class Total:
+            def __init__(self): self.size = 1
+            def add(self, other):
+                self.size += other.size
+                return self
+
+        Total.ONE = Total()
+        ones = tenure.remote(lambda _: Total.ONE).map(range(4))
+        report("StateError", lambda: tenure.get(ones.reduce(Total.add)).size)
+        report(4, lambda: tenure.get(tenure.remote(lambda _: Total()).map(range(4)).reduce(Total.add)).size)
+    """
+    check(source, may_refuse=False)
 
 
 def test_a_bump_to_a_cached_property_reaches_no_later_task(check):
@@ -154,5 +177,4 @@ def test_a_task_may_follow_as_long_a_chain_of_cached_properties_as_one_process(c
 
 OPEN_CASES = {
     "test_a_shared_set_that_items_return_has_one_order_whatever_the_parts": "callers-12",
-    "test_an_operand_of_reduce_is_the_object_that_its_class_knows": "callers-12",
 }

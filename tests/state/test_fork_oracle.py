@@ -25,12 +25,9 @@ LONG_CALL_COUNT = 20_000
 OPEN_CASES = {
     f"{test}_agree_with_forks[{case}]": bug
     for case, bug in {
-        "tasks-script": "known-25",
         "batches-script": "known-25",
         "batches-module": "known-25",
-        "per_worker_objects-script": "known-25",
         "executors-script": "known-25",
-        "actors-script": "traders-4",
     }.items()
     for test in ("test_calls", "test_many_calls")
 } | {"test_an_argument_shares_an_object_with_a_module_as_in_a_fork": "known-26"}

@@ -92,8 +92,8 @@ def test_a_results_method_sees_a_change_to_a_part_of_its_global(script):
 
 HOLDERS = {
     "visible change": ("EUR = [1]; MARKET = [EUR]", "EUR[0] += 1", "2"),
-    "hidden change": ("EUR = [1]; MARKET = [EUR]", "operator.setitem(EUR, 0, 2)", "refused"),
-    "slice": ("MARKET = numpy.ones((2, 2), int); EUR = MARKET[0]", "operator.setitem(EUR, 0, 2)", "refused"),
+    "hidden change": ("EUR = [1]; MARKET = [EUR]", "operator.setitem(EUR, 0, 2)", "2"),
+    "slice": ("MARKET = numpy.ones((2, 2), int); EUR = MARKET[0]", "operator.setitem(EUR, 0, 2)", "2"),
     "no change": ("EUR = [1]; MARKET = [EUR]", "len(EUR)", "1"),
 }
 
@@ -181,7 +181,7 @@ def test_a_global_view_of_any_kind_shows_a_write_to_its_array(script, view):
         except tenure.exceptions.StateError:
             print("refused")
     """
-    assert script(source).succeed().strip() in ("1", "refused")
+    assert script(source).succeed().strip() == "1"
 
 
 SUBMISSIONS = {
@@ -232,6 +232,3 @@ def test_an_item_that_shares_a_fixed_argument_is_right_or_refused(script, pricer
             print("refused")
     """
     assert script(source).succeed().strip() == ("[2, 2]" if pricer == "closure" else "refused")
-
-
-OPEN_CASES = {"test_a_global_view_of_any_kind_shows_a_write_to_its_array[own cells]": "desk-23"}

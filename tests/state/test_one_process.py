@@ -1989,7 +1989,7 @@ def test_a_node_needs_no_numpy_because_the_driver_has_changed_its_settings(site)
     assert driver.read() == 0, driver.output()
 
 
-def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site):
+def test_a_results_method_sees_its_readers_change(site):
     site.add_nodes()
     driver = site.start("""
         MARKET, SPREAD, TABLE = {"rate": 0.0}, 0, None
@@ -2025,7 +2025,7 @@ def test_a_task_does_not_succeed_if_a_results_method_has_missed_its_change(site)
             run(lambda bond: MARKET.update(rate=0.25) or bond.price(), Bond()),
         ])
         """)
-    assert [driver.read(), driver.read()] == [["error", 2, 2], [80, 3, 100, 100, 14, 80]], driver.output()
+    assert [driver.read(), driver.read()] == [[80, 2, 2], [80, 3, 100, 100, 14, 80]], driver.output()
 
 
 def test_a_put_value_inside_a_list_has_a_changed_table(site):
@@ -2290,12 +2290,6 @@ ENGINE = local("engine.RUN", "engine.ENGINE.rng").naming("engine.RUN", "engine.E
 FLAGGED = local("flagged.TABLE", "os.environ.IS_LOADED").naming("flagged.TABLE")
 HISTORY = send("pricing.HISTORY")
 NEEDED = {
-    "a task fetches a result after it has changed a global": edit(
-        "get(bonds[0]).price(), [made]", "bonds.price(), made", "__main__.MARKET"
-    ),
-    "a result keeps the global that the task changes": edit(
-        "remote(lambda: Bond()).remote()", "Bond()", "__main__.MARKET"
-    ),
     "a result's maker and its reader change one global": edit(
         "price(), made", "price(), get(made)", "__main__.MARKET"
     ),

@@ -86,7 +86,7 @@ def test_a_results_shock_lasts_until_it_is_undone(check, case):
 ONCE = {
     "first use": "call(lambda it: it.apply() or FX['EUR'], made(Replace))",
     "first use beside a result": "call(replaced, made(Trade), made(Replace))",
-    "through another name": "call(lambda it: curve() * it.value(), made(Holder))",
+    "through another name": "call(lambda it: it.value() * FX['EUR'] // curve(), made(Holder))",
     "it is returned": "call(lambda it: it.__enter__() or (it, RATE), made(Hike))[1]",
 }
 
@@ -117,13 +117,14 @@ SOUND = {
             def value(self): return table()
         report(2, lambda: call(lambda it: it.value() and table(), made(Reader)))
     """,
-    "each result has the memo of its own settings": """
+    "results with their own settings are for the driver alone": """
         def make(rate):
             global RATE
             RATE = rate
             return lambda: MEMO.setdefault(0, RATE)
         readers = [tenure.remote(make).remote(it) for it in (1, 2)]
-        report([1, 2], lambda: call(lambda *them: [it() for it in them], *readers))
+        report("StateError", lambda: call(lambda *them: [it() for it in them], *readers))
+        report([1, 2], lambda: [tenure.get(it)() for it in readers])
     """,
     "a text and a class read what is assigned": """
         class Formula:
@@ -190,12 +191,4 @@ KEPT = {
 
 @pytest.mark.parametrize("case", KEPT)
 def test_a_change_that_a_result_keeps_is_seen_or_refused(check, case):
-    check(MARKET, KEPT[case])
-
-
-OPEN_CASES = {
-    "test_a_change_that_a_result_keeps_is_seen_or_refused[in a pool]": "shocks-6",
-    "test_a_change_that_a_result_keeps_is_seen_or_refused[beside eval]": "shocks-6",
-    "test_a_change_that_a_result_keeps_is_seen_or_refused[loaded before]": "quants-21",
-    "test_a_change_that_a_result_keeps_is_seen_or_refused[through a local name]": "quants-25",
-}
+    check(MARKET, KEPT[case], may_refuse=case == "loaded before")

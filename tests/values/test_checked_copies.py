@@ -76,11 +76,11 @@ PROGRAMS = {
         class Bond: curves, curve = CURVES, CURVES["usd"]
         assert call(lambda it: it.curves is CURVES and it.curve is CURVES["usd"], Bond())
         """,
-    "an argument is a copy, although a class keeps it too": """
+    "an argument that its class keeps too is the task's own global": """
         LIMITS = [1]
         class Desk: limits = LIMITS
         task = remote(lambda desk, limits: limits.append(2) or len(LIMITS))
-        assert get([task.remote(Desk(), LIMITS) for _ in range(2)]) == [1, 1]
+        assert get([task.remote(Desk(), LIMITS) for _ in range(2)]) == [2, 2]
         """,
     "a marker comes by every route": """
         MISSING, OTHER = object(), object()
@@ -259,7 +259,6 @@ def test_a_pool_does_not_go_on_with_a_class_whose_hook_could_not_be_repeated(scr
     script(PRELUDE + textwrap.dedent(program)).succeed()
 
 
-@pytest.mark.xfail(reason="A result is a copy, and nothing sees the lookup.", strict=True)
 def test_a_table_finds_a_key_that_comes_back_in_a_result(script):
     program = """
         class Desk: pass
@@ -329,9 +328,7 @@ BY_VALUE = edit("class Desk:", "@dataclasses.dataclass(frozen=True)\nclass Desk:
 REMEDIES = {
     f"test_a_copy_is_right_or_raises_if[{name}]": it
     for name, it in {
-        "a result keeps the global that the task bumps": edit(
-            "remote(lambda: Bond()).remote()", "Bond()", "__main__.CURVE"
-        ),
+        "a chain of results fills a cache": local("__main__.SQUARES"),
         "a key of a global is inside a put": BY_VALUE,
         "a key of a global is the argument of a pool's call": BY_VALUE,
         "a hook lists its classes, and only asks a library": local("__main__.Product.__init_subclass__"),
@@ -347,4 +344,4 @@ REMEDIES = {
             "Book",
         ),
     }.items()
-}
+} | {"test_a_table_finds_a_key_that_comes_back_in_a_result": BY_VALUE}

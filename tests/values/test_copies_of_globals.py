@@ -238,6 +238,8 @@ PROGRAMS = {
             def price(self): return CURVES["base"] * 2
         bond = tenure.put(Bond())
         CURVES = {name: tenure.put(it) for name, it in CURVES.items()}
+        try: raise AssertionError(call(lambda bond: bond.price(), bond))
+        except TypeError: tenure.local("__main__.CURVES")  # A call in the driver would raise that too.
         assert call(lambda bond: bond.price(), bond) == 4
         """,
 }
@@ -306,7 +308,6 @@ REMEDIES = {
     f"{AGREES}[some variables cannot be sent apart from the value]": local(
         "__main__.LIMITS", "__main__.LOCK"
     ).naming("__main__.LIMITS"),
-    f"{AGREES}[the entries of a table are put after the value]": local("__main__.CURVES"),
     f"{AGREES}[a method changes a cached result]": edit(
         '@functools.cache\ndef settings(): return {"paths": 1}',
         'SETTINGS = {"paths": 1}\ndef settings(): return SETTINGS',

@@ -46,7 +46,7 @@ from sklearn import gaussian_process, linear_model, model_selection, preprocessi
 
 from support import corpus, marks
 from tenure._native import digest
-from tenure._values.digests import dump_result
+from tenure._script_globals.arguments import dump_result
 
 pytestmark = [*marks.REPRODUCTION, pytest.mark.own_process]
 
@@ -478,7 +478,7 @@ def make(way, name, runs):
 
 def is_trusted(way, name):
     with contextlib.suppress(Exception):  # Some cannot be copied, and their tasks will fail.
-        return dump_result(WAYS[way](name), True).opaque_type is None
+        return dump_result(WAYS[way](name)).opaque_type is None
 
 
 def look_at_everything():

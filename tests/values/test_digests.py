@@ -15,7 +15,7 @@ from support import corpus
 from support.clusters import ON_MODEL
 from support.tasks import get
 from tenure._native import digest
-from tenure._values.digests import dump_result
+from tenure._script_globals.arguments import dump_result
 from tenure.exceptions import NondeterministicTaskError
 
 # Prints the digests of values that are equal in every process, although they pickle differently.
@@ -188,9 +188,7 @@ def test_the_corpus_is_rebuilt_on_another_node(cluster, trace, library):
     os.environ.update(unlike_processes(1))
     first = cluster.start_model()
     names = [name for name in corpus.VALUES if name.startswith(library)]
-    is_trusted = tenure.remote(**ON_MODEL)(
-        lambda name: dump_result(corpus.make(name), True).opaque_type is None
-    )
+    is_trusted = tenure.remote(**ON_MODEL)(lambda name: dump_result(corpus.make(name)).opaque_type is None)
     doubted = {name for name in names if not get(is_trusted.remote(name))}
     assert doubted == (corpus.KEPT | corpus.INSTANCES).intersection(names)
     # The corpus loads Polars and scikit-learn, so by default all that its worker makes would be kept.

@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import local, send
+from support.remedies import edit, local, send
 from support.scenes.identity import PRELUDE
 
 pytestmark = REPRODUCTION
@@ -258,6 +258,11 @@ def test_a_module_that_only_a_graph_imports_sees_its_initializer(script, tmp_pat
 
 
 REMEDIES = {
+    "test_a_put_shares_a_part_of_a_global_only_while_the_script_has_it_in_that_place": edit(
+        "    print(*tenure.get([bump",
+        '    read = tenure.put(lambda curve=first: curve["rate"])\n    print(*tenure.get([bump',
+        names="__main__.MARKET",
+    ),
     "test_a_module_that_only_a_graph_imports_sees_its_initializer": local("rates.RATE"),
     "test_an_installed_packages_helper_sees_a_change_through_its_tasks_default": send("pricing.CURVE"),
 }

@@ -31,7 +31,7 @@ def run(script):
         pytest.param("pass", id="control"),
     ],
 )
-def test_a_put_shares_an_object_that_the_script_has_only_moved(run, change):
+def test_a_put_is_refused_after_the_script_has_moved_an_object_that_it_shares(run, change):
     answers = run(f"""
         MARKET = {{"curves": [first := {{"rate": 1}}, {{"rate": 1}}]}}
 
@@ -41,14 +41,17 @@ def test_a_put_shares_an_object_that_the_script_has_only_moved(run, change):
             return read()
 
         call(bump, int)
-        reads = [
-            tenure.put(lambda market=MARKET: market["curves"][0]["rate"]),
-            tenure.put(lambda curve=first: curve["rate"]),
-        ]
+        reads = [lambda market=MARKET: market["curves"][0]["rate"], lambda curve=first: curve["rate"]]
+        stored = [*map(tenure.put, reads)]
         {change}
-        print(*(call(bump, it) for it in reads))
+        for handle in stored:
+            try:
+                print(call(bump, handle))
+            except tenure.exceptions.StateError as error:
+                print("refused" if "__main__.MARKET" in str(error) else error)
+        print(*(call(bump, tenure.put(it)) for it in reads))
     """)
-    assert answers == ["2", "2"]
+    assert answers == (["2", "2"] if change == "pass" else ["refused"] * 2) + ["2", "2"]
 
 
 @pytest.mark.parametrize("change", ["reset()", "pass"], ids=["reset", "control"])

@@ -252,7 +252,19 @@ OPEN_CASES = {
 }
 
 
+IN_THE_OBJECT = edit("self.number = Trade.count = Trade.count + 1", "self.number = 1", "__main__.Trade.count")
+IN_THE_OBJECT += edit(
+    "and Trade())", "and (last and setattr(last, 'number', last.number + 1) or last or Trade()))"
+)
+
 REMEDIES = {
+    "test_a_chain_keeps_its_count_after_a_pause_beside_a_reducer_that_needs_its_own_thread": IN_THE_OBJECT,
+    "test_a_chain_keeps_its_count_in_a_class_after_a_pause": IN_THE_OBJECT,
+    "test_a_task_has_the_coefficient_that_its_input_has_fitted": edit(
+        "Model.coefficient = 5",
+        "(model := Model()).coefficient = 5; return model",
+        "__main__.Model.coefficient",
+    ),
     "test_a_value_inside_a_list_keeps_the_curve_that_its_method_bumps[changed]": edit(
         "trades[0]).delta(), trades", "trades[0]).delta(), [tenure.put(Trade())]", names="__main__.CURVE"
     ),

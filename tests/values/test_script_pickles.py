@@ -832,11 +832,13 @@ REMEDIES = {
         "def __reduce__(self): return Bank, (), vars(self)", WITH_ITS_NUMBER, "Bank"
     ),
     f"{CIRCLE}[a __del__]": edit("def __del__", f"{WITH_ITS_NUMBER}\n    def __del__", "Bank"),
-    "test_the_method_of_a_tasks_input_sees[a part of the global that the result has too]": local(
-        "__main__.MARKET"
+    "test_the_method_of_a_tasks_input_sees[what its maker had set]": edit(
+        "bond = tenure.remote(lambda: MARKET.update(curve=[1]) or Bond())",
+        "MARKET.update(curve=[1]); bond = tenure.remote(lambda: Bond())",
+        names="__main__.MARKET",
     ),
     "test_a_put_value_is_still_in_the_scripts_tables_after": edit(
-        "tenure.put(Desk(name))", "Desk(name)", names="__main__.BY_NAME"
+        "tenure.put(Desk(name))", "Desk(name)", names="__main__.DESKS"
     ),
     f"{AGREES}[a flag that notes a set-up, set through a setter]": local("__main__.Model.is_ready"),
     f"{AGREES}[a set that notes a set-up, filled through a local name]": local("__main__.Model.loaded"),
@@ -844,9 +846,6 @@ REMEDIES = {
         "agree(handle, book)", "agree(tenure.put(book), book)", names="__main__.Book.active"
     ),
     f"{AGREES}[a lock in a table]": edit(", lock=threading.Lock()", "", names="__main__.MARKET"),
-    f"{AGREES}[a handle in a table]": edit(
-        "agree(handle, bond)", "agree(tenure.put(bond), bond)", names="__main__.MARKET"
-    ),
     "test_a_tasks_copy_is_like_the_original_for[an entry that another global has too, after a put]": edit(
         "lambda desk: (desk.others(), HOME in DESKS), handle",
         "lambda: (HOME.others(), HOME in DESKS)",

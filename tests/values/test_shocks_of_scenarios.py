@@ -74,7 +74,7 @@ def test_a_trade_has_the_shock(check, case):
     check(MARKET, f"report(2, lambda: {CALLS[case]})", may_refuse=False)
 
 
-def test_a_parent_may_fill_a_global_of_a_put_value_with_what_cannot_be_sent(check):
+def test_a_parent_may_fill_a_local_global_of_a_put_value_with_what_cannot_be_sent(check):
     source = """
         import threading
         LOCKS = {}
@@ -89,6 +89,8 @@ def test_a_parent_may_fill_a_global_of_a_put_value_with_what_cannot_be_sent(chec
             LOCKS["book"] = threading.Lock()
             return tenure.get(tenure.remote(lambda it: it.value()).remote(trades[0]))
 
+        report("StateError", lambda: tenure.get(parent.remote([tenure.put(Trade())])))
+        tenure.local("__main__.LOCKS")
         report(1, lambda: tenure.get(parent.remote([tenure.put(Trade())])))
     """
     check(source, may_refuse=False)

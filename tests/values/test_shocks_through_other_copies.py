@@ -71,7 +71,7 @@ CALLS = {
 
 @pytest.mark.parametrize("case", CALLS)
 def test_a_shock_is_seen_or_refused(check, case):
-    check(MARKET, f"report(2, lambda: {CALLS[case]})")
+    check(MARKET, f"report(2, lambda: {CALLS[case]})", may_refuse=case == "child beside a lock")
 
 
 HOLDERS = {
@@ -137,16 +137,23 @@ def test_put_values_still_have_the_very_parts_of_globals(check, case):
     check(BOOKS, f"report(True, lambda: {WHOLE[case]})", may_refuse=False)
 
 
-def test_two_reads_of_a_holder_are_two_copies(check):
+def test_a_task_that_bumps_one_of_two_reads_of_a_holder_is_refused(check):
     source = """
         def delta(handles):
             base, bumped = tenure.get(handles[0]), tenure.get(handles[0])
             bumped.curve[0] += 1
             return bumped.curve[0] - base.curve[0]
 
-        report(1, lambda: call(delta, [tenure.put(Swap())]))
-        report(1, lambda: call(lambda _, it: delta(it), Bond(), [tenure.put(Swap())]))
-        report(1, lambda: call(lambda _, it: delta(it), tenure.put(Bond()), [tenure.put(Swap())]))
+        def delta_of_a_copy(handles):
+            bumped = __import__("copy").deepcopy(base := tenure.get(handles[0]))
+            bumped.curve[0] += 1
+            return bumped.curve[0] - base.curve[0]
+
+        for expected, read in ("StateError", delta), (1, delta_of_a_copy):
+            report(expected, lambda: call(read, [tenure.put(Swap())]))
+            report(expected, lambda: call(lambda _, it: read(it), Bond(), [tenure.put(Swap())]))
+            report(expected, lambda: call(lambda _, it: read(it), tenure.put(Bond()), [tenure.put(Swap())]))
+        report(True, lambda: call(lambda it: are_whole(tenure.get(it * 2)), [tenure.put(Swap())]))
     """
     check(BOOKS, source, may_refuse=False)
 
@@ -179,16 +186,15 @@ def test_a_shock_beside_a_lock_is_seen_or_refused(check, case):
     check(BESIDE_A_LOCK, SHOCKS[case])
 
 
-def test_a_lock_with_its_flag_and_its_count_is_no_shock(check):
-    check(BESIDE_A_LOCK, "report([1, 1], lambda: call(fan_out, trades, {}, {}))", may_refuse=False)
+def test_a_lock_with_its_flag_and_its_count_needs_a_declaration(check):
+    source = """
+        report("StateError", lambda: call(fan_out, trades, {}, {}))
+        tenure.local("__main__.STATE")
+        report([1, 1], lambda: call(fan_out, trades, {}, {}))
+    """
+    check(BESIDE_A_LOCK, source, may_refuse=False)
 
 
 def test_a_child_has_a_local_global_as_it_was_at_the_put(check):
     source = "tenure.local('__main__.STATE'); report([1], lambda: call(fan_out, trades, {'EUR': 2}))"
     check(BESIDE_A_LOCK, source, may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_shock_is_seen_or_refused[older holder of one class]": "shocks-8",
-    "test_a_shock_beside_a_lock_is_seen_or_refused[a new entry]": "shocks-7",
-}

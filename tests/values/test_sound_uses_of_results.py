@@ -8,7 +8,7 @@ INIT = "num_cpus=1"
 
 
 @pytest.mark.parametrize("second", ["Bond", "Swap"], ids=["control", "two classes"])
-def test_results_may_each_set_a_global_before_they_read_it(check, second):
+def test_results_may_each_set_a_local_global_before_they_read_it(check, second):
     source = f"""
         RATE = 1
         def set_rate(rate):
@@ -29,6 +29,8 @@ def test_results_may_each_set_a_global_before_they_read_it(check, second):
 
         prices = tenure.remote(lambda *trades: [it.price() for it in trades])
         trades = calibrate.remote(Bond, 2), calibrate.remote({second}, 3)
+        report("StateError", lambda: tenure.get(prices.remote(*trades)))
+        tenure.local("__main__.RATE")
         report([2, 3], lambda: tenure.get(prices.remote(*trades)))
     """
     check(source, may_refuse=False)

@@ -36,7 +36,7 @@ from tenure._values import task_errors as _task_errors
 PICKLERS = {
     "value": _pickling.dump_value,
     "function": lambda value: _pickling.dump_value(value, _pickling.FunctionPickler),
-    "result": lambda value: _digests.dump_result(value, finds_opaque_type=False).pickled,
+    "result": lambda value: _digests.dump_result(value).pickled,
 }
 
 

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from tenure._inspection import reach
 from tenure._native import ObjectRef
-from tenure._script_globals.arguments import callers_namespace
+from tenure._script_globals.scripts import callers_namespace
 from tenure._state import caller
 
 _created: dict[bytes, tuple[dict[int, str], list[object]]] = {}

@@ -16,8 +16,9 @@ from typing import Any
 from tenure._batches.parts import Failure
 from tenure._inspection import reach
 from tenure._native import Drain, Sharing, pickle_built_in, unpickle
-from tenure._script_globals import anchors
-from tenure._values import pickling, private_memory, slices
+from tenure._script_globals import scripts, shared_parts
+from tenure._values import pickling, private_memory, slices, stand_ins
+from tenure._values.stand_ins import Loads
 from tenure._values.watch import _has_hooks, _shows_its_parts
 
 
@@ -25,10 +26,26 @@ class Kind(enum.IntEnum):
     CONSTANT, FROZEN, OPEN, ARRAY, OPAQUE = range(5)
 
 
-def sharing() -> Sharing:
-    """It remembers what each class is like, so it must not outlast a call or a task."""
+def sharing(keeps_variables: bool = False) -> Sharing:
+    """It remembers what each class is like, so it must not outlast a call or a task.
+
+    With `keeps_variables`, a copy still holds the parts of the script's variables that its original does.
+    """
     copier = Copier()
+    copier.keeps_variables = keeps_variables
     return Sharing(_kind_of, lambda value: copier.load(copier.dump(value)))
+
+
+def do_values_hold_variables() -> bool:
+    return scripts.current is not None and bool(scripts.current.joined)
+
+
+def keeping_variables(items: list[Any], span: range) -> Iterator[object]:
+    """Yields items that are private, but for the parts of the script's variables that they hold."""
+    own, taken = sharing(keeps_variables=True), list[object]()
+    for at in span:
+        own.run_for(0, taken.append, [(Drain(items, at, at + 1), True)], [], None)
+        yield taken.pop()
 
 
 def would_reorder(value: object) -> bool:
@@ -88,6 +105,7 @@ class Copier(pickling.ValuePickler):
     """Its pickles are for itself to load. A copy has the same classes and globals as its original."""
 
     skips_new = parts_frames = True
+    keeps_variables = False
 
     def __init__(self) -> None:
         self._file, self._kept, self._views = io.BytesIO(), dict[int, object](), (views := list[memoryview]())
@@ -113,12 +131,24 @@ class Copier(pickling.ValuePickler):
     def _dump_once(self, value: object) -> pickling.Pickled:
         try:
             self.handles = {}
+            if self.keeps_variables and (script := scripts.current) is not None and script.joined:
+                self._keep_parts_of(script, value)
             super().dump(value)
             return self._file.getvalue(), self._views.copy(), list(self.handles)
         finally:
             self.forget_objects()
             self._views.clear()
             self._file.truncate(self._file.seek(0))
+
+    def _keep_parts_of(self, script: scripts.Script, value: object) -> None:
+        objects = shared_parts.objects_of([value], script.joined)
+        parts = [it for key, it in objects.items() if key in script.joined]
+        stand_ins.write(
+            self,
+            self._file,
+            [(it, Loads(self._keep(it)[0], id(self), id(it))) for it in parts],
+            dump=super().dump,
+        )
 
     def load(self, pickled: pickling.Pickled) -> Any:
         _kept_by_copier[id(self)] = self._kept
@@ -144,7 +174,7 @@ class Copier(pickling.ValuePickler):
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         """Its closure is copied, unless that is a part of the task's globals, which all the items have."""
         own = reach.objects_in(reach.kept_by(function))
-        if not own.keys().isdisjoint(map(id, anchors.of_the_running_task.values())):
+        if scripts.current is not None and not own.keys().isdisjoint(scripts.current.joined):
             return self._keep(function)
         make, (code, _, *arguments), (attributes, slots), *rest = super()._dynamic_function_reduce(function)
         arguments = [_Kept(code), _Kept(function.__globals__), *arguments]

@@ -16,6 +16,7 @@ from tenure._batches.harness import Harness
 from tenure._batches.parts import Part, checked
 from tenure._batches.splitting import CHECK_EVERY_S
 from tenure._native import Drain, ObjectRef, Sharing
+from tenure._script_globals import scripts
 
 Combine = Callable[[Any, Any], Any]
 
@@ -23,6 +24,10 @@ Block = tuple[int, int, Any]
 """The index of its first item, its number of items, and its value."""
 
 _FAN_IN = 16
+_CHANGED = (
+    "The function that was given to reduce() has changed {}, and its operands hold parts of that. Return a "
+    "new value, or have the items return copies."
+)
 
 
 def submit_tree(
@@ -44,7 +49,7 @@ def submit_tree(
 
 
 def reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> list[Block]:
-    values, size, sharing = copies.writable(checked(part)), 1, copies.sharing()
+    values, size, sharing = copies.writable(checked(part)), 1, _sharing()
     left: list[Block] = []
     right: list[Block] = []
     while values:
@@ -57,6 +62,13 @@ def reduce_part(combine: Combine, _settings: None, start: int, part: Part) -> li
     return left + right[::-1]
 
 
+def _sharing() -> Sharing:
+    """An operand holds the task's own variables, so a change would depend on how the items were cut."""
+    if (script := scripts.current) is not None:
+        script.must_not_change |= dict.fromkeys(script.joined_variables, _CHANGED)
+    return copies.sharing(keeps_variables=True)
+
+
 def _in_pairs(sharing: Sharing, combine: Combine, values: list[Any]) -> list[Any]:
     """The function may change its operands, as `operator.iadd` does, or return one buffer each time."""
     operands, combined = (Drain(values, 0, len(values)), True), list[Any]()
@@ -66,7 +78,7 @@ def _in_pairs(sharing: Sharing, combine: Combine, values: list[Any]) -> list[Any
 
 
 def _merge(combine: Combine, is_root: bool, *ranges: list[Block]) -> Any:
-    sharing, spans, values = copies.sharing(), list[tuple[int, int]](), list[Any]()
+    sharing, spans, values = _sharing(), list[tuple[int, int]](), list[Any]()
 
     def combine_last_two() -> None:
         values.extend(_in_pairs(sharing, combine, [values.pop(-2), values.pop()]))

@@ -216,6 +216,8 @@ class _Run:
             self._has_sets[at] = self._handles is not None and copies.would_reorder(values[start:stop])
         if self._has_sets[at]:
             return copies.keeping_orders(values, range(start, stop), lambda: items_in(self._load(at))), False
+        if copies.do_values_hold_variables():
+            return copies.keeping_variables(values, range(start, stop)), False
         return Drain(values, start, stop), True
 
     def _with_keywords(self) -> Callable[..., object]:

@@ -55,6 +55,18 @@ def globals_changed_by(code: CodeType) -> frozenset[str]:
 
 
 @functools.lru_cache(maxsize=4096)
+def globals_handed_on_by(code: CodeType) -> frozenset[str]:
+    """Those that it reads, unless it only calls one or reads its attribute."""
+    found = set[str]()
+    for inner in with_inner(code):
+        for step, following in itertools.pairwise(dis.get_instructions(inner)):
+            is_read = step.opname == "LOAD_GLOBAL" and not (step.arg or 0) & 1  # That bit prepares a call.
+            if is_read and following.opname not in ("LOAD_ATTR", "LOAD_METHOD", "PUSH_NULL"):
+                found.add(step.argval)
+    return frozenset(found)
+
+
+@functools.lru_cache(maxsize=4096)
 def assigns_attribute(code: CodeType, name: str) -> bool:
     steps = dis.get_instructions(code) if name in code.co_names else ()
     return any(it.opname == "STORE_ATTR" and it.argval == name for it in steps)

@@ -12,7 +12,7 @@ from typing import Any
 
 from tenure._functions import loaded
 from tenure._native import checksum, digest_pickle, hash_pieces
-from tenure._script_globals import arguments
+from tenure._script_globals import scripts
 from tenure._values import classes, pickling
 
 Variable = str | type
@@ -34,8 +34,8 @@ def listening(note: Callable[[Variable], None]) -> Iterator[None]:
 class Definitions:
     def __init__(self) -> None:
         self.variables = set[Variable]()
-        self._script = None if arguments.current is None else weakref.ref(arguments.current)
-        self._globals: dict[str, object] = {}
+        self._script = None if scripts.current is None else weakref.ref(scripts.current)
+        self._globals: dict[Variable, scripts.State] = {}
         self._classes: dict[type, classes.Saved] = {}
 
     def note(self, variable: Variable) -> None:
@@ -44,8 +44,8 @@ class Definitions:
     def save(self) -> None:
         own = (it for it in self.variables if isinstance(it, type) and not classes.is_of_a_module(it))
         self._classes = {cls: classes.Saved(cls) for cls in own}
-        if (script := arguments.current) is not None:
-            self._globals = script.keep_for(self, {it for it in self.variables if isinstance(it, str)})
+        if (script := scripts.current) is not None:
+            self._globals = script.keep_for(self, self.variables)
 
     def put_back(self) -> None:
         """What the running task has brought itself stays."""
@@ -54,7 +54,7 @@ class Definitions:
         for cls, saved in self._classes.items():
             if cls not in task.settled:
                 saved.restore()
-                task.settled[cls] = 0
+                task.settled[cls] = False
         if self._script is not None and (script := self._script()) is not None:
             script.put_back(self._globals)
         classes.note_loaded(self.variables)
@@ -100,8 +100,6 @@ def digest_of(value: object) -> object:
 
 
 class _UndatedPickler(pickling.ValuePickler):
-    dates_classes = False
-
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         """Which submodules are loaded is no part of a function, and its first call may add one."""
         reduced = super()._dynamic_function_reduce(function)

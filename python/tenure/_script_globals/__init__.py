@@ -1,13 +1,24 @@
-"""A task's copy of the script's globals. **A copy that would mislead the task raises `StateError`.**
+"""The script's globals and classes in a task. **A task has one namespace for them, which its call fills.**
 
-- `namespaces`: where a process has those globals.
-- `arguments` and `anchors`: the code in a call's arguments shares the task's globals, and their objects.
-- `manifest`: the handles and the code that a call's pickles have.
-- `puts` and `versions`: a `put` value whose code mentions a variable that the script has changed since.
-- `holders`: a `put` value that holds a global which its code mentions.
-- `left_out`: a global that such code needs, and that can no longer be pickled.
-- `result_globals`: the code in another task's result, which has that task's globals.
-- `keys`: an argument that is also a key of a global, and would not be found there.
+All the script's code that the task loads is bound to that namespace: its function, its arguments, `put`
+values and other tasks' results. Where a value's own copy of a variable cannot be reconciled with the task's,
+the load raises `StateError`.
 
-In an error, and in `tenure.local`, the script's variable `RATE` is called `__main__.RATE`.
+The sender's side:
+
+- `arguments`: the picklers of arguments, `put` values and results.
+- `departures`: what such a pickle records about the script's variables.
+- `manifest`: the handles and the code that one call's pickles have.
+- `puts` and `versions`: which variables a call must bring for the code behind its handles.
+- `storable`: which variables the code in a function's results can mention.
+- `keys`: a value that is also a key of a global, and whose copy would not be found there.
+
+The reader's side:
+
+- `scripts`: the namespace, with what is known of each variable in it.
+- `arrivals`: one load, and the rule for two values of one variable.
+
+Both sides use `variables` for names and digests, `shared_parts` for the objects that a value shares with a
+variable, and `namespaces` to find the globals. In an error, and in `tenure.local`, the script's variable
+`RATE` is called `__main__.RATE`.
 """

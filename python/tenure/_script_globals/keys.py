@@ -1,4 +1,4 @@
-"""An argument that is also a key of a table of the script or of a module.
+"""An argument or a result that is also a key of a table of the script or of a module.
 
 An object that equals only itself arrives as a copy, which the task would not find in that table.
 """
@@ -15,6 +15,7 @@ from typing import Any, NoReturn
 from tenure._inspection import declarations, reach
 from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in
 from tenure._native import ObjectRef
+from tenure._script_globals.scripts import Script
 from tenure._values import derived, pickling
 from tenure.exceptions import StateError
 
@@ -122,6 +123,33 @@ def check(
             _refuse(it, found)
 
 
+def check_result(value: object, script: Script) -> None:
+    """A task's copy of a key would not be found in the table of its caller, or of any other reader."""
+    if script.own_keys is None:
+        script.own_keys = among({it: script.namespace.get(it) for it in script.names})
+    brought = (it for it in script.brought_by_values() if isinstance(it, str))
+    tables = among({it: script.namespace.get(it) for it in brought}) | script.own_keys
+    objects = _objects_in([value]) if tables else {}
+    found = objects.keys() & tables.keys()
+    for key in found - _keys_in(objects) if found else ():
+        name = f"__main__.{tables[key]}"
+        if (
+            key in among({name: script.namespace.get(tables[key])})
+            and not script.changes_in(tables[key])
+            and not declarations.is_local(name)
+        ):
+            script.refuse(
+                f"This result has a {type(objects[key]).__name__} that is a key in {name}, and equals only "
+                "itself. Its reader gets a copy, and would not find that there. Give the class an __eq__ "
+                "and a __hash__.",
+                name,
+            )
+
+
+def has_an_object_of_a_put(value: object) -> bool:
+    return bool(_in_puts) and not _in_puts.keys().isdisjoint(reach.objects_in([value]))
+
+
 def has_any_been_put() -> bool:
     return bool(_in_puts)
 
@@ -135,10 +163,10 @@ def note_inner_handles(handle: ObjectRef[Any], inner: list[int]) -> None:
         _inside[hash(handle)] = found
 
 
-def note_put(handle: ObjectRef[Any], value: object, kinds: set[type]) -> None:
-    """A value that has its own table with such a key is taken to look it up there."""
+def note_put(handle: ObjectRef[Any], value: object, kinds: set[type], shared: Iterable[int]) -> None:
+    """A value that has its own table with such a key is taken to look it up there. See `Manifest.shared`."""
     objects, kinds = _objects_in([value]), {it for it in kinds if it.__weakrefoffset__}
-    own_keys, number, first = _keys_in(objects), hash(handle), set[int]()
+    own_keys, number, first = _keys_in(objects).union(shared), hash(handle), set[int]()
     for key in [key for key, it in objects.items() if type(it) in kinds and key not in own_keys]:
         if (known := _in_puts.get(key)) is None:
             known = _in_puts[key] = _InAPut(objects[key], _forget)

@@ -1,18 +1,24 @@
-"""What the script's variables were at a `put`. Two puts with no change in between share a version."""
+"""What the script's variables were when a driver pickled code that mentions them.
+
+Two pickles with no change in between share a version.
+"""
 
 import contextlib
 import copyreg
 import enum
+import functools
 import gc
 import itertools
-import math
 import weakref
+from collections.abc import Iterable
 from types import FunctionType
 from typing import Any
 
 from tenure._inspection import reach
 from tenure._interpreter import expiry
 from tenure._native import ObjectRef
+from tenure._script_globals import shared_parts
+from tenure._script_globals.variables import Variable, digest_of, name_of
 from tenure._values import classes
 from tenure._values.checksums import checksum_of
 from tenure._values.watch import Watch
@@ -30,14 +36,11 @@ class Version(Watch):
     def __init__(self, namespace: dict[str, Any], key: str, cls: type | None) -> None:
         super().__init__(follows_code=True)
         self.namespace, self.key, self.cls = namespace, key, cls
-        value = namespace.get(key)
-        self.is_for_handles = value is None or (type(value) is dict and not value) or has_handles(value)
-        """Whether the code that reads it may expect handles in it."""
+        self.subject: object = id(namespace), key
+        """The same for all the versions of one variable."""
         self.began = classes.now()
         """A value that was pickled before this time has an earlier version."""
-        self.is_rebound = False
-        """Whether its first change was an assignment, which left the old object as it was."""
-        self._id: int | None = id(value)
+        self._constant = [it for it in [namespace.get(key)] if key in namespace and type(it) in reach.ATOMS]
         self._members: dict[str, object] = {}
         if cls is not None and not key:
             copyreg._slotnames(cls)  # type: ignore[attr-defined]  # The first pickle would add this attribute.
@@ -64,9 +67,24 @@ class Version(Watch):
     def _add_class(self, cls: type) -> None:
         """So has a class."""
 
+    @property
+    def variable(self) -> Variable:
+        return self.key if self.cls is None else self.cls
+
     def name_of(self, key: str) -> str:
-        owner = "__main__" if self.cls is None else f"__main__.{self.cls.__qualname__}"
+        owner = "__main__" if self.cls is None else name_of(self.cls)
         return owner if key == INSIDE else f"{owner}.{key}"
+
+    @functools.cached_property
+    def parts(self) -> frozenset[int]:
+        """The `id`s of a global's objects. Ask only while this version is current."""
+        return frozenset(shared_parts.objects_of([self.namespace.get(self.key)]))
+
+    def is_set_back(self) -> bool:
+        """Whether it was a number or a string, and is the same again."""
+        return bool(self.key) and any(
+            digest_of(it) == digest_of(self.namespace.get(self.key)) for it in self._constant
+        )
 
     def changed_keys(self) -> set[str]:
         if not self.is_past():
@@ -81,14 +99,9 @@ class Version(Watch):
         }
 
     def is_past(self) -> bool:
-        if self._id is not None and self.has_changed():
+        if not self._is_spent and self.has_changed():
             self.spend()
-        return self._id is None
-
-    def spend(self) -> None:
-        if self._id is not None:  # The watch still has the old object, so no other has its `id`.
-            self.is_rebound, self._id = id(self.namespace.get(self.key)) != self._id, None
-        super().spend()
+        return self._is_spent
 
 
 class _Unwatched(Version):
@@ -97,6 +110,7 @@ class _Unwatched(Version):
     def __init__(self, cls: type) -> None:
         Watch.__init__(self)
         self._cls, self.key, self._at_the_put = weakref.ref(cls), "", _checksums_of(cls)
+        self.subject, self.began = weakref.ref(cls), classes.now()
 
     @property
     def cls(self) -> type:  # type: ignore[override]
@@ -110,6 +124,9 @@ class _Unwatched(Version):
         if (cls := self._cls()) is None:
             return set()
         return {name for name, _ in _checksums_of(cls).items() ^ self._at_the_put.items()}
+
+    def is_past(self) -> bool:
+        return self._cls() is None or bool(self.changed_keys())
 
 
 def _checksums_of(cls: type) -> dict[str, int]:
@@ -132,21 +149,50 @@ def _insides_of(cls: type) -> list[Any]:
 
 _latest: dict[tuple[int, str], Version] = {}
 _unwatched = weakref.WeakKeyDictionary[type, _Unwatched]()
+_of_classes = weakref.WeakKeyDictionary[type, list[weakref.ref[Version]]]()
+_earliest: dict[object, Version] = {}
+
+
+def of(variables: Iterable[Variable], namespace: dict[str, Any]) -> list[Version]:
+    """The current ones. A class has several."""
+    found: list[Version] = []
+    for variable in variables:
+        if isinstance(variable, str):
+            if variable[:2] != "__":
+                found.append(of_a_global(namespace, variable))
+        else:
+            found += _current_of_a_class(variable)
+    for version in found:
+        _earliest.setdefault(version.subject, version)
+    return found
+
+
+def earliest() -> frozenset[Version]:
+    """Of every variable that any stored code may mention."""
+    for subject in [it for it in _earliest.copy() if isinstance(it, weakref.ref) and it() is None]:
+        _earliest.pop(subject, None)
+    return frozenset(_earliest.copy().values())
+
+
+def count() -> int:
+    return len(_earliest)
+
+
+def _current_of_a_class(cls: type) -> list[Version]:
+    known = [it for reference in _of_classes.get(cls, ()) if (it := reference()) and not it.is_past()]
+    if not known or len(known) < len(_of_classes[cls]):
+        known = _of_a_class(cls)
+        _of_classes[cls] = list(map(weakref.ref, known))
+    return known
 
 
 def of_a_global(namespace: dict[str, Any], key: str) -> Version:
     return _current(namespace, key, None)
 
 
-def unchanged_since(namespace: dict[str, Any], key: str) -> float:
-    """The time of the first `put` that has the global as it is now."""
-    version = _latest[id(namespace), key]
-    return math.inf if version.is_past() else version.began
-
-
-def of_a_class(cls: type) -> list[Version]:
+def _of_a_class(cls: type) -> list[Version]:
     [namespace], data = gc.get_referents(vars(cls)), _data_in(cls)
-    if "<" not in cls.__qualname__ and not any(has_handles(namespace.get(it)) for it in data):
+    if "<" not in cls.__qualname__ and not any(_has_handles(namespace.get(it)) for it in data):
         return [_current(namespace, key, cls) for key in ("", INSIDE, *data)]
     if (version := _unwatched.get(cls)) is None or version.changed_keys():
         version = _unwatched[cls] = _Unwatched(cls)
@@ -170,6 +216,6 @@ def _current(namespace: dict[str, Any], key: str, cls: type | None) -> Version:
     return version
 
 
-def has_handles(value: Any) -> bool:
+def _has_handles(value: Any) -> bool:
     parts = value.values() if type(value) is dict else value if type(value) in (list, tuple) else [value]
     return ObjectRef in map(type, itertools.islice(parts, _FIRST_ENTRIES))

@@ -74,7 +74,7 @@ class Pack:
         [attributes] = gc.get_referents(vars(cls))
         self.contents, self._signs = _Contents(attributes), _signs_of(cls)
         self.objects = _objects_with_identity(attributes, self.contents)
-        self.make, self.arguments, (first, body, _), *_ = classes.reduce(cls, False)
+        self.make, self.arguments, (first, body, _), *_ = classes.reduce(cls)
         pickler = _Pickler(file := io.BytesIO(), self.contents)
         pickler.dump((first, body))
         self.has_globals = any(
@@ -131,7 +131,7 @@ class _Pickler(FunctionPickler):
         self.others: dict[type, int] = {}
 
     def persistent_id(self, obj: Any) -> int | None:
-        """Other classes are left to the value's pickler, which dates them."""
+        """Other classes are left to the value's pickler."""
         if isinstance(obj, type) and reach.package_of(obj) not in _PARTS_OF_CODE:
             return self.others.setdefault(obj, len(self.others))
         return None
@@ -209,7 +209,7 @@ def reduce(pickler: ValuePickler, cls: type, may_have_globals: bool = True) -> A
         return None
     pickler.packs[cls] = pack
     pickler.wants_private_memory |= private_memory.is_wanted_by(cls)
-    state = _set_state, pack.data, pack.others, classes.extras_of(cls, pickler.dates_classes)
+    state = _set_state, pack.data, pack.others, classes.extras_of(cls)
     return pack.make, pack.arguments, state, None, None, classes.set_state
 
 

@@ -11,6 +11,9 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+Dump = Callable[[object], None]
+"""The plain `dump` of a pickler whose own does more."""
+
 _PICKLED_NAN = pickle.dumps(math.nan, 1).removesuffix(pickle.STOP)
 
 
@@ -24,19 +27,29 @@ class Loads:
         return self.function, self.args
 
 
-def write_step(pickler: pickle.Pickler, file: io.BytesIO, step: Loads) -> None:
+def write_step(pickler: Any, file: io.BytesIO, step: Loads, dump: Dump | None = None) -> None:
     """The pickle that is being written loads it, and discards the result."""
-    pickler.dump(step)
+    (dump or pickler.dump)(step)
     file.seek(-len(pickle.STOP), io.SEEK_CUR)
     file.write(pickle.POP)
 
 
-def write(pickler: Any, file: io.BytesIO, stand_ins: Iterable[tuple[object, Loads]]) -> None:
+def write_last_step(pickler: Any, file: io.BytesIO, step: Loads, dump: Dump) -> None:
+    """The pickle that has just been written loads it after its value, and still returns that value."""
+    file.seek(-len(pickle.STOP), io.SEEK_CUR)
+    file.write(pickle.NONE)  # The frame must keep its length.
+    write_step(pickler, file, step, dump)
+    file.write(pickle.POP + pickle.STOP)
+
+
+def write(
+    pickler: Any, file: io.BytesIO, stand_ins: Iterable[tuple[object, Loads]], dump: Dump | None = None
+) -> None:
     """Wherever the rest of the pickle has one of these objects, it gets what that one's step has returned."""
     if not (stand_ins := list(stand_ins)):
         return
     for _, step in stand_ins:
-        write_step(pickler, file, step)
+        write_step(pickler, file, step, dump)
     memo = pickler.memo.copy()
     for value, step in stand_ins:
         # The memo must keep its size, since that gives the next object its number.

@@ -32,7 +32,7 @@ from tenure._inspection import reach
 from tenure._inspection.digests import caches
 from tenure._interpreter import lazy_annotations
 from tenure._native import Parts, Signs
-from tenure._values import assignments, cached_results, quoted, references, wrappers
+from tenure._values import cached_results, quoted, references, wrappers
 from tenure._values.checksums import Checksums
 
 _SLOW_S = 10
@@ -83,12 +83,7 @@ class Watch:
         self._probes: list[Callable[[], bool]] = []
 
     def add_variables(self, namespace: dict[str, Any], names: Iterable[str]) -> None:
-        if isinstance(namespace, assignments.Reporting):  # To keep one of its boxes would hide an assignment.
-            values = {it: namespace.get(it) for it in names}
-            self.add_probe(lambda: any(namespace.get(name) is not it for name, it in values.items()))
-            self._found += values.values()
-        else:
-            self._found += self._signs.add_variables(namespace, *names)
+        self._found += self._signs.add_variables(namespace, *names)
 
     def add_probe(self, has_changed: Callable[[], bool]) -> None:
         self._probes.append(has_changed)

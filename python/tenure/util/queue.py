@@ -6,6 +6,7 @@ Its items are an actor's state. They go with that actor, and calls then raise `A
 import asyncio
 import contextlib
 import os
+import pickle
 import queue
 import time
 from collections import deque
@@ -15,7 +16,10 @@ from typing import Any, Generic, TypeVar
 from tenure._actors import kill
 from tenure._api import results
 from tenure._decorator import remote
-from tenure._native import ObjectRef
+from tenure._inspection import reach
+from tenure._native import ObjectRef, unpickle
+from tenure._script_globals import arguments
+from tenure._values import private_memory
 from tenure.exceptions import ActorDiedError, TenureError
 
 T = TypeVar("T")
@@ -53,11 +57,11 @@ class Queue(Generic[T]):
         return 0 < self.maxsize <= len(self)
 
     def put(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        with self._call(self.actor.add, [item], _patience(block, timeout)) as call:
+        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
             _check_added(results.get(call))
 
     async def put_async(self, item: T, block: bool = True, timeout: float | None = None) -> None:
-        with self._call(self.actor.add, [item], _patience(block, timeout)) as call:
+        with self._call(self.actor.add, [_packed(item)], _patience(block, timeout)) as call:
             _check_added(await call)
 
     def put_nowait(self, item: T) -> None:
@@ -65,7 +69,7 @@ class Queue(Generic[T]):
 
     def put_nowait_batch(self, items: Iterable[T]) -> None:
         """Adds all of them or none."""
-        with self._call(self.actor.add, list(items), 0) as call:
+        with self._call(self.actor.add, [*map(_packed, items)], 0) as call:
             _check_added(results.get(call))
 
     def get(self, block: bool = True, timeout: float | None = None) -> T:
@@ -114,10 +118,32 @@ class Queue(Generic[T]):
             raise
 
     @staticmethod
-    def _taken(items: list[T] | None) -> list[T]:
+    def _taken(items: list[Any] | None) -> list[T]:
         if items is None:
             raise Empty
-        return items
+        return [it.open() if type(it) is _Packed else it for it in items]
+
+
+class _Packed:
+    """An item's pickle. The actor does not load it, so the item's code meets only its reader's variables."""
+
+    def __init__(self, data: Any, buffers: list[Any], handles: list[ObjectRef[Any]]) -> None:
+        self._data, self._buffers, self._handles = data, buffers, handles
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Packed, (self._data, [*map(pickle.PickleBuffer, self._buffers)], self._handles)
+
+    def open(self) -> Any:
+        if self._buffers and not self._data.endswith(private_memory.MARK):
+            with contextlib.suppress(BufferError, TypeError, ValueError):  # It refuses read-only memory.
+                return unpickle(
+                    self._data, [memoryview(it).toreadonly() for it in self._buffers], self._handles
+                )
+        return unpickle(self._data, [*map(bytearray, self._buffers)], self._handles)
+
+
+def _packed(item: object) -> object:
+    return item if type(item) in reach.ATOMS else _Packed(*arguments.dump(item))
 
 
 def _patience(block: bool, timeout: float | None) -> float | None:
@@ -139,9 +165,6 @@ def _check_added(was_added: bool) -> None:
 
 class _Items:
     """The actor. Items travel in lists, so one that is a handle stays a handle."""
-
-    __tenure_only_carries__ = True
-    """It runs no code of its items, so a `put` that waits does not keep their classes from changing."""
 
     def __init__(self, maxsize: int) -> None:
         self._maxsize, self._items, self._changed = maxsize, deque[object](), asyncio.Condition()

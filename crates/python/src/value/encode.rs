@@ -28,6 +28,13 @@ impl Pickled {
         )
     }
 
+    /// For a task's result that no rebuild is compared with.
+    fn unverified(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let dump = DUMP.import(value.py(), "tenure._script_globals.arguments", "dump_unverified")?;
+        Self::from_parts(dump.call1((value,))?)
+    }
+
     /// It leaves no buffers out.
     pub fn function(function: &Bound<'_, PyAny>) -> PyResult<Self> {
         Self::from_parts(
@@ -87,14 +94,21 @@ impl Encoded {
         Self::without_pickle(value).map_or_else(|| Self::from_pickled(value.py(), Pickled::value(value)?), Ok)
     }
 
+    /// For a task's result that no rebuild is compared with.
+    pub fn unverified(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let pickle = || Self::from_pickled(value.py(), Pickled::unverified(value)?);
+        Self::without_pickle(value).map_or_else(pickle, Ok)
+    }
+
     /// For a task's result that a rebuild would be compared with.
     pub fn inspected(value: &Bound<'_, PyAny>) -> PyResult<Self> {
         Ok(Self { is_inspected: true, ..Self::comparable(value, true)? })
     }
 
     /// Its digest equals that of any equal value, unless it has an opaque type.
-    pub(super) fn comparable(value: &Bound<'_, PyAny>, finds_opaque_type: bool) -> PyResult<Self> {
-        static DUMP: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    pub(super) fn comparable(value: &Bound<'_, PyAny>, is_output: bool) -> PyResult<Self> {
+        static FOR_READERS: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        static FOR_DIGEST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
         let py = value.py();
         if let Some(mut encoded) = Self::without_pickle(value) {
             if matches!(&encoded.body, Body::Array(buffer) if !buffer.is_c_contiguous()) {
@@ -103,10 +117,13 @@ impl Encoded {
             }
             return Ok(encoded);
         }
-        let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) = DUMP
-            .import(py, "tenure._values.digests", "dump_result")?
-            .call1((value, finds_opaque_type))?
-            .extract()?;
+        let dump = if is_output {
+            FOR_READERS.import(py, "tenure._script_globals.arguments", "dump_result")?
+        } else {
+            FOR_DIGEST.import(py, "tenure._values.digests", "dump_result")?
+        };
+        let (parts, canonical_digest, opaque_type): (_, Option<_>, Option<String>) =
+            dump.call1((value,))?.extract()?;
         Ok(Self {
             comparison: canonical_digest.map_or(Comparison::Pickle, Comparison::Canonical),
             opaque_type: opaque_type.map(String::into_boxed_str),

@@ -55,7 +55,7 @@ impl Generating<'_> {
         mut items: Bound<'_, PyIterator>,
     ) -> PyResult<Result<(), StoreFull>> {
         let (py, template, Client { session, activity, .. }) = (items.py(), &function.template, self.client);
-        let encode = if template.verify { Encoded::inspected } else { Encoded::new };
+        let encode = if template.verify { Encoded::inspected } else { Encoded::unverified };
         let confirm = loaded.getattr(intern!(py, "confirm_so_far"))?;
         // A generator that has caught its interrupt gets no more credit.
         while !activity.was_interrupted() && producer.await_credit(py, session)? {

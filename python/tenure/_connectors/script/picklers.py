@@ -54,7 +54,7 @@ class Recipe:
         if isinstance(holder, CellType):
             return worker.make_cell, ()
         if isinstance(holder, type):
-            return worker.make_class, classes.reduce(holder, False)[:2]
+            return worker.make_class, classes.reduce(holder)[:2]
         if wrappers.is_wrapper(holder):
             return wrappers.recipe_for(holder, is_kept=True)
         cells = tuple(map(_Reference, holder.__closure__ or ()))

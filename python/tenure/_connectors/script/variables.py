@@ -48,7 +48,7 @@ def variables_of(holder: Any) -> Iterator[tuple[object, str, object]]:
     elif isinstance(holder, type):
         if issubclass(holder, enum.Enum):  # First, since a method may lead to a dict that hashes them.
             yield from _variables_of_members(holder)
-        attributes = classes.reduce(holder, False)[2][1]
+        attributes = classes.reduce(holder)[2][1]
         # Constants, special methods and private helpers sort before the methods that may lead to an instance.
         yield from (
             (holder, name, attributes[name]) for name in sorted(attributes) if name != "__slotnames__"
@@ -114,7 +114,7 @@ def _can_be_sent(value: object) -> bool:
 
 def is_by_value(obj: object) -> bool:
     if isinstance(obj, type):
-        reduced = exported_classes.reduce(obj) or classes.reduce(obj, False)
+        reduced = exported_classes.reduce(obj) or classes.reduce(obj)
         return isinstance(reduced, tuple) and len(reduced) > 2 and not classes.is_of_a_module(obj)
     if isinstance(obj, FunctionType):
         is_by_name = cloudpickle._should_pickle_by_reference(obj) or references.place_of_decorated(obj)

@@ -1,0 +1,42 @@
+# One namespace for the script in each task
+
+## The problem
+
+Every pickle of the script's code carries copies of the globals that the code mentions. A task could therefore have several copies of `FX`: its function's, one for each `put` value,
+one for each result that it read, and in an actor one for each argument. About 2,000 lines tried to merge those copies afterwards. They compared digests, guessed from bytecode which code
+assigns which name, put boxes into dicts to notice assignments, and counted references. Thirteen open wrong answers were cases in which a guess chose the wrong copy
+(shocks-6, 7 and 8, quants-19, 20, 21 and 25, known-29, docket-9, traders-4, encore-1, curtain-2, and a part of callers-12).
+
+## The decision
+
+All the script's code that a task loads is bound to one dict. Nothing is merged. A value's copy of a variable is used only if the task lacks the variable, or if the copy is newer than
+one that another value brought. Every other disagreement raises. `_script_globals/arrivals.py` has that rule, and tasks, actors and pools all use it.
+
+- **The hook at the end of a load is a step in the pickle.** The pickler appends a call of `Arrival.finish`. So it runs for `get`, for inputs, for awaited handles and for a queue's items alike, and native code knows nothing of it.
+- **The call brings what stored code needs.** The driver keeps, for each recent handle, the versions of the variables that its code may mention. A call brings those that have changed, and those that share an object with another of its variables.
+  One pickle then has both, so `anchors` could go too.
+- **A value finds the parts that it shares by a name and a path** (`shared_parts`).
+- **Each driver has a random id for its script.** An actor that serves another job binds that job's code to a second dict.
+
+## Where this departs from the first study, and why
+
+| The study or its prototype | What was built | Why |
+|---|---|---|
+| A task raises if its result's code mentions a variable that it has changed. | The result records that, and the task that *reads* it raises. | The protection is the same, and a result that only the driver reads is not refused. |
+| Nothing is kept for each handle. Any call with a handle checks every variable that was ever sent. | A record for each of the last 65,536 to 131,072 handles. Any other handle may have any code. | Reasoned, not measured: a large table that one function reads would otherwise be checked at every call with a handle, and sent with it once it had changed. |
+| Any function may end up in a result. | A function that is only ever called cannot (`storable`). | The same. |
+| Any mention counts. | A variable that only constructors use does not, if the value has instances and none of its other code names the class. A task that then changes the variable raises. | `Trade.count += 1` in a constructor is ordinary, and would refuse every call of an actor that is given a `Trade`. |
+| A class's flag travels after a `put`. | The task raises if it loads that value. | It would skip the set-up. |
+
+## What failed on the way
+
+- **Excusing constructors with no further check gave a wrong answer.** A chain of tasks that numbers its trades through `Trade.count` gave 1 where a plain loop gives 2. Now the task raises at its end if it has changed an excused variable.
+- **Excusing the constructor of a class that is itself the argument gave a wrong answer.** It has not run yet. So the pickle lists the classes of which it has instances.
+- **Following a path without comparing could join the wrong object**, as when another task had appended its own trade at `ALL[0]`. A path is trusted only if no task has changed the variable, and the value is no later than the call. Otherwise the two parts must be equal.
+- **A call went round for ever if a variable had a lock in it.** Its watch always reports a change, so each try wanted a later time than the function's last pickle. The first call of a new pickle now accepts that pickle's times.
+- **Making a second read of a value a copy, as it was before, differs from a fork**, since `f(h, h)` has one object. Both reads now hold the task's own part. A program that bumps one of two reads would silently get 0, so that raises.
+
+## What it costs
+
+Programs that were right only through the merging now raise, each with the variable's name. The commonest is an actor that changes a global which its arguments' code reads. `tenure.local` mends that.
+An actor cannot do better: `RATE = 1` in a driver whose `RATE` is 1 already leaves no trace, so two programs that need different answers send the same bytes.

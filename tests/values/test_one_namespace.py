@@ -1,0 +1,188 @@
+"""All the script's code in a task shares one namespace, which the call fills."""
+
+import pytest
+
+from support.actors import other_driver
+from support.scenes.one_process_values import check as check
+
+INIT = "num_cpus=1"
+pytestmark = pytest.mark.by_version
+
+MARKET = """
+    import functools
+    from tenure.util.queue import Queue
+
+    RATE, FX = 1, {"EUR": 1}
+
+    class Trade:
+        def __call__(self): return RATE * FX["EUR"]
+
+    class Holder:
+        def __init__(self): self.fx = FX
+        def __call__(self):
+            self.fx["EUR"] += 1
+            return FX["EUR"]
+
+    def helper(): return RATE
+    def call(function, *args, **options): return tenure.get(tenure.remote(function).options(**options).remote(*args))
+    def run(it): return it()
+    def made(make, **options):
+        tenure.wait([handle := tenure.remote(lambda: make()).options(**options).remote()])
+        return handle
+
+    @tenure.remote
+    class Desk:
+        def run(self, it): return it()
+        def keep(self, it): self.kept = it()
+        def run_kept(self): return self.kept()
+"""
+
+CASES = {
+    "a result follows the driver": """
+        handles = [made(Trade), made(lambda: helper), made(lambda: lambda: RATE), made(Trade, verify=False)]
+        RATE = 2
+        report([2] * 4, lambda: [call(run, it) for it in handles])
+    """,
+    "so does a result that was handed on": """
+        handle = tenure.remote(lambda it: it).remote(made(Trade))
+        FX["EUR"] = 3
+        report(3, lambda: call(run, handle))
+    """,
+    "so does an item of a batch": """
+        trades = tenure.remote(lambda _: Trade()).map(range(4))
+        tenure.wait(trades)
+        RATE = 2
+        report([2] * 4, lambda: tenure.get(tenure.remote(run).map(trades)))
+    """,
+    "a child has its parent's latest value": """
+        def parent():
+            global RATE
+            RATE = 2
+            handle = tenure.put(Trade())
+            found = [call(run, handle)]
+            for RATE in 3, 1:
+                found.append(call(run, handle))
+            return found
+        report([2, 3, 1], lambda: call(parent))
+    """,
+    "a parent's change does not leave with its put": """
+        def parent():
+            global RATE
+            RATE = 2
+            return [tenure.put(Trade())]
+        report("StateError", lambda: call(run, call(parent)[0]))
+    """,
+    "a cached value keeps its globals": """
+        HANDLES = [tenure.put(Trade())]
+        @functools.cache
+        def load(): return tenure.get(__import__("pickle").loads(name))
+        name = __import__("pickle").dumps(HANDLES[0])
+        task = tenure.remote(lambda: load()())
+        report([1] * 3, lambda: [tenure.get(task.remote()) for _ in range(3)])
+    """,
+    "an actor is refused an outdated put": """
+        desk, handle = Desk.remote(), tenure.put(Trade())
+        RATE = 2
+        report("StateError", lambda: tenure.get(desk.run.remote(handle)))
+        report(2, lambda: tenure.get(desk.run.remote(tenure.put(Trade()))))
+        report(2, lambda: tenure.get(desk.run.remote(handle)))
+    """,
+    "an actor keeps a closure that an argument has made": """
+        desk = Desk.remote()
+        desk.keep.remote(lambda: lambda: RATE)
+        report(1, lambda: tenure.get(desk.run_kept.remote()))
+    """,
+    "an actor's argument holds the newer table": """
+        class Reader(Holder):
+            def __call__(self): return [self.fx is FX, FX["EUR"]]
+        desk = Desk.remote()
+        for FX["EUR"] in 1, 1, 2, 1:
+            report([True, FX["EUR"]], lambda: tenure.get(desk.run.remote(Reader())))
+    """,
+    "an actor's cache follows a newer global": """
+        @functools.cache
+        def rate(): return RATE
+        desk = Desk.remote()
+        for RATE in 1, 2, 2, 3:
+            report(RATE, lambda: tenure.get(desk.run.remote(lambda: rate())))
+    """,
+    "a memo is no change": """
+        SQUARES = {}
+        def square(number):
+            if number not in SQUARES:
+                SQUARES[number] = number * number
+            return SQUARES[number]
+        class Priced:
+            def __init__(self, size): self.size, self.first = size, square(size)
+            def __call__(self): return square(self.size + 1)
+        desk = Desk.remote()
+        for size in 1, 2, 3:
+            report((size + 1) ** 2, lambda: call(run, made(lambda: Priced(size))))
+            report((size + 1) ** 2, lambda: tenure.get(desk.run.remote(Priced(size))))
+    """,
+    "a singleton is no change, unless its task edits it": """
+        MODEL = None
+        def model():
+            global MODEL
+            if MODEL is None:
+                MODEL = {"vol": 1}
+            return MODEL
+        class Priced:
+            def __call__(self): return model()["vol"]
+        report(1, lambda: call(run, made(lambda: model() and Priced())))
+        report("StateError", lambda: call(run, made(lambda: model().update(vol=2) or Priced())))
+    """,
+    "a pool's call has a result as at the call": """
+        handles = [made(Trade), tenure.put(Holder())]
+        read = lambda handles: [it() for it in tenure.get(handles)]
+        with tenure.Executor(2) as pool:
+            RATE = 2
+            report([2, 2], lambda: pool.submit(read, handles).result())
+    """,
+    "a queue carries arrays and handles": """
+        import numpy
+        (queue := Queue()).put([numpy.arange(100_000), tenure.put(5), Trade()])
+        array, handle, trade = queue.get()
+        report([99_999, 5, 1], lambda: [int(array[-1]), tenure.get(handle), trade()])
+    """,
+    "a result that is not verified is checked for keys too": """
+        class Book: pass
+        LIMITS = {Book(): 5}
+        report("StateError", lambda: LIMITS.get(call(lambda: min(LIMITS), verify=False)))
+    """,
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_code_has_the_variables_of_its_call(check, case):
+    check(MARKET, CASES[case], may_refuse=False)
+
+
+GUEST = """
+import sys, tenure
+tenure.init(address=sys.argv[1])
+desk = tenure.get_actor("desk", namespace="shared")
+for RATE in 7, 8:
+    print(*tenure.get(desk.run.remote(lambda: RATE)))
+"""
+
+OWNER = """
+    RATE = 1
+
+    @ray.remote
+    class Desk:
+        def run(self, function): return [RATE, function()]
+
+    desk = Desk.options(name="desk", namespace="shared").remote()
+    ray.get(desk.run.remote(int))
+    import subprocess, sys
+    say(subprocess.check_output([sys.executable, "-c", GUEST, ADDRESS], text=True).replace(" ", ",").replace("\\n", ","))
+    say(sum(ray.get(desk.run.remote(lambda: RATE))))
+"""
+
+
+def test_another_jobs_code_has_a_namespace_of_its_own(cluster, pair):
+    said = other_driver(
+        cluster, OWNER.replace("ADDRESS", repr(cluster.address)).replace("GUEST", repr(GUEST))
+    )
+    assert said == ["1,7,1,8,", "2"]
