@@ -140,7 +140,7 @@ def _of(
         groups[id(_owner_of(view))].append(view)
     slices: Slices = {}
     for key, views in groups.items():
-        if (key not in plain and not must_share(views)) or _are_in_own_cells(views):
+        if key not in plain and not must_share(views):
             continue
         if key in plain:
             slices |= _over(_owner_of(views[0]), views)
@@ -149,6 +149,9 @@ def _of(
             joined = _over_a_block(views, span.nbytes // 2) or _over(span, views)
             is_frozen = may_freeze and plain.issuperset(map(id, views)) and _is_mostly_gaps(joined, views)
             slices |= {id(it): _frozen(it) for it in views} if is_frozen else joined
+        if _are_in_own_cells(views):
+            memory = slices[id(views[0])][1][2]
+            slices[id(memory)] = _reduce_before_cells(memory)
     for it in filter(_is_masked, found):
         if type(it.data) is sys.modules["numpy"].ndarray and any(
             id(part) in slices for part in parts[id(it)]
@@ -176,6 +179,13 @@ def _are_in_own_cells(views: list[Any]) -> bool:
         return False
     cells = _cells_under(views[0]).ravel("K").tolist()
     return not reach.mentioned_by(*cells, *set(map(type, cells))).keys().isdisjoint(map(id, views))
+
+
+def _reduce_before_cells(array: Any) -> tuple[Any, ...]:
+    """The array gets its memory first, and its cells only once they are loaded. NumPy's own pickle waits."""
+    order = "C" if array.flags.c_contiguous else "F"
+    arguments = array.shape, array.dtype, None, 0, None, order
+    return type(array), arguments, array.copy(order), None, None, sys.modules["numpy"].copyto
 
 
 def _owner_of(array: Any) -> Any:
