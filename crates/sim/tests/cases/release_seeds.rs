@@ -33,10 +33,18 @@ fn a_task_that_has_brought_down_one_node_is_not_blamed_for_four() {
     passes(&Plan::from_seed(65008736));
 }
 
-/// These pass only because their timing has changed, so known-61 stays open for what they showed.
+/// Open: known-61.
 #[test]
-fn the_seeds_that_no_longer_show_their_waits_keep_every_promise() {
-    [66007458, 65017007].into_iter().for_each(|seed| drop(passes(&Plan::from_seed(seed))));
+#[should_panic(expected = "NoStarvation")]
+fn a_task_that_awaits_isolation_on_its_own_node_has_not_starved() {
+    passes(&Plan::from_seed(66007458));
+}
+
+/// Open: known-61. A pack of recipes gets a new mirror, which is in memory for a moment.
+#[test]
+#[should_panic(expected = "Reclaimed")]
+fn a_value_that_only_lingers_is_not_copied_again() {
+    passes(&Plan::from_seed(44257));
 }
 
 /// Open: known-61.

@@ -259,3 +259,20 @@ fn a_node_with_doubted_values_drains_behind_a_slow_link() {
         .at(5.0, Fault::Drain { slot: 1, restart_after: span })
         .check(|report| saw(report, "drain: done", 1..));
 }
+
+/// Open: known-68. Slot 1 holds the driver's tasks back, since their outputs wait for the driver's slow link. A task of
+/// another submitter is queued behind them, though that node's CPUs are idle.
+#[test]
+#[should_panic(expected = "known-68")]
+fn a_nested_task_passes_those_that_a_slow_node_holds_back() {
+    let took = |results: usize| {
+        let child = submit(task_on(1, [], value(SMALL, &[])), &[], &[]);
+        let parent = submit(task_on(2, [sleep(3.0), child, get(0)], value(SMALL, &[])), &[], &[]);
+        let made = (0..results).map(|_| submit(doubted(leaf(1)), &[], &[]));
+        let mut script = behind_a_slow_link(2, [parent].into_iter().chain(made).chain([get(0)]), 100);
+        script.0.nodes[1].store_bytes = 8 * LARGE;
+        tenure_sim::run(&script.0).took
+    };
+    assert!(took(0) < Duration::from_secs(8));
+    assert!(took(20) < Duration::from_secs(8), "known-68: the nested task has waited");
+}

@@ -27,14 +27,7 @@ fn the_first_seeds_keep_every_promise_with_doubted_values() {
 
 #[test]
 fn the_first_seeds_keep_every_promise_with_doubted_values_and_small_drivers() {
-    (0..200).filter(|&seed| seed != 28).for_each(|seed| drop(passes(&Plan::with_small_drivers(seed))));
-}
-
-/// An open bug: a slow node holds the task back for 23 s, until its outputs have their second copies.
-#[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_task_that_a_slow_node_holds_back_moves_to_an_idle_one() {
-    passes(&Plan::with_small_drivers(28));
+    (0..200).for_each(|seed| drop(passes(&Plan::with_small_drivers(seed))));
 }
 
 #[test]
