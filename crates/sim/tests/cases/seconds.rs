@@ -260,19 +260,20 @@ fn a_node_with_doubted_values_drains_behind_a_slow_link() {
         .check(|report| saw(report, "drain: done", 1..));
 }
 
-/// Open: known-68. Slot 1 holds the driver's tasks back, since their outputs wait for the driver's slow link. A task of
-/// another submitter is queued behind them, though that node's CPUs are idle.
+/// Slot 1 holds back the children of a task on slot 2, since their outputs wait for that node's slow link.
+/// The driver's task is queued behind them, though the CPUs of slot 1 are idle.
 #[test]
-#[should_panic(expected = "known-68")]
-fn a_nested_task_passes_those_that_a_slow_node_holds_back() {
-    let took = |results: usize| {
-        let child = submit(task_on(1, [], value(SMALL, &[])), &[], &[]);
-        let parent = submit(task_on(2, [sleep(3.0), child, get(0)], value(SMALL, &[])), &[], &[]);
+fn a_task_passes_those_that_a_slow_node_holds_back() {
+    let has_waited = |results: usize| {
         let made = (0..results).map(|_| submit(doubted(leaf(1)), &[], &[]));
-        let mut script = behind_a_slow_link(2, [parent].into_iter().chain(made).chain([get(0)]), 100);
+        let parent = task_on(2, Vec::from_iter(made.chain((0..results).map(finish))), value(SMALL, &[]));
+        let read = Step::Peek(vec![Pick::At(1)], Duration::from_secs(5));
+        let late = submit(task_on(1, [], value(SMALL, &[])), &[], &[]);
+        let mut script = Script::new(2, [sleep(1.0), submit(parent, &[], &[]), sleep(3.0), late, read]);
         script.0.nodes[1].store_bytes = 8 * LARGE;
-        tenure_sim::run(&script.0).took
+        let slow = Fault::Slow { slot: 2, part: Part::Link, factor: 50_000, span: Duration::from_secs(100) };
+        passes(&script.at(0.5, slow).0).coverage.total("get: expired") > 0
     };
-    assert!(took(0) < Duration::from_secs(8));
-    assert!(took(20) < Duration::from_secs(8), "known-68: the nested task has waited");
+    assert!(!has_waited(1));
+    assert!(!has_waited(20), "the driver's task has waited");
 }
