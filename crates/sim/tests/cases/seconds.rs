@@ -277,3 +277,18 @@ fn a_task_passes_those_that_a_slow_node_holds_back() {
     assert!(!has_waited(1));
     assert!(!has_waited(20), "the driver's task has waited");
 }
+
+/// From seed 43000408 with small drivers. Several values lose their second copies, and slot 3 has no room. Each must
+/// come to slot 4 once that has joined, whatever the others do with the turns. The oracle checks the copies at rest.
+#[test]
+fn every_value_that_lacks_a_copy_comes_to_the_one_node_with_room() {
+    for values in 2..=6 {
+        let made = (0..values + 6).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+        let mut script = with_a_small_driver(4, made.chain([sleep(120.0)]));
+        (script.0.nodes[3].store_bytes, script.0.nodes[3].disk_bytes) = (LARGE / 2, 0);
+        script.0.nodes[4].starts_after = Duration::from_secs(20);
+        let death =
+            Fault::CrashNode { slot: 2, manner: Manner::Plain, restart_after: Duration::from_secs(200) };
+        passes(&script.at(5.0, death).0);
+    }
+}

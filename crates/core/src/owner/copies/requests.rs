@@ -77,6 +77,9 @@ pub(super) enum Search {
     Neighbours,
     /// From another node each time, which spreads the copies over the fleet.
     InTurn,
+    /// From the node that was last asked for this value onward. Turns are shared, and could bring one value to the same
+    /// full node each time.
+    After(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,14 +101,16 @@ pub(super) fn choose(
     let listed = &state.results.get(seq).and_then(Entry::stored)?.copies;
     let task = state.results.task_of(seq).and_then(|task| state.tasks.get(task));
     let template = task.filter(|_| search == Search::Neighbours).map(|task| &task.template);
-    let next_in_turn = if template.is_none() { placement.policy.next_heir() } else { None };
-    let (policy, start) = (&placement.policy, next_in_turn.unwrap_or(listed[0]));
+    let last_asked = if let Search::After(node) = search { Some(node) } else { None };
+    let takes_turn = template.is_none() && last_asked.is_none();
+    let next_in_turn = if takes_turn { placement.policy.next_heir() } else { None };
+    let (policy, start) = (&placement.policy, next_in_turn.or(last_asked).unwrap_or(listed[0]));
     // Another job's driver may have read the value, but it has little room and may leave at any time.
     let holders =
         listed.iter().copied().take(CANDIDATES).filter(|&it| it == cx.me.node || policy.is_well(it));
     let scope = template.into_iter().flat_map(|it| policy.scope_after(start, it).take(CANDIDATES));
     let ring = scope.chain(policy.fleet_after(start).take(CANDIDATES));
-    let others = ring.filter(|&node| search == Search::InTurn || policy.is_well(node));
+    let others = ring.filter(|&node| search != Search::Neighbours || policy.is_well(node));
     let is_fit = |&node: &NodeId| {
         let is_in_reach = node == cx.me.node || is_in_reach(node, cx);
         is_in_reach && !placement.is_draining(node) && !is_excluded(node)

@@ -65,6 +65,8 @@ struct Effort {
     /// The node that has been asked, and has yet to answer.
     asked: Option<(NodeId, CopyId)>,
     asks_left: u8,
+    /// The node that was asked last, also by an earlier effort that found none.
+    last_asked: Option<NodeId>,
     retries_left: u8,
     /// The owner's store has turned the copy away.
     was_refused: bool,
@@ -114,14 +116,25 @@ impl Seconds {
 
 /// Starts to get a doubted result its second copy. Returns whether outputs have to wait for that.
 pub(in crate::owner) fn take(state: &mut OwnerState, seq: Seq, goal: Goal, services: &mut Services) -> bool {
-    begin(state, seq, goal, NODES_ASKED, services);
+    begin(state, seq, goal, None, services);
     state.seconds.efforts.get(&seq).is_some_and(|effort| matches!(effort.goal, Goal::Secure(..)))
 }
 
-fn begin(state: &mut OwnerState, seq: Seq, goal: Goal, asks_left: u8, services: &mut Services) {
+/// `earlier` is the effort that has just rested, if this one follows it.
+fn begin(state: &mut OwnerState, seq: Seq, goal: Goal, earlier: Option<Effort>, services: &mut Services) {
     forget(state, seq);
+    let (asks_left, last_asked) = earlier.map_or((NODES_ASKED, None), |effort| (1, effort.last_asked));
     let (asked, was_refused, is_resting, due) = Default::default();
-    let effort = Effort { goal, asked, asks_left, retries_left: FETCH_RETRIES, was_refused, is_resting, due };
+    let effort = Effort {
+        goal,
+        asked,
+        asks_left,
+        last_asked,
+        retries_left: FETCH_RETRIES,
+        was_refused,
+        is_resting,
+        due,
+    };
     state.seconds.efforts.insert(seq, effort);
     proceed(state, seq, services);
 }
@@ -189,14 +202,18 @@ pub(super) fn may_go_elsewhere(state: &OwnerState, seq: Seq) -> bool {
 
 /// Returns whether there is one to ask.
 fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, services: &mut Services) -> bool {
-    let (me, Effort { goal, asks_left, .. }) = (services.cx.me.node, state.seconds.efforts[&seq]);
+    let (me, Effort { goal, asks_left, last_asked, .. }) = (services.cx.me.node, state.seconds.efforts[&seq]);
     let stored = state.results.get(seq).and_then(Entry::stored).expect("it is stored");
     let (first, size, copy) = (stored.copies[0], stored.size, state.results.copy(seq, stored.checksum));
     if asks_left == 0 || !state.results.needs_precaution(seq) || !has_source(stored, &services.cx) {
         return false;
     }
     // The neighbour may be the one that has no room.
-    let search = if asks_left == NODES_ASKED { Search::Neighbours } else { Search::InTurn };
+    let search = if asks_left == NODES_ASKED {
+        Search::Neighbours
+    } else {
+        last_asked.filter(|_| asks_left == 1).map_or(Search::InTurn, Search::After)
+    };
     let is_excluded = |node| node == me || node == first || goal == Goal::Vacate(node);
     let choice = requests::choose(state, seq, search, Some(first), is_excluded, services);
     let needs_another_machine = match shortage {
@@ -208,7 +225,7 @@ fn ask_another_node(state: &mut OwnerState, seq: Seq, shortage: Shortage, servic
         return false;
     };
     let effort = state.seconds.efforts.get_mut(&seq).expect("it has begun");
-    (effort.asked, effort.asks_left) = (Some((node, copy)), asks_left - 1);
+    (effort.asked, effort.asks_left, effort.last_asked) = (Some((node, copy)), asks_left - 1, Some(node));
     let slow_copy = Duration::from_micros(size / SLOW_LINK_BYTES_PER_US);
     set_due(state, seq, Some(services.cx.now + PATIENCE + slow_copy));
     requests::ask(state, seq, CopyPurpose::Second, node, &mut services.cx);
@@ -454,7 +471,7 @@ fn crowd_out_first(state: &mut OwnerState, node: NodeId, copy: CopyId, services:
         services.cx.send(node, Message::Spare(copy));
     } else if !state.seconds.is_at_work_on(seq) {
         let goal = if node == services.cx.me.node { Goal::Vacate(node) } else { Goal::Replace };
-        begin(state, seq, goal, NODES_ASKED, services);
+        begin(state, seq, goal, None, services);
     }
 }
 
@@ -464,7 +481,7 @@ pub(super) fn relocate(state: &mut OwnerState, seq: Seq, services: &mut Services
     match state.seconds.efforts.get_mut(&seq) {
         Some(effort) if effort.goal == goal || matches!(effort.goal, Goal::Secure(..)) => {}
         Some(effort) if effort.goal == Goal::HandOn => effort.goal = goal,
-        _ => begin(state, seq, goal, NODES_ASKED, services),
+        _ => begin(state, seq, goal, None, services),
     }
 }
 
@@ -513,10 +530,10 @@ pub(super) fn is_protected(state: &OwnerState, seq: Seq, cx: &Context) -> bool {
 
 /// Sets about protecting a value that needs it, unless it is protected. One that is being seen to comes here again afterwards.
 pub(super) fn restore(state: &mut OwnerState, seq: Seq, services: &mut Services) {
-    restore_asking(state, seq, NODES_ASKED, services);
+    restore_after(state, seq, None, services);
 }
 
-fn restore_asking(state: &mut OwnerState, seq: Seq, asks: u8, services: &mut Services) {
+fn restore_after(state: &mut OwnerState, seq: Seq, earlier: Option<Effort>, services: &mut Services) {
     let Some(entry) = state.results.get(seq).filter(|entry| entry.needs_precaution()) else { return };
     let (me, stored) = (services.cx.me.node, entry.stored().expect("it needs a precaution"));
     let (first, copy) = (stored.copies[0], state.results.copy(seq, stored.checksum));
@@ -533,7 +550,7 @@ fn restore_asking(state: &mut OwnerState, seq: Seq, asks: u8, services: &mut Ser
         && !state.seconds.efforts.contains_key(&seq)
         && (is_finished || !state.deferred.has(seq))
     {
-        begin(state, seq, Goal::Replace, asks, services);
+        begin(state, seq, Goal::Replace, earlier, services);
     }
     mark_irreplaceable(state, seq, &mut services.cx);
 }
@@ -573,12 +590,12 @@ fn on_due(state: &mut OwnerState, seq: Seq, services: &mut Services) {
             if !state.tasks.run(task).is_rebuild && has_waited_for_room(state, task, services.cx.now) {
                 fail_for_room(state, seq, task, services)
             } else {
-                begin(state, seq, goal, NODES_ASKED, services)
+                begin(state, seq, goal, None, services)
             }
         }
-        Effort { is_resting: true, .. } => {
+        rested @ Effort { is_resting: true, .. } => {
             forget(state, seq);
-            restore_asking(state, seq, 1, services);
+            restore_after(state, seq, Some(rested), services);
         }
         // The other node is slow. Its request stays open, and the first copy to arrive counts.
         Effort { goal: Goal::Secure(..), was_refused, .. } => {
