@@ -286,6 +286,26 @@ def test_a_wait_for_a_stalled_task_raises_in_time_and_later_succeeds(cluster, tr
     assert trace.count("a") == 1
 
 
+@pytest.mark.parametrize("barrier", ["wait", "as_completed"])
+def test_a_task_that_catches_the_error_of_its_wait_keeps_no_fallback(cluster, trace, script, barrier):
+    @tenure.remote
+    def count(parts):
+        with contextlib.suppress(OwnerLostError):
+            tenure.wait(parts) if barrier == "wait" else list(tenure.as_completed(parts))
+        trace.note("passed")
+        return trace.count("a")
+
+    cluster.start(1)
+    lender, five = lend_five(cluster, script)
+    os.kill(lender, signal.SIGSTOP)
+    time.sleep(PAST_A_DRIVERS_VERDICT_S)
+    task = count.remote([write_part.remote(trace, "a", five)])
+    trace.wait_for("passed")
+    time.sleep(1)
+    os.kill(lender, signal.SIGCONT)
+    assert settled(task) == 1
+
+
 def test_as_completed_yields_what_it_can_before_it_raises(cluster, trace, script):
     cluster.start(1)
     lender, five = lend_five(cluster, script)

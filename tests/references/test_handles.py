@@ -283,7 +283,8 @@ def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier
         get(pickle.loads(name))
 
 
-def test_a_task_that_loads_a_name_while_its_owner_is_paused_keeps_no_fallback(cluster, script):
+@pytest.mark.parametrize("pause_s", [0, 21], ids=["in_grace", "past_the_verdict"])
+def test_a_task_that_loads_a_name_while_its_owner_is_paused_keeps_no_fallback(cluster, script, pause_s):
     @tenure.remote
     def read(name):
         try:
@@ -299,6 +300,7 @@ def test_a_task_that_loads_a_name_while_its_owner_is_paused_keeps_no_fallback(cl
     """)
     driver.wait_for_output("is its name")
     driver.process.send_signal(signal.SIGSTOP)
+    time.sleep(pause_s)
     task = read.remote(bytes.fromhex(driver.stdout.split()[0]))
     with pytest.raises(OwnerLostError):
         get(task)

@@ -10,8 +10,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tenure_core::{
-    Cancellation, Cover, DormantGroup, DormantRequest, Got, Hint, JobOutcome, NodeId, ReadMode, Reply,
-    Request, RequestId, SiteId, Whereabouts, WorkerGroup,
+    Cancellation, Cause, Cover, DormantGroup, DormantRequest, Failure, Got, Hint, JobOutcome, NodeId,
+    ReadMode, Reply, Request, RequestId, SiteId, Whereabouts, WorkerGroup,
 };
 use tenure_insight::{Cluster, Dashboard};
 use tenure_link::Credentials;
@@ -467,7 +467,7 @@ impl Client {
     }
 
     fn completions(&self, fetch: bool) -> PyResult<Completions> {
-        Ok(Completions::new(&self.open_session()?.channel, fetch))
+        Ok(Completions::new(self.open_session()?, fetch))
     }
 
     /// In a driver: answers the workers that want this key, now and from now on. False if it is too late for that.
@@ -503,7 +503,13 @@ impl Client {
     fn load_name(&self, py: Python<'_>, name: &[u8]) -> PyResult<Py<ObjectRef>> {
         let (channel, id) = (&self.open_session()?.channel, handle::parse_name(name)?);
         self.activity.note_loaded_name();
-        Ok(Claim::new(channel, vec![Mention::Live(id)], Cover::Name).wait(py)?.handles.remove(0))
+        let handle = Claim::new(channel, vec![Mention::Live(id)], Cover::Name).wait(py)?.handles.remove(0);
+        // A task's value could otherwise keep the dead handle for good, though its owner comes back.
+        if handle.get().is_unanswered() {
+            let loss = Failure::of(id, Cause::OwnerLost).provisional();
+            self.session.misses.on_failed([id].into_iter(), &loss.into());
+        }
+        Ok(handle)
     }
 
     /// A line is sent as soon as it is whole, so that it survives a crash that follows.

@@ -9,12 +9,15 @@ use tenure_core::{ReadMode, Reply, Request, RequestId};
 
 use crate::channel::{Channel, SIGNAL_CHECK, StreamId, Topic};
 use crate::handle::ObjectRef;
+use crate::misses::Misses;
 use crate::reads;
+use crate::session::Session;
 
 /// It holds each handle from `add` until `take` returns it.
 #[pyclass(module = "tenure._native")]
 pub struct Completions {
     channel: Arc<Channel>,
+    misses: Arc<Misses>,
     stream: StreamId,
     fetch: bool,
     pending: FxHashMap<RequestId, Py<ObjectRef>>,
@@ -23,9 +26,10 @@ pub struct Completions {
 }
 
 impl Completions {
-    pub fn new(channel: &Arc<Channel>, fetch: bool) -> Self {
+    pub fn new(Session { channel, misses, .. }: &Session, fetch: bool) -> Self {
         Self {
             channel: Arc::clone(channel),
+            misses: Arc::clone(misses),
             stream: channel.new_request(),
             fetch,
             pending: FxHashMap::default(),
@@ -111,7 +115,7 @@ impl Completions {
                 return Ok(Some(handle));
             }
             if self.stalled.len() == self.pending.len() && timeout != Some(Duration::ZERO) {
-                reads::ready_in(py, answer)?;
+                reads::ready_in(py, &self.misses, answer)?;
             }
         }
         Ok(None)

@@ -223,6 +223,10 @@ impl Thread {
                     } else {
                         ensure!(cover == Cover::Name, ShellContract, result, "a covered handle is {why:?}");
                         scene.oracle.load_gave_up(client.id, request, (result, why), scene.env)?;
+                        // A worker reports the dead handle as an error that its task has caught.
+                        if why == Refusal::Unanswered {
+                            self.raise(&Failure::of(result, Cause::OwnerLost).provisional(), client);
+                        }
                     }
                 }
                 let listed =
