@@ -256,3 +256,23 @@ fn it_fails_if_no_node_has_room_for_minutes() {
         saw(report, "task: run again", ..1);
     });
 }
+
+/// Open: seeds-1. The driver's two second copies give way to its `put` values, and the only other node then dies.
+#[test]
+#[should_panic(expected = "seeds-1")]
+fn a_second_copy_stays_though_a_put_needs_its_room() {
+    let is_lost = |puts: usize| {
+        let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
+        let read = [
+            sleep(20.0),
+            submit(task_on(1, [], value(SMALL, &[])), &[0, 1], &[]),
+            Step::Get(vec![Pick::Recent(0)]),
+        ];
+        let mut script =
+            Script::new(1, made.chain(vec![put(LARGE, &[]); puts]).chain(read).collect::<Vec<_>>());
+        (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
+        passes(&script.at(15.0, crash(1, Manner::Plain)).0).coverage.total("error: nondeterministic") > 0
+    };
+    assert!(!is_lost(2));
+    assert!(!is_lost(4), "seeds-1: a ready result was lost with one node");
+}
