@@ -246,7 +246,7 @@ def test_calls_work_from_a_thread_that_outlives_its_task(trace):
 
     @tenure.remote
     def start(handles):
-        threading.Thread(target=later, args=[handles]).start()
+        threading.Thread(target=later, args=[handles], daemon=True).start()
 
     get(start.remote([tenure.put(noise(0))]))
     trace.open("gate")

@@ -54,7 +54,9 @@ def test_a_running_task_is_interrupted_and_its_worker_is_retired_but_not_killed(
 
     @tenure.remote(**node.pin)
     def leave_a_thread():
-        threading.Thread(target=lambda: (trace.stop_at("thread"), trace.note("thread ended"))).start()
+        threading.Thread(
+            target=lambda: (trace.stop_at("thread"), trace.note("thread ended")), daemon=True
+        ).start()
 
     @tenure.remote(retry_exceptions=True, **node.pin)
     def tidy():
@@ -247,7 +249,7 @@ def test_the_calls_of_a_thread_that_an_earlier_task_left_are_not_children(pair, 
 
     @tenure.remote(**pair[0].pin)
     def leave_a_thread():
-        threading.Thread(target=call_later).start()
+        threading.Thread(target=call_later, daemon=True).start()
         return os.getpid()
 
     worker = get(leave_a_thread.remote())

@@ -65,7 +65,7 @@ def test_an_orphans_worker_dies_with_its_threads_and_leaves_its_results(site, op
                 os._exit(1)
 
         def start_saving():
-            threading.Thread(target=save).start()
+            threading.Thread(target=save, daemon=True).start()
             return os.getpid(), tenure.put("kept")
 
         pid, lent = run(start_saving, resources={{"work": 1}})

@@ -97,7 +97,7 @@ def test_an_error_of_the_runtimes_leaves_no_half_filled_table(fault):
 
 def test_a_final_error_leaves_no_half_filled_table_beside_a_thread():
     def half_way():
-        threading.Thread(target=time.sleep, args=[60]).start()
+        threading.Thread(target=time.sleep, args=[60], daemon=True).start()
         read_a_cancelled_child()
 
     total = filling(half_way)

@@ -1,4 +1,4 @@
-"""The `atexit` handlers of a job's module leave the files that they leave in one process."""
+"""The `atexit` handlers of a job's module run in each process, and save all that they would in one."""
 
 import pytest
 
@@ -86,14 +86,14 @@ def test_a_jobs_end_waits_for_an_idle_worker_that_is_slow_to_begin_its_handlers(
 
 
 @pytest.mark.parametrize("closing", ["None", "DATABASE.close()", "LOG.close()"])
-def test_a_jobs_last_line_is_written_once(script, tmp_path, closing):
+def test_each_process_writes_its_last_line(script, tmp_path, closing):
     module = [
         "LOG, DATABASE = open(rows.PATH, 'a'), sqlite3.connect(':memory:')",
         "__tenure_local__ = ['DATABASE']",
         f"atexit.register(lambda: [{closing}, rows.write(['END'])])",
         "def note(row): print(row, file=LOG, flush=True)",
     ]
-    assert lines_after(script, tmp_path, "\n".join(module)) == ["a", "b", "END"]
+    assert lines_after(script, tmp_path, "\n".join(module)) == ["a", "b", "END", "END"]
 
 
 WITH_NO_ROWS = {
@@ -116,14 +116,14 @@ WITH_NO_ROWS = {
 
 
 @pytest.mark.parametrize("held", WITH_NO_ROWS)
-def test_what_holds_no_rows_does_not_repeat_a_handler(script, tmp_path, held):
+def test_a_handler_runs_whatever_it_holds(script, tmp_path, held):
     make, use = WITH_NO_ROWS[held]
     module = [
         f"import functools, queue, threading\n__tenure_local__ = ['HELD']\nHELD = {make}",
         "atexit.register(lambda: [HELD, rows.write(['END'])])",
         f"def note(row): {use}",
     ]
-    assert lines_after(script, tmp_path, "\n".join(module)) == ["END"]
+    assert lines_after(script, tmp_path, "\n".join(module)) == ["END", "END"]
 
 
 @pytest.mark.parametrize("max_calls", [0, 1])

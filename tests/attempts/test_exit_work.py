@@ -1,4 +1,4 @@
-"""What finished tasks have left for their worker's exit is done, and what the driver does itself is not repeated."""
+"""What finished tasks have left for their worker's exit is done, or else an error says that it was not."""
 
 import atexit
 import ctypes
@@ -17,7 +17,6 @@ import pytest
 
 import tenure
 from support.privileges import require
-from support.processes import is_running
 from support.tasks import get
 from tenure.exceptions import TenureError
 
@@ -72,32 +71,83 @@ def write_module(folder, source):
     (folder / "book.py").write_text(head + textwrap.dedent(source))
 
 
-def test_an_archive_that_an_import_opens_has_the_rows_of_tasks(script, tmp_path):
+def refusal_of(program):
+    assert program.exit_code() == 1
+    return program.stderr
+
+
+@pytest.mark.parametrize("kind", ARCHIVES)
+def test_a_task_that_leaves_an_archive_open_raises(script, tmp_path, kind):
+    opening, adding, _ = ARCHIVES[kind]
+    module = f"""
+        import tarfile, zipfile
+        ROWS = []
+        def record(row):
+            ROWS.append(FILE := {opening})
+            {adding}
+        """
+    write_module(tmp_path, module)
+    assert f"left {tmp_path / 'rows'} open" in refusal_of(script(JOB))
+
+
+def test_a_task_that_adds_to_an_archive_of_an_import_raises(script, tmp_path):
     write_module(tmp_path, "ROWS = gzip.open(PATH, 'at')\ndef record(row): print(row, file=ROWS)")
-    script(JOB + "book.ROWS.close()").succeed()
-    assert len(gzip.decompress((tmp_path / "rows").read_bytes()).split()) == 5
+    assert f"left {tmp_path / 'rows'} open" in refusal_of(script(JOB + "book.ROWS.close()"))
 
 
-def test_a_worker_puts_its_stream_into_no_other(script, tmp_path):
-    write_module(tmp_path, "ROWS = gzip.open(PATH, 'at')\ndef record(row): print(row, file=ROWS)")
-    ending = (
-        "book.record('first'), book.ROWS.flush(), tenure.shutdown(), book.record('last'), book.ROWS.close()"
-    )
-    (program := script(JOB + ending)).succeed()
-    assert gzip.decompress((tmp_path / "rows").read_bytes()).split() == [b"first", b"last"]
-    beside = list(tmp_path.glob("rows.*"))
-    assert len(gzip.decompress(b"".join(it.read_bytes() for it in beside)).split()) == 5
-    assert all(str(it) in program.stderr for it in beside)
+@pytest.mark.parametrize("row", ["b''", "b'row'", "os.urandom(1 << 20)"], ids=["none", "short", "long"])
+def test_a_worker_puts_its_stream_into_no_other(script, tmp_path, row):
+    write_module(tmp_path, f"ROWS = gzip.open(PATH, 'ab')\ndef record(): ROWS.write({row})")
+    printed = script("""
+        import tenure, book
+        book.ROWS.write(b"first "), book.ROWS.flush()
+        tenure.init(num_cpus=1)
+        try:
+            tenure.get(tenure.remote(book.record).remote())
+        except tenure.exceptions.StateError:
+            print("refused")
+        tenure.shutdown()
+        book.ROWS.write(b"last"), book.ROWS.close()
+        """).succeed()
+    assert printed == ("" if row == "b''" else "refused\n")
+    assert gzip.decompress((tmp_path / "rows").read_bytes()) == b"first last"
 
 
-def test_two_long_streams_in_one_file_can_be_read(script, tmp_path):
-    write_module(tmp_path, "ROWS = gzip.open(PATH, 'ab')\ndef record(_): ROWS.write(os.urandom(1 << 20))")
-    script(JOB + "book.record(0), tenure.shutdown(), book.ROWS.close()").succeed()
-    assert subprocess.run(["gzip", "--test"], input=(tmp_path / "rows").read_bytes()).returncode == 0
+def test_actors_that_append_to_one_archive_leave_all_their_rows(script, tmp_path):
+    script(f"""
+        import gzip, tenure
+        @tenure.remote
+        class Book:
+            def record(self, row):
+                self.file = gzip.open({str(tmp_path / "rows")!r}, "at")
+                print(row, file=self.file)
+        tenure.init(num_cpus=1)
+        books = [Book.remote() for _ in range(8)]
+        tenure.get([it.record.remote(row) for row, it in enumerate(books)])
+        """).succeed()
+    assert len(gzip.decompress((tmp_path / "rows").read_bytes()).split()) == 8
+
+
+def test_a_daemon_may_be_compressing_a_log_as_a_task_ends(local, trace, tmp_path):
+    def compress():
+        with gzip.open(tmp_path / "log.gz", "wb") as file:
+            file.write(b"old ")
+            trace.stop_at("half")
+            file.write(b"lines")
+        trace.note("closed")
+
+    def rotate():
+        threading.Thread(target=compress, daemon=True).start()
+        trace.wait_for("half")
+
+    get(tenure.remote(rotate).remote())
+    trace.open("half")
+    trace.wait_for("closed")
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"old lines"
 
 
 @pytest.mark.parametrize("tasks_add_rows", [True, False])
-def test_an_imports_exit_handler_runs_where_it_has_rows_to_save(script, tmp_path, tasks_add_rows):
+def test_an_imports_exit_handler_runs_in_each_process(script, tmp_path, tasks_add_rows):
     module = f"""
         from atexit import register
         from os import setsid, system
@@ -112,7 +162,7 @@ def test_an_imports_exit_handler_runs_where_it_has_rows_to_save(script, tmp_path
         """
     write_module(tmp_path, module)
     script(JOB).succeed()
-    assert sorted((tmp_path / "rows").read_text().split()) == ["0", "5"][: 1 + tasks_add_rows]
+    assert sorted((tmp_path / "rows").read_text().split()) == ["0", str(5 * tasks_add_rows)]
 
 
 def test_an_imports_exit_handler_does_not_replace_the_drivers_file(script, tmp_path):
@@ -123,9 +173,8 @@ def test_an_imports_exit_handler_does_not_replace_the_drivers_file(script, tmp_p
         atexit.register(lambda: print(ROWS, file=open(PATH, "w")))
         """
     write_module(tmp_path, module)
-    (program := script(JOB + "book.record('driver')")).succeed()
+    assert 'tenure.local("book.__import__")' in refusal_of(script(JOB + "book.record('driver')"))
     assert "driver" in (tmp_path / "rows").read_text()
-    assert 'tenure.local("book.__import__")' in program.stderr
 
 
 def test_a_tasks_exit_handler_removes_its_scratch_folder_at_the_jobs_end(local, tmp_path):
@@ -167,6 +216,8 @@ def test_what_a_task_has_left_is_finished(local, trace, tmp_path, left, ending):
         (tmp_path / "rows").write_text("whole")
 
     def leave():
+        if left != "handler":  # The task waits for these.
+            trace.open("ending")
         if left == "thread":
             threading.Thread(target=write).start()
         else:
@@ -209,15 +260,16 @@ def test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job(script, 
     assert (tmp_path / "rows").read_text() == "xxxxx"
 
 
-def test_a_thread_outlasts_the_crash_of_a_later_task(trace):
+def test_the_crash_of_a_later_task_does_not_cut_a_thread_short(tmp_path):
+    def write():
+        time.sleep(1)
+        (tmp_path / "rows").write_text("whole")
+
     tenure.init(num_cpus=1)
-    get(tenure.remote(lambda: threading.Thread(target=trace.stop_at, args=["half"]).start()).remote())
-    worker = trace.wait_for("half").pid
+    get(tenure.remote(lambda: threading.Thread(target=write).start()).remote())
     with pytest.raises(TenureError):
         get(tenure.remote(max_retries=0)(lambda: os._exit(1)).remote())
-    is_alive = is_running(worker)
-    trace.open("half")
-    assert is_alive
+    assert (tmp_path / "rows").read_text() == "whole"
 
 
 def test_a_log_file_for_each_task_costs_no_search_of_the_heap(script, tmp_path):
@@ -233,10 +285,3 @@ def test_a_log_file_for_each_task_costs_no_search_of_the_heap(script, tmp_path):
     script(
         JOB + "assert len({tenure.get(tenure.remote(book.record).remote(it)) for it in 'abc'}) == 1"
     ).succeed()
-
-
-OPEN_CASES = {
-    "test_two_long_streams_in_one_file_can_be_read": "remains-2",
-    "test_a_writer_that_only_its_finalizer_closes_is_whole_after_the_job[task]": "user-3",
-    "test_a_thread_outlasts_the_crash_of_a_later_task": "leads-9",
-}

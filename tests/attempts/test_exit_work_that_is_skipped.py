@@ -2,8 +2,6 @@
 
 import pytest
 
-OPEN_CASES = {"test_a_modules_handler_saves_rows_by_any_route[librarys_table]": "relay-5"}
-
 SAVES = {
     "plain": "OUT.write_text('row')",
     "old_file": "OUT.unlink(missing_ok=True); OUT.write_text('row')",
@@ -42,7 +40,7 @@ REMOVALS = {
 }
 
 
-def stderr_of_early_removal(script, folder, removal):
+def stderr_of_early_removal(script, folder, removal, status=0):
     (folder / "scratch").mkdir()
     (paths := folder / "scratch" / "paths").touch()
     (folder / "rows").write_text("old ")
@@ -63,7 +61,7 @@ def stderr_of_early_removal(script, folder, removal):
         while os.path.exists(f"/proc/{{worker}}"):
             time.sleep(0.02)
         """)
-    program.succeed()
+    assert program.exit_code() == status
     assert paths.exists()
     return program.stderr
 
@@ -76,10 +74,9 @@ def test_a_handler_saves_its_rows_after_an_early_removal(script, tmp_path, way):
     assert ("may not remove" in stderr) == (way != "own_file")
 
 
-def test_a_handler_that_removes_in_a_loop_is_stopped_with_a_warning(script, tmp_path):
-    assert "It was stopped" in stderr_of_early_removal(
-        script, tmp_path, "while PATHS.exists(): PATHS.unlink()"
-    )
+def test_a_handler_that_removes_in_a_loop_is_stopped_with_an_error(script, tmp_path):
+    removal = "while PATHS.exists(): PATHS.unlink()"
+    assert "may not remove" in stderr_of_early_removal(script, tmp_path, removal, status=1)
 
 
 STORES = {
@@ -169,7 +166,7 @@ HAND_OVERS = {
 
 
 @pytest.mark.parametrize("way", HAND_OVERS)
-def test_a_worker_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
+def test_a_task_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
     script(f"""
         import concurrent.futures, pathlib, threading, time, tenure
         FOLDER = pathlib.Path({str(tmp_path)!r})
@@ -187,10 +184,9 @@ def test_a_worker_waits_for_what_a_pools_call_leads_to(script, tmp_path, way):
             pool = concurrent.futures.ThreadPoolExecutor(1)
             {HAND_OVERS[way]}
         tenure.init(num_cpus=1)
+        threading.Timer(1, (FOLDER / "go").touch).start()
         tenure.get(tenure.remote(start).remote())
-        (FOLDER / "go").touch()
-        await_file("rows")
-        tenure.shutdown()
+        assert len((FOLDER / "rows").read_text().split()) == 25
         """).succeed()
     assert len((tmp_path / "rows").read_text().split()) == 25
 

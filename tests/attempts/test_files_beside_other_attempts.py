@@ -126,7 +126,7 @@ def test_a_failed_trys_child_does_not_empty_the_file_of_a_finished_task(cluster,
 
 
 @pytest.mark.parametrize("fault", ["other_node_dies", "shutdown", "control"])
-def test_a_finished_tasks_thread_finishes_its_file(cluster, trace, tmp_path, fault):
+def test_a_workers_own_thread_finishes_its_file(cluster, trace, tmp_path, fault):
     here, there = cluster.start(2, cpus=1)
 
     def write():
@@ -136,7 +136,8 @@ def test_a_finished_tasks_thread_finishes_its_file(cluster, trace, tmp_path, fau
             file.write(b"ole")
 
     child = tenure.remote(**here.pin)(lambda: trace.stop_at("child"))
-    get(tenure.remote(**here.pin)(lambda: threading.Thread(target=write).start()).remote())
+    writer = tenure.per_worker(lambda: threading.Thread(target=write).start())  # No task waits for that.
+    get(tenure.remote(**here.pin)(lambda _: None).remote(writer))
     worker = psutil.Process(trace.wait_for("half").pid)
     if fault == "shutdown":
         here.process.terminate()

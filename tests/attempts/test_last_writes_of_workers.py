@@ -59,9 +59,3 @@ def test_a_finalizer_finishes_the_file_of_its_own_process(script, tmp_path, case
         tenure.get(tenure.remote(model.add).remote())
         """).succeed(120)
     assert "row\nEND" in [it.read_text() for it in tmp_path.glob("report-*")]
-
-
-OPEN_CASES = {
-    "test_a_retired_workers_daemon_writes_all_of_a_list[long]": "lastlook-6",
-    "test_a_finalizer_finishes_the_file_of_its_own_process[copy]": "lastlook-8",
-}

@@ -288,7 +288,7 @@ def test_a_node_keeps_few_cancelled_workers_for_what_their_earlier_tasks_have_le
         if left == "name":
             pickle.dumps(cache[-1])
         elif left == "thread":
-            threading.Thread(target=threading.Event().wait).start()
+            threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
         else:
             cache.append(subprocess.Popen(["sleep", "600"]))
         return os.getpid()

@@ -5,37 +5,52 @@ import textwrap
 import pytest
 
 
-@pytest.mark.parametrize("has_daemon", [False, True], ids=["control", "heartbeat"])
-def test_an_endless_daemon_does_not_keep_a_retired_worker(script, tmp_path, has_daemon):
+def write_model_with_heartbeat(folder):
     module = f"""
         import os, pathlib, threading, time
-        FOLDER, MEMO = pathlib.Path({str(tmp_path)!r}), {{}}
+        FOLDER, MEMO = pathlib.Path({str(folder)!r}), {{}}
         def beat():
             while not (FOLDER / "stop").exists():
                 (FOLDER / "status").write_text(str(MEMO))
                 time.sleep(0.2)
         def price(row):
-            if {has_daemon} and not MEMO:
+            if not MEMO:
                 threading.Thread(target=beat, daemon=True).start()
             MEMO[row] = 1
             return os.getpid()
         """
-    (tmp_path / "model.py").write_text(textwrap.dedent(module))
+    (folder / "model.py").write_text(textwrap.dedent(module))
+
+
+def test_a_daemon_keeps_a_retired_worker_only_while_it_is_busy(script, tmp_path):
+    write_model_with_heartbeat(tmp_path)
     printed = script("""
         import os, time, tenure, model
         tenure.init(num_cpus=1)
         first, _ = [tenure.get(tenure.remote(model.price).remote(it)) for it in range(2)]
-        deadline = time.monotonic() + 20
-        while os.path.exists(f"/proc/{first}") and time.monotonic() < deadline:
-            time.sleep(0.02)
-        print(os.path.exists(f"/proc/{first}"))
-        (model.FOLDER / "stop").touch()
+        for _ in range(2):
+            deadline = time.monotonic() + 20
+            while os.path.exists(f"/proc/{first}") and time.monotonic() < deadline:
+                time.sleep(0.02)
+            print(os.path.exists(f"/proc/{first}"))
+            (model.FOLDER / "stop").touch()
         """).succeed(120)
-    assert printed.split() == ["False"]
+    assert printed.split() == ["True", "False"]
+
+
+def test_heartbeats_do_not_keep_a_worker_for_each_task(script, tmp_path):
+    write_model_with_heartbeat(tmp_path)
+    script("""
+        import os, time, tenure, model
+        tenure.init(num_cpus=1)
+        workers = {tenure.get(tenure.remote(model.price).remote(it)) for it in range(160)}
+        while sum(os.path.exists(f"/proc/{it}") for it in workers) > 128 + 1:
+            time.sleep(0.1)
+        """).succeed(120)
 
 
 @pytest.mark.parametrize("step", [0, 1], ids=["control", "counting"])
-def test_a_finalizer_writes_its_last_line_once(script, tmp_path, step):
+def test_a_finalizer_writes_its_last_line_in_each_process(script, tmp_path, step):
     module = f"""
         class Report:
             def __init__(self):
@@ -47,16 +62,17 @@ def test_a_finalizer_writes_its_last_line_once(script, tmp_path, step):
                 self.file.write("END ")
                 self.file.close()
         REPORT = Report()
-        def add(row): REPORT.add(row)
+        def add(row): return REPORT.add(row) or __import__("os").getpid()
         """
     (tmp_path / "model.py").write_text(textwrap.dedent(module))
-    script("""
+    workers = script("""
         import tenure, model
         tenure.init(num_cpus=1)
         for row in range(2):
-            tenure.get(tenure.remote(model.add).remote(row))
+            print(tenure.get(tenure.remote(model.add).remote(row)))
         """).succeed(120)
-    assert (tmp_path / "report").read_text().split() == ["0", "1", "END"]
+    words = (tmp_path / "report").read_text().split()
+    assert sorted(words) == ["0", "1", *["END"] * (1 + len({*workers.split()}))] and words[-1] == "END"
 
 
 FINALIZERS = {

@@ -110,7 +110,7 @@ def test_a_drain_waits_for_a_threads_write(site, ending):
         def start():
             {ENDINGS[ending]}
 
-        report(run(start))
+        report(run(lambda _: None, tenure.per_worker(start)))  # A task would wait for its own threads.
         pause()
         """)
     assert driver.read() is None

@@ -82,7 +82,7 @@ def test_a_drain_ends_a_thread_that_the_exit_stops(site, stop):
             threading.Thread(target=stopped.wait).start()
             {"stopped.set()" if stop == "control" else "threading._register_atexit(stopped.set)"}
 
-        report(run(start))
+        report(run(lambda _: None, tenure.per_worker(start)))  # A task would wait for its own threads.
         pause()
         """)
     assert driver.read() is None

@@ -24,7 +24,7 @@ def add_node(site, drain_timeout_s):
 @pytest.mark.usefixtures("short_temporary_folder")
 @pytest.mark.parametrize("trigger", ["drain", "control"])
 @pytest.mark.parametrize(("make", "use"), USES.values(), ids=USES)
-def test_a_tasks_thread_keeps_what_it_uses_through_a_drain(site, make, use, trigger):
+def test_a_workers_thread_keeps_what_it_uses_through_a_drain(site, make, use, trigger):
     """The thread goes on once its worker has begun to exit, or else when the test lets it."""
     node, gate, row = add_node(site, 15), site.root / "gate", site.root / "row"
     driver = site.start(f"""
@@ -37,7 +37,8 @@ def test_a_tasks_thread_keeps_what_it_uses_through_a_drain(site, make, use, trig
             {use}
             open("{row}", "w").close()
 
-        report(run(lambda: threading.Thread(target=upload, args=[{make}]).start()))
+        start = lambda: threading.Thread(target=upload, args=[{make}]).start()
+        report(run(lambda _: None, tenure.per_worker(start)))  # A task would wait for its own threads.
         pause()
         """)
     assert driver.read() is None
@@ -75,7 +76,8 @@ def test_a_nodes_exit_status_says_whether_its_drain_has_cut_a_thread_short(site,
     node = add_node(site, 1 if is_cut_short else 30)
     driver = site.start(f"""
         import threading
-        report(run(lambda: threading.Thread(target=time.sleep, args=[{600 * is_cut_short}]).start()))
+        start = lambda: threading.Thread(target=time.sleep, args=[{600 * is_cut_short}]).start()
+        report(run(lambda _: None, tenure.per_worker(start)))  # A task would wait for its own threads.
         pause()
         """)
     assert driver.read() is None

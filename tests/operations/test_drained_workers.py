@@ -5,7 +5,7 @@ from support.marks import REPRODUCTION
 pytestmark = REPRODUCTION
 
 
-def test_a_drain_waits_for_a_tasks_thread_but_not_for_a_daemon(site):
+def test_a_drain_waits_for_a_workers_thread_but_not_for_a_daemon(site):
     """The thread writes only once its worker has begun to exit, which a killed worker never does."""
     node = site.cluster.add_node()
     driver = site.start(f"""
@@ -19,7 +19,7 @@ def test_a_drain_waits_for_a_tasks_thread_but_not_for_a_daemon(site):
             threading.Thread(target=upload).start()
             threading.Thread(target=time.sleep, args=[600], daemon=True).start()
 
-        report(run(start_threads))
+        report(run(lambda _: None, tenure.per_worker(start_threads)))  # A task would wait for its own.
         pause()
         """)
     assert driver.read() is None

@@ -140,7 +140,7 @@ def test_a_threads_calls_keep_their_order_beside_a_later_task(scene, tmp_path, h
             tenure.wait([book.add.remote("end")], timeout=3)
             (tmp_path / "second").touch()
 
-        threading.Thread(target=record).start()
+        threading.Thread(target=record, daemon=True).start()
         await_file(tmp_path / "first")
 
     def let_it_go_on():

@@ -1,6 +1,5 @@
 """A job's logs and reports are whole when it ends."""
 
-import gzip
 import os
 import textwrap
 
@@ -8,7 +7,6 @@ import pytest
 
 import tenure
 from support.processes import command
-from support.scenes.late_faults import comes_true
 
 # Logs and files
 
@@ -41,7 +39,7 @@ def test_what_finished_tasks_wrote_to_a_modules_log_is_there_after_the_job(scrip
 
 
 @pytest.mark.parametrize("is_local", [True, False])
-def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_path, is_local):
+def test_a_task_that_leaves_a_modules_compressed_log_open_raises(cluster, script, tmp_path, is_local):
     log = tmp_path / "audit.gz"
     (tmp_path / "audit_trail.py").write_text(
         f"import functools, gzip\n__tenure_local__ = ['log']\n"
@@ -56,8 +54,8 @@ def test_a_modules_compressed_log_is_whole_after_the_job(cluster, script, tmp_pa
         tenure.init()
         tenure.get([tenure.remote(audit_trail.price).remote(it) for it in range(20)])
         """
-    script(source, **({} if is_local else {"TENURE_ADDRESS": cluster.address})).succeed()
-    assert comes_true(lambda: gzip.decompress(log.read_bytes()).count(b"priced") == 20, 15)
+    program = script(source, **({} if is_local else {"TENURE_ADDRESS": cluster.address}))
+    assert program.exit_code() == 1 and f"left {log} open" in program.stderr
 
 
 def test_what_an_actor_has_written_is_there_when_its_call_returns(local, tmp_path):

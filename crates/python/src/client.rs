@@ -188,11 +188,22 @@ impl Client {
         self.cluster(py).ok().and_then(|cluster| py.detach(|| cluster.has_killed(job)))
     }
 
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
-        let mut waited = Ok(());
+    /// Waits for a driver's repeated tasks and its workers' exit work. Returns the first failure of that work with its
+    /// node, and the node of each worker that has not done it.
+    #[allow(clippy::type_complexity)]
+    fn wind_up(&self, py: Python<'_>) -> PyResult<(Option<(String, String)>, Vec<String>)> {
+        let channel = &self.session.channel;
+        let answer = post_question(channel, Request::FinishRepeats).map(|it| await_answer(py, channel, it));
+        let Some(Reply::ExitLosses(_, losses)) = answer.transpose()?.flatten() else {
+            return Ok((None, Vec::new()));
+        };
+        let failure = losses.failure.map(|(node, traceback)| (node.to_string(), traceback));
+        Ok((failure, losses.owed.iter().map(ToString::to_string).collect()))
+    }
+
+    fn close(&self, py: Python<'_>) {
         if let Role::Driver(embedded) = &self.role {
             let channel = &self.session.channel;
-            waited = ask(py, channel, Request::FinishRepeats);
             py.detach(|| {
                 if channel.is_open() {
                     let request = channel.new_request();
@@ -202,7 +213,6 @@ impl Client {
                 embedded.stop();
             });
         }
-        waited
     }
 
     #[getter]
@@ -346,7 +356,7 @@ impl Client {
         // All are asked first, or the waits for silent nodes would add up.
         let post = |runner| post_question(channel, |request| Request::AwaitGroup { request, runner, group });
         let requests: Vec<_> = nodes.into_iter().map(NodeId).filter_map(post).collect();
-        requests.into_iter().try_for_each(|request| await_answer(py, channel, request))
+        requests.into_iter().try_for_each(|request| await_answer(py, channel, request).map(drop))
     }
 
     /// If `is_current()` is false once the arguments are pickled, this submits nothing and returns `NotImplemented`.
@@ -526,21 +536,20 @@ impl Client {
 }
 
 /// Waits for an answer that says nothing else, or for the channel's end. An error is a signal's exception.
-fn ask(py: Python<'_>, channel: &Channel, question: impl FnOnce(RequestId) -> Request) -> PyResult<()> {
-    post_question(channel, question).map_or(Ok(()), |request| await_answer(py, channel, request))
-}
-
 fn post_question(channel: &Channel, question: impl FnOnce(RequestId) -> Request) -> Option<RequestId> {
     let request = channel.is_open().then(|| channel.new_request())?;
     channel.post(question(request));
     Some(request)
 }
 
-fn await_answer(py: Python<'_>, channel: &Channel, request: RequestId) -> PyResult<()> {
-    while let Ok(None) = py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
-        py.check_signals()?;
+/// `None` if the channel has been closed.
+fn await_answer(py: Python<'_>, channel: &Channel, request: RequestId) -> PyResult<Option<Reply>> {
+    loop {
+        match py.detach(|| channel.receive(Topic::Answer(request), Some(SIGNAL_CHECK))) {
+            Ok(None) => py.check_signals()?,
+            answer => return Ok(answer.ok().flatten()),
+        }
     }
-    Ok(())
 }
 
 fn is_hinted(py: Python<'_>, session: &Session, hint: Hint) -> PyResult<bool> {

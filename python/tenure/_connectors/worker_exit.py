@@ -28,21 +28,25 @@ def has_threads() -> bool:
     return any(not it.daemon for it in threading.enumerate() if it is not threading.main_thread())
 
 
-def finish_threads() -> None:
-    """As `threading._shutdown`, but executors are closed last, since the other threads may still use them."""
+def tell_threads() -> None:
+    """Lets those end that wait for the main thread to end, or for a hook of `threading`."""
     internals, main = vars(threading), vars(threading.main_thread())
-    if "_tstate_lock" in main:  # A thread may be waiting for this one to end.
+    if main.get("_tstate_lock"):
         main["_tstate_lock"].release()
         internals["_main_thread"]._stop()
-    elif "_handle" in main:
-        main["_handle"]._set_done()
-    else:
-        internals["_shutdown"]()
-        return
+    elif handle := main.get("_handle") or main.get("_os_thread_handle"):
+        handle._set_done()
     hooks = internals["_threading_atexits"]
-    for stop in [it for it in reversed(hooks) if not _closes_executors(it)]:  # A thread may wait for one.
+    for stop in [it for it in reversed(hooks) if not _closes_executors(it)]:
         hooks.remove(stop)
         stop()
+
+
+def finish_threads() -> None:
+    """As `threading._shutdown`, but executors are closed last, since the other threads may still use them."""
+    tell_threads()
+    internals = vars(threading)
+    hooks = internals["_threading_atexits"]
     _join_threads(but=_is_an_executors)
     internals["_SHUTTING_DOWN"] = True
     for close in reversed(hooks):

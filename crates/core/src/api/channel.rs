@@ -97,7 +97,7 @@ pub enum Request {
     /// Answered by an empty `Waited` after the last, or never if a node is lost meanwhile.
     CollectUnread(RequestId),
     /// The driver is about to leave. Answered by an empty `Waited`, once that would cut short no repeat of a task that
-    /// has succeeded.
+    /// has succeeded, and its workers have done their [`ExitWork`]. The answer is `ExitLosses` if they have not.
     FinishRepeats(RequestId),
     /// The worker has loaded the function of a task that has a time limit, and is about to call it.
     Began,
@@ -148,17 +148,31 @@ pub enum Request {
     Dormant(crate::DormantRequest),
     Actor(crate::ActorRequest),
     ExitWork(ExitWork),
+    ExitReport(crate::ExitReport),
     /// Comes just before `Done`, if the task returns an item's error as a value. That counts only if no other attempt overlapped it.
     ItemRaised,
 }
 
-/// What finished tasks have left for a worker to do before it ends: threads to wait for, handlers to run, and files to close.
+/// What a worker has to do before it ends: handlers and finalizers to run, and files to close.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ExitWork {
+    /// It has finished no task, or has done the work.
     #[default]
     None,
+    /// It knows only of the work that libraries leave to any process's exit. No task is cut short for that.
+    Routine,
+    /// Some of it is the job's own.
     Pending,
     UnderWay,
+}
+
+/// The exit work that a job's workers have not done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ExitLosses {
+    /// The first failure, and its node.
+    pub failure: Option<(crate::NodeId, String)>,
+    /// The node of each worker that still owes its work.
+    pub owed: Vec<crate::NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -324,6 +338,7 @@ pub enum Reply {
     Actor(crate::ActorReply),
     /// The worker is about to be killed. Abandon any task, do the [`ExitWork`], and run nothing more.
     WindUp,
+    ExitLosses(RequestId, Box<ExitLosses>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -15,6 +15,10 @@ use crate::{Blob, Ending, ProcessId, UNIT};
 /// a process for each handle that it holds.
 const SPARE_OWNERS: usize = 12;
 
+/// A worker that has declined may refuse to retire, as for a busy daemon thread. Beyond this many, the oldest must exit.
+/// Otherwise a job with a heartbeat could keep a process for each of its tasks.
+const MOST_LINGERING: usize = 128;
+
 impl Runner {
     /// A signal has reached the node, and perhaps every process on its machine.
     pub fn note_shutdown(&mut self) {
@@ -60,6 +64,9 @@ impl Runner {
         let idle = self.pool.iter().filter(|it| it.state == State::Suspended && it.declined.is_some());
         let (mut owners, unneeded): (Vec<_>, Vec<_>) =
             idle.filter(|it| !it.keeps_name()).map(|it| it.id).partition(|&process| in_use(process));
+        for &process in &unneeded[..unneeded.len().saturating_sub(MOST_LINGERING)] {
+            self.pool.worker(process).is_spent = true;
+        }
         owners.truncate(owners.len().saturating_sub(most));
         for process in unneeded.into_iter().chain(owners) {
             self.retire(process, cx);

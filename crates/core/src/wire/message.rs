@@ -252,6 +252,7 @@ pub enum Message {
 
     /// To a job's driver: one of that job's workers on the sender has [work to do at its exit](crate::ExitWork).
     HasExitWork,
+    ExitReport(crate::ProcessId, ExitReport),
     /// The sender's driver is about to leave, so that work is due now. Answered by `WoundUp`.
     WindUp,
     WoundUp,
@@ -674,4 +675,14 @@ pub struct Printed {
     /// Whether the driver shows it. Its node logs it in any case.
     pub to_driver: bool,
     pub text: String,
+}
+
+/// What a worker tells its job's driver about the job's own exit work.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExitReport {
+    /// It counts as lost unless `Settled` follows.
+    Owed,
+    Settled,
+    /// With the traceback of a handler.
+    Failed(String),
 }

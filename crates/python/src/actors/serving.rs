@@ -70,7 +70,7 @@ impl ActorServer {
         let session = &client.get().session;
         session.misses.end_task();
         IS_SERVING.store(true, Ordering::Relaxed);
-        exit_work::after_task(py, true)?;
+        exit_work::after_call(py)?;
         worker::await_shutdown(py, Duration::ZERO, || ());
         let channel = &session.channel;
         channel.cork();

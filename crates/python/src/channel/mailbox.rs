@@ -216,6 +216,7 @@ impl Contents {
             | Reply::Whereabouts(request, _)
             | Reply::Provenance(request, _)
             | Reply::Obstacle(request, _)
+            | Reply::ExitLosses(request, _)
             | Reply::Stream(request, _)
             | Reply::Actor(ActorReply::Holder(request, _))
             | Reply::Held { request, .. }

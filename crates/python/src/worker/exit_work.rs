@@ -1,35 +1,44 @@
-//! The native half of `tenure._worker.exit_work`, which saves what finished tasks have left in this process.
+//! The native half of `tenure._worker.exit_work`, which finishes what tasks have left in this process.
 
 use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use tenure_core::{ExitWork, Request};
+use pyo3::types::PyType;
+use tenure_core::{ExitReport, ExitWork, Request};
 
-use super::{c_files, footprint};
+use super::{audit, c_files, footprint, process};
 use crate::client::Client;
 
 const MODULE: &str = "tenure._worker.exit_work";
 
-static HAS_IMPORTED: AtomicBool = AtomicBool::new(false);
 static RUNNING_CALLS: AtomicUsize = AtomicUsize::new(0);
 
-/// Call it when a task's function and state have been loaded.
-pub fn before_task(py: Python<'_>) -> PyResult<()> {
-    if HAS_IMPORTED.swap(false, Relaxed) {
-        py.import(MODULE)?.call_method0("before_task")?;
-    }
-    Ok(())
+/// Call it when a task's function has returned or raised. It raises if the task's threads do not end.
+pub fn await_threads(py: Python<'_>) -> PyResult<()> {
+    static AWAIT: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    AWAIT.import(py, MODULE, "await_threads")?.call0().map(drop)
 }
 
 /// Call it before an outcome is sent, since what is left in a buffer would die with the worker.
-pub fn after_task(py: Python<'_>, is_actor: bool) -> PyResult<()> {
-    static AFTER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+pub fn flush_files(py: Python<'_>, is_actor: bool) -> PyResult<()> {
+    static FLUSH: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     c_files::flush();
-    AFTER.import(py, MODULE, "after_task")?.call1((c_files::lowest_free_descriptor(), is_actor)).map(drop)
+    FLUSH.import(py, MODULE, "flush_files")?.call1((c_files::lowest_free_descriptor(), is_actor)).map(drop)
+}
+
+/// Call it after a task's arguments and value have been dropped, and before its outcome is sent.
+pub fn announce(py: Python<'_>) -> PyResult<()> {
+    static ANNOUNCE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    ANNOUNCE.import(py, MODULE, "announce")?.call0().map(drop)
+}
+
+pub fn after_call(py: Python<'_>) -> PyResult<()> {
+    let flushed = flush_files(py, true);
+    announce(py).and(flushed)
 }
 
 pub fn end_actor(py: Python<'_>) -> PyResult<()> {
@@ -56,7 +65,7 @@ impl RunningCall {
 
     pub fn end(self, py: Python<'_>) -> PyResult<()> {
         drop(self);
-        if RUNNING_CALLS.load(Relaxed) == 0 { after_task(py, true) } else { Ok(()) }
+        if RUNNING_CALLS.load(Relaxed) == 0 { after_call(py) } else { Ok(()) }
     }
 }
 
@@ -89,28 +98,72 @@ impl Exiting {
     /// A repeated import has ended. What C has buffered for these descriptors is dropped.
     #[staticmethod]
     fn note_import(repeated: Vec<RawFd>) {
-        HAS_IMPORTED.store(true, Relaxed);
         c_files::discard(&repeated);
     }
 
-    /// `grace_s` is how long a kill is to wait. `None` says that there is nothing to do even at the job's end.
+    /// `grace_s` is how long a kill is to wait. With 0 the work is only routine, and with `None` there is none.
     #[staticmethod]
     fn announce(client: &Client, grace_s: Option<u64>, is_under_way: bool) {
         let Some(own) = footprint::of_this_process() else { return };
-        own.set_grace(Duration::from_secs(grace_s.unwrap_or(0)));
+        // First, since the kill may follow at once when the grace ends.
         client.session.channel.send(Request::ExitWork(match grace_s {
             None => ExitWork::None,
+            Some(0) => ExitWork::Routine,
             Some(_) if is_under_way => ExitWork::UnderWay,
             Some(_) => ExitWork::Pending,
         }));
+        own.set_grace(Duration::from_secs(grace_s.unwrap_or(0)));
     }
 
-    /// Exits with `status`, or dies of the signal that a negative one names. With none it waits to be killed.
-    /// It keeps the GIL, so no more of the program runs.
+    /// Tells the driver whether this worker's death would lose some of the job's own work.
     #[staticmethod]
-    fn end(client: &Client, closes_native_files: bool, status: Option<i32>) {
-        if closes_native_files {
+    fn report_debt(client: &Client, is_owed: bool) {
+        report(client, if is_owed { ExitReport::Owed } else { ExitReport::Settled });
+    }
+
+    #[staticmethod]
+    fn report_failure(client: &Client, traceback: String) {
+        report(client, ExitReport::Failed(traceback));
+    }
+
+    /// The objects that have a finalizer, or else the classes that give theirs one. See `Worker::objects_of`.
+    #[staticmethod]
+    fn with_finalizers(py: Python<'_>, are_classes: bool) -> PyResult<Vec<Bound<'_, PyAny>>> {
+        let all = py.import("gc")?.call_method0("get_objects")?.try_iter()?;
+        let is_wanted = |it: &Bound<'_, PyAny>| match are_classes {
+            true => it.cast::<PyType>().is_ok_and(|class| process::has_finalizer(class.as_borrowed())),
+            false => process::has_finalizer(it.get_type().as_borrowed()),
+        };
+        Ok(all.flatten().filter(is_wanted).collect())
+    }
+
+    /// Calls the object's `__del__`, unless Python has done so. Python then never does.
+    #[staticmethod]
+    fn finalize(object: &Bound<'_, PyAny>) {
+        process::call_finalizer(object);
+    }
+
+    /// Finalizes the interpreter if it `frees_objects`, and the native libraries if no task is using them. It then exits with `status`, or
+    /// dies of the signal that a negative one names. With none it waits to be killed. No more of the program runs.
+    #[staticmethod]
+    fn end(
+        py: Python<'_>,
+        client: &Client,
+        is_idle: bool,
+        frees_objects: bool,
+        settles: bool,
+        status: Option<i32>,
+    ) {
+        if frees_objects {
+            audit::remove_hooks();
+            process::finalize_interpreter(py);
+        }
+        if is_idle {
             c_files::finalize_libraries();
+            process::cancel_alarm();
+        }
+        if settles {
+            report(client, ExitReport::Settled);
         }
         match status.map(|it| (it, rustix::process::Signal::from_named_raw(-it))) {
             None => Self::announce(client, None, false),
@@ -125,5 +178,11 @@ impl Exiting {
     #[staticmethod]
     fn flush_c_files() {
         c_files::flush();
+    }
+}
+
+fn report(client: &Client, report: ExitReport) {
+    if footprint::of_this_process().is_some() {
+        client.session.channel.send(Request::ExitReport(report));
     }
 }

@@ -1,6 +1,8 @@
 //! The little that a worker asks of the C library directly.
 #![allow(unsafe_code)]
 
+use pyo3::prelude::*;
+use pyo3::types::PyType;
 use rustix::process::{getpid, kill_process};
 use tenure_node::wire::INTERRUPT_SIGNAL;
 
@@ -8,6 +10,32 @@ use tenure_node::wire::INTERRUPT_SIGNAL;
 pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(code) }
+}
+
+unsafe extern "C" {
+    /// The stable ABI leaves it out, but every CPython since 3.4 has it.
+    fn PyObject_CallFinalizer(object: *mut pyo3::ffi::PyObject);
+}
+
+pub fn has_finalizer(class: Borrowed<'_, '_, PyType>) -> bool {
+    // SAFETY: it is a class, and the slot exists in every version.
+    !unsafe { pyo3::ffi::PyType_GetSlot(class.as_type_ptr(), pyo3::ffi::Py_tp_finalize) }.is_null()
+}
+
+pub fn call_finalizer(object: &Bound<'_, PyAny>) {
+    // SAFETY: the object is alive, and the GIL is held.
+    unsafe { PyObject_CallFinalizer(object.as_ptr()) }
+}
+
+/// The caller must never return to Python, nor use or drop any of its objects.
+pub fn finalize_interpreter(_attached: Python<'_>) {
+    // SAFETY: the GIL is held. `Py_Exit` does the same beneath running frames.
+    unsafe { pyo3::ffi::Py_FinalizeEx() };
+}
+
+pub fn cancel_alarm() {
+    // SAFETY: `alarm` has no preconditions.
+    unsafe { libc::alarm(0) };
 }
 
 /// Makes the main thread ask, in its signal handler, whether its task is to be interrupted.

@@ -216,7 +216,9 @@ impl Process {
                 self.work(scene)
             }
             Reply::Interrupt { turn } => self.interrupt(turn, scene),
-            Reply::WindUp => unreachable!("no worker here has work to do at its exit"),
+            Reply::WindUp | Reply::ExitLosses(..) => {
+                unreachable!("no worker here has work to do at its exit")
+            }
             Reply::Finish => {
                 self.is_finishing = true;
                 self.exit_if_finished(scene)

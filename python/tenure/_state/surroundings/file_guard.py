@@ -15,7 +15,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from tenure._code import cache, commands, writes
 from tenure._inspection import declarations, refusal
@@ -33,12 +33,23 @@ _CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 
 
+class Repeat(NamedTuple):
+    """An import or a set-up that the caller has run too."""
+
+    module: str
+    declaration: str
+    """What `tenure.local` takes to lift the guard."""
+    made: set[str]
+
+
 class _Guarded(threading.local):
     def __init__(self) -> None:
         self.module: str | None = None
         self.plugin: str | None = None
         self.set_up: str | None = None
         """The function of that module which is being repeated, if it is not the import."""
+        self.at_exit: Callable[[str], NoReturn] | None = None
+        """Refuses a harm, if it is an exit handler that runs. That one's guard sees Python's own calls."""
         self.made: set[str] | None = None
         """The files and folders that the imports under way have made, and so may remove."""
         self.began_ns, self.listed = 0, set[str]()
@@ -53,16 +64,20 @@ around_repeat: Callable[[str | None, bool], contextlib.AbstractContextManager[ob
 
 @contextlib.contextmanager
 def guarding(
-    module: str | None, callers: native_writes.Unguarded | None, set_up: str | None = None
+    module: str | None,
+    callers: native_writes.Unguarded | None,
+    set_up: str | None = None,
+    at_exit: Callable[[str], NoReturn] | None = None,
 ) -> Iterator[None]:
     """`module` is `None` for an installed package, whose import may well keep a cache up to date."""
-    watch = around_repeat(module, set_up is not None) if around_repeat else contextlib.nullcontext()
+    watch = around_repeat(module, set_up is not None) if around_repeat and not at_exit else None
     if (
         module is not None
         and f"{module}.{'__setup__' if set_up else '__import__'}" in declarations.in_force.local
     ):
         module = None
-    outer, _thread.set_up = (_thread.module, _thread.made, _thread.set_up), set_up
+    outer = _thread.module, _thread.made, _thread.set_up, _thread.at_exit
+    _thread.set_up, _thread.at_exit = set_up, at_exit
     _thread.module, _thread.made = module, set() if outer[1] is None else outer[1]
     if outer[1] is None:
         _thread.began_ns, _thread.listed = time.clock_gettime_ns(_CLOCK_OF_FILES), set()
@@ -73,12 +88,19 @@ def guarding(
         # The guard cannot tell a task's other threads from those of a library that the import uses.
         is_native = _thread.plugin or _native_guards or (module and not set_up and not turns.other_threads())
         native = _guarding_native_code(module, callers) if is_native else contextlib.nullcontext()
-        with watch, native:
+        with watch or contextlib.nullcontext(), native:
             yield
     finally:
-        _thread.module, _thread.made, _thread.set_up = outer
+        _thread.module, _thread.made, _thread.set_up, _thread.at_exit = outer
         if outer[1] is None:
             databases.release_shared()
+
+
+def under_way() -> Repeat | None:
+    """The guarded import or set-up that this thread is in."""
+    if (module := _thread.module) is None or _thread.made is None:
+        return None
+    return Repeat(module, f"{module}.{'__setup__' if _thread.set_up else '__import__'}", _thread.made)
 
 
 @contextlib.contextmanager
@@ -187,12 +209,17 @@ def _birth_ns(path: str) -> int:
     return int(seconds * 10**9 + nanoseconds) if known & _STATX_BTIME else 0
 
 
+def may_be_data(path: str) -> bool:
+    """A node unpacks its own copy of the code in the cache."""
+    return not path.startswith(cache.roots()) and not _NOT_DATA.search(path)
+
+
 def _check_change(path: str, event: str) -> None:
-    if not _is_guarded() or path.startswith(cache.roots()):  # A node unpacks its own copy of the code there.
+    if not _is_guarded() or _thread.at_exit or not may_be_data(path):
         return
     if _thread.set_up and _is_called_from("tenure._api.drafts"):  # It replaces a whole file with another.
         return
-    if not _NOT_DATA.search(path) and _is_existing(path):
+    if _is_existing(path):
         is_data = os.path.isfile(path) or (event != "open" and os.path.isdir(path))
         is_lock = is_data and _thread.set_up and event == "open" and _may_be_lock(path)
         if is_data and event in _HARMS and not is_lock:
@@ -215,6 +242,8 @@ def _check_command(event: str, args: tuple[Any, ...]) -> None:
 
 
 def _refuse(harm: str, module: str | None = None) -> NoReturn:
+    if _thread.at_exit is not None:
+        _thread.at_exit(harm)
     is_set_up, module = module is None and _thread.set_up, str(module or _thread.module)
     if is_set_up:
         refusal.refuse(
