@@ -120,6 +120,29 @@ def test_a_job_that_ends_while_the_history_is_away_leaves_its_outcome(office, he
     assert comes_true(lambda: ("lost" if "driver" in head else "failed") in past(), 30)
 
 
+@pytest.mark.parametrize("storage", ["gone", "hung"])
+def test_jobs_outlive_their_whole_cluster_while_the_history_is_away(office, storage):
+    def past():
+        return [it["state"] for it in ask("jobs", "--past")["jobs"]]
+
+    def spooled():
+        return [json.loads(it.read_text())["state"] for it in office.root.glob("head/unsaved-jobs/*/*.json")]
+
+    os.environ["PYTHONPATH"] = str(office.write("hooks/sitecustomize.py", SLOW_STORAGE).parent)
+    (history := office.root / "history").mkdir()
+    flags = f"--history={history}", f"--dir={office.root}/head"
+    head, node = office.head(*flags), office.node()
+    office.run("tenure.init()").succeed()
+    eventually(lambda: any(history.glob("ended/*.json")), "the first record")
+    (office.root / "hold").touch() if storage == "hung" else history.rename(office.root / "away")
+    office.run("tenure.init()\n1 / 0").exit_code()
+    eventually(lambda: "failed" in spooled(), "the head's own copy")
+    head.kill(), node.kill()
+    (office.root / "held").unlink() if storage == "hung" else (office.root / "away").rename(history)
+    office.head(*flags)
+    eventually(lambda: past() == ["failed", "succeeded"] and not spooled(), "both jobs")
+
+
 SLOW_STORAGE = """
     import os, sys, time
 
@@ -163,8 +186,3 @@ def test_a_late_write_of_a_deposed_head_does_not_undo_a_jobs_end(office):
     assert [it["state"] for it in eventually(lambda: ask("jobs", "--past")["jobs"], "the job")] == [
         "succeeded"
     ]
-
-
-OPEN_CASES = {
-    "test_a_job_that_ends_while_the_history_is_away_leaves_its_outcome[killed_with_the_driver]": "known-13"
-}

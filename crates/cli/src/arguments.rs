@@ -178,7 +178,8 @@ pub(crate) struct Head {
     /// The port to listen on, or 0 for any free one
     #[arg(long, default_value_t = 7411)]
     pub(crate) port: u16,
-    /// Where to save the roster, without --etcd [default: nowhere; a new head learns it from the nodes]
+    /// Where to save the roster, without --etcd [default: nowhere; a new head learns it from the nodes], and the jobs
+    /// that --history cannot take yet [default: ~/.local/state/tenure]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
     /// Record every job and its logs here: a folder, or s3://bucket/prefix

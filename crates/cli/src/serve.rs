@@ -31,8 +31,10 @@ static HAS_HANDLED_SHUTDOWN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::defa
 
 pub(crate) fn head(arguments: arguments::Head, credentials: Credentials, interpreter: PathBuf) -> Result<()> {
     let arguments::Head { host, port, dir, policy, history, history_days, etcd } = arguments;
-    let keeping = etcd.options().map(Keeping::Etcd).or(dir.map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
-    let history = history.map(|address| History::open(address, history_days.into(), interpreter)).transpose();
+    let keeping =
+        etcd.options().map(Keeping::Etcd).or(dir.clone().map(Keeping::Folder)).unwrap_or(Keeping::Nowhere);
+    let history =
+        history.map(|address| History::open(address, history_days.into(), interpreter, dir)).transpose();
     let history = history.map_err(|error| anyhow!("cannot use --history: {error}"))?;
     let mut signals = prepare(&credentials)?;
     let server = HeadServer::start(HeadOptions { host, port, keeping, policy, history, credentials })?;

@@ -9,7 +9,7 @@ use std::time::Instant;
 use tenure_core::{JobId, Moment, NodeId, Window};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::record::{FORMAT, Record};
+use super::record::Record;
 use super::storage::Storage;
 use crate::logs::{Line, Log};
 use crate::words;
@@ -193,7 +193,7 @@ impl Archive {
     fn read(&mut self, keys: &[Key]) -> io::Result<Found> {
         let (paths, mut found) = (Vec::from_iter(keys.iter().map(Key::path)), Found::default());
         for ((text, path), key) in self.storage.read(&paths)?.into_iter().zip(paths).zip(keys) {
-            match text.as_deref().map(parse) {
+            match text.as_deref().map(Record::parse) {
                 Some(Ok(record)) if record.state.is_final() => found.records.push(record),
                 Some(Ok(record)) => found.records.push(self.read_end(key)?.unwrap_or(record)),
                 Some(Err(why)) => found.troubles.push(format!("{path} is left out: {why}.")),
@@ -204,18 +204,12 @@ impl Archive {
     }
 
     fn read_end(&mut self, key: &Key) -> io::Result<Option<Record>> {
-        Ok(self.storage.read(&[key.path_of_end()])?.pop().flatten().and_then(|text| parse(&text).ok()))
-    }
-}
-
-fn parse(text: &str) -> Result<Record, String> {
-    let damaged = |error| format!("it is damaged ({error})");
-    let value: serde_json::Value = serde_json::from_str(text).map_err(damaged)?;
-    match value["format"].as_u64() {
-        Some(format) if format > FORMAT.into() => {
-            Err(format!("it has format {format}, which needs a later release"))
-        }
-        _ => serde_json::from_value(value).map_err(damaged),
+        Ok(self
+            .storage
+            .read(&[key.path_of_end()])?
+            .pop()
+            .flatten()
+            .and_then(|text| Record::parse(&text).ok()))
     }
 }
 

@@ -1,21 +1,25 @@
 //! The thread that keeps the history: it saves the ledger's jobs and their logs, searches them, and removes old ones.
 //!
-//! Only this thread ever waits for the storage. A job that cannot be saved stays in the ledger and is tried again.
+//! Only this thread ever waits for the storage. A job that cannot be saved stays in the ledger and the spool, and is tried again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{env, io, thread};
 
 use tenure_core::{FromLedger, JobId, Moment, NodeId, TermId};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::{info, warn};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::archive::{Archive, Found};
 use super::entry::Entry;
 use super::ledger::{Entries, Members};
+use super::record::Record;
+use super::spool::Spool;
 use super::storage::Storage;
 use crate::logs::{Line, NewLines};
 use crate::{Cluster, Log, Survey, words};
@@ -34,12 +38,22 @@ const SECONDS_IN_A_DAY: f64 = 86_400.0;
 pub struct History {
     storage: Storage,
     days: f64,
+    spool: PathBuf,
 }
 
 impl History {
     /// Fails only for a bad address or a missing library. The storage itself may be away.
-    pub fn open(address: String, days: f64, interpreter: PathBuf) -> io::Result<Self> {
-        Ok(Self { storage: Storage::open(interpreter, address)?, days })
+    /// Meanwhile records are kept below the head's `own_folder`, or else below its user's.
+    pub fn open(
+        address: String,
+        days: f64,
+        interpreter: PathBuf,
+        own_folder: Option<PathBuf>,
+    ) -> io::Result<Self> {
+        let storage = Storage::open(interpreter, address)?;
+        let users_folder = || env::home_dir().unwrap_or_else(|| "/".into()).join(".local/state/tenure");
+        let name = format!("unsaved-jobs/{:016x}", xxh3_64(storage.address().as_bytes()));
+        Ok(Self { storage, days, spool: own_folder.unwrap_or_else(users_folder).join(name) })
     }
 }
 
@@ -54,11 +68,12 @@ type Request = Box<dyn FnOnce(&mut Keeper) + Send>;
 pub(super) struct Archivist {
     pub address: String,
     requests: SyncSender<Request>,
+    spool: Arc<Spool>,
 }
 
 impl Archivist {
     pub fn start(
-        History { storage, days }: History,
+        History { storage, days, spool }: History,
         entries: Entries,
         members: Members,
         cluster: Cluster,
@@ -66,8 +81,10 @@ impl Archivist {
         let (address, (requests, taken)) =
             (storage.address().to_owned(), mpsc::sync_channel(WAITING_REQUESTS));
         let (archive, listed) = (Archive::new(storage), Instant::now());
+        let spool = Spool::start(spool, entries.clone())?;
         let keeper = Keeper {
             archive,
+            spool: spool.clone(),
             days,
             entries,
             members,
@@ -78,7 +95,7 @@ impl Archivist {
             failure: None,
         };
         thread::Builder::new().name("tenure-history".into()).spawn(move || keeper.run(&taken))?;
-        Ok(Self { address, requests })
+        Ok(Self { address, requests, spool })
     }
 
     pub async fn search(&self, job: Option<String>, count: usize) -> Found {
@@ -111,6 +128,7 @@ impl Archivist {
             || !matches!(is_done.recv_timeout(ANSWER_PATIENCE), Ok(Ok(())))
         {
             warn!("stopping, though the latest jobs may not have been saved in {}", self.address);
+            self.spool.write_overdue(true);
         }
     }
 
@@ -137,6 +155,7 @@ impl Archivist {
 /// The thread's own state.
 struct Keeper {
     archive: Archive,
+    spool: Arc<Spool>,
     days: f64,
     entries: Entries,
     members: Members,
@@ -186,11 +205,31 @@ impl Keeper {
             self.listed = Instant::now();
             self.archive.forget_index();
         }
-        if self.entries.lock().is_empty() {
+        let has_jobs = !self.entries.lock().is_empty();
+        if has_jobs {
+            self.save_due_jobs()?;
+        }
+        if self.members.term().is_some() {
+            self.spool.clone().drain(|job, record| self.save_spooled(job, &record))?;
+        }
+        if !has_jobs {
             return Ok(());
         }
-        self.save_due_jobs()?;
         self.term.map_or(Ok(()), |_| self.archive.prune(words::now() - self.days * SECONDS_IN_A_DAY))
+    }
+
+    /// Saves a record that this head or an earlier one has spooled, unless the history has a later one.
+    fn save_spooled(&mut self, job: JobId, record: &Record) -> io::Result<()> {
+        self.follow_changes()?;
+        let is_later = |saved: Record| {
+            saved.state.is_final() || (!record.state.is_final() && saved.until >= record.until)
+        };
+        if !self.archive.saved(job, record)?.is_some_and(is_later) {
+            self.archive.save(job, record)?;
+            // If this head knows more of the job, it saves that in the next round.
+            self.entries.lock().entry(job).and_modify(|entry| entry.saved = None);
+        }
+        Ok(())
     }
 
     /// Forgets what it knew of the history, if another head has led meanwhile or the folder is another.

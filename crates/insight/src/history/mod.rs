@@ -6,6 +6,7 @@
 //! | `entry`, `ledger` | the running and recent jobs, in the head's memory |
 //! | `archivist` | the thread that saves them, so that slow storage holds up nothing else |
 //! | `archive`, `storage` | the files under `--history`, and the process that reads and writes them |
+//! | `spool` | the records that the storage has not taken, in a folder of the head's own |
 //! | `past` | `tenure jobs --past` |
 
 mod archive;
@@ -14,6 +15,7 @@ mod entry;
 mod ledger;
 mod past;
 mod record;
+mod spool;
 mod storage;
 
 pub use archivist::History;

@@ -9,7 +9,7 @@ use tenure_core::{FunctionCounts, JobDescription, JobId, Progress};
 
 use crate::words;
 
-pub(super) const FORMAT: u32 = 2;
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -72,6 +72,18 @@ impl Record {
             state,
             reason,
             functions,
+        }
+    }
+
+    /// An error says why it cannot be read.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        let damaged = |error| format!("it is damaged ({error})");
+        let value: serde_json::Value = serde_json::from_str(text).map_err(damaged)?;
+        match value["format"].as_u64() {
+            Some(format) if format > FORMAT.into() => {
+                Err(format!("it has format {format}, which needs a later release"))
+            }
+            _ => serde_json::from_value(value).map_err(damaged),
         }
     }
 
