@@ -43,10 +43,23 @@ pub(crate) enum Command {
     Drain(Drain),
     /// Stop a job: its tasks and their processes end, and its driver gets JobKilledError
     Kill(Kill),
+    /// Run a script on this machine, and list the declarations that its variables need
+    Adopt(Adopt),
     #[command(flatten)]
     Look(Look),
     #[command(flatten)]
     Overnight(Overnight),
+}
+
+#[derive(Debug, Args, serde::Serialize)]
+#[group(skip)]
+pub(crate) struct Adopt {
+    /// Add the declarations to the tenure.toml beside the script
+    #[arg(long)]
+    write: bool,
+    /// The script, and then its arguments
+    #[arg(value_name = "SCRIPT [ARGS]", required = true, trailing_var_arg = true)]
+    script: Vec<String>,
 }
 
 #[derive(Debug, Subcommand)]

@@ -74,6 +74,9 @@ fn dispatch(
         Command::Node(options) => serve::node(options, credentials()?, interpreter, platform),
         Command::Look(look) => look::run(look, credentials()?, &interpreter),
         Command::Overnight(command) => overnight::run(command, || Ok(credentials()?), &interpreter),
+        Command::Adopt(options) => {
+            overnight::hand_over(&interpreter, "tenure._adopt.command", &serde_json::json!(options))
+        }
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
         Command::Kill(options) => kill::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),

@@ -146,7 +146,7 @@ fn runs_of_history(cluster: &Cluster) -> Result<Option<String>> {
 }
 
 /// Replaces this process with the Python module, so it returns only if that fails.
-fn hand_over(interpreter: &Path, module: &str, options: &serde_json::Value) -> Result<()> {
+pub(crate) fn hand_over(interpreter: &Path, module: &str, options: &serde_json::Value) -> Result<()> {
     let error = Command::new(interpreter).args(["-P", "-m", module, &options.to_string()]).exec();
     Err(anyhow!("cannot start {}: {error}", interpreter.display()))
 }

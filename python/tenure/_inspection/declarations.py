@@ -12,10 +12,10 @@ from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import NamedTuple
 
-from tenure._inspection import digests, memos, modules
+from tenure._inspection import digests, memos, modules, sightings
 from tenure._interpreter.main_module import script_globals
 
-_FILE = "tenure.toml"
+FILE = "tenure.toml"
 
 
 class Declared(NamedTuple):
@@ -166,6 +166,7 @@ def _folders(job: dict[str, ModuleType]) -> set[str]:
     found = {os.path.dirname(os.path.abspath(script))} if isinstance(script, str) else set()
     if not found and "" in sys.path and os.path.isdir("."):  # A notebook's folder is its directory.
         found.add(os.path.abspath("."))
+    found.update(filter(None, [sightings.folder]))
     for module in job.values():
         spec = modules.namespace_of(module)["__spec__"]
         found.update(_ancestors(spec.origin, spec.name.count(".") + 1 + (spec.parent == spec.name)))
@@ -180,7 +181,7 @@ def _ancestors(path: str, count: int) -> Iterator[str]:
 @functools.cache
 def _read_file(folder: str) -> Declared:
     """It is read once, as the code beside it is."""
-    if not os.path.isfile(path := os.path.join(folder, _FILE)):
+    if not os.path.isfile(path := os.path.join(folder, FILE)):
         return Declared()
     try:
         with open(path, encoding="utf-8-sig") as file:

@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 from types import TracebackType
 from typing import TYPE_CHECKING, NamedTuple, NoReturn
 
+from tenure._inspection import sightings
 from tenure._inspection.modules import Place, prefixes
 from tenure._native import Signs, take_no_more_tasks
 from tenure.exceptions import StateError
@@ -48,10 +49,14 @@ has_begun_a_task = False
 def note(differences: Iterable["Difference"], circumstances: Circumstances | None = None) -> None:
     for each in differences:
         finding = _Finding(each.how, can_be_sent=each.kind not in ("cache", "unreadable"))
-        _findings[each.name] = (
-            finding if circumstances is None else _explained(each.name, finding, circumstances)
-        )
-        spoil()
+        finding = finding if circumstances is None else _explained(each.name, finding, circumstances)
+        if sightings.folder is None:
+            _findings[each.name] = finding
+            spoil()
+        elif each.kind == "unreadable":
+            sightings.record("unreadable", each.name, finding.how)
+        else:
+            sightings.record("differs" if finding.can_be_sent else "cannot be sent", each.name, finding.how)
 
 
 def note_failed_import(module: str, why: str) -> None:
@@ -119,6 +124,8 @@ def outcome_of(error: BaseException, is_first_task: bool) -> BaseException | Non
         return None
     if not is_refused:
         return error
+    for text, variables in _others.items():
+        sightings.record("refused", next(iter(variables), ""), text)
     verdict = _error()
     # An error that the task raised instead may well follow from the difference.
     verdict.__context__ = error.__context__ if isinstance(error, StateError) else error

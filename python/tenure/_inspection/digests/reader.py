@@ -55,12 +55,14 @@ class Reader:
         objects, start_ns = self._objects, time.perf_counter_ns()
         if objects is None or self._namespaces.have_changed() or objects.has_changed():
             return True
-        if time.perf_counter_ns() - start_ns < slow_checks.SLOW_NS:
+        if (elapsed_ns := time.perf_counter_ns() - start_ns) < slow_checks.SLOW_NS:
             self._slow_checks = 0
         else:
             self._slow_checks += 1
             if self._slow_checks == slow_checks.IN_A_ROW:
                 slow_checks.warn_once(objects, self._nodes)
+            if self._slow_checks == slow_checks.IN_A_ROW_FOR_ADOPT:
+                slow_checks.tell_adopt(objects, self._nodes, elapsed_ns)
         return False
 
     def note_signs(self, signs: Signs) -> None:

@@ -1,0 +1,86 @@
+"""`tenure adopt`. It is given its options as JSON."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import textwrap
+from pathlib import Path
+
+from tenure._adopt import advice, declarations_file, sources
+from tenure._adopt.advice import Advice
+from tenure._inspection import sightings
+from tenure._inspection.declarations import FILE
+
+_MOST_RUNS = 5
+_WIDTH = 100
+
+
+def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]:
+    """Returns the script's status, and what it needs besides these declarations."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, sightings.FILE).touch()
+        declarations_file.add(Path(folder, FILE), on_trial)
+        environment = {
+            name: it for name, it in os.environ.items() if name not in ("TENURE_ADDRESS", "RAY_ADDRESS")
+        }
+        run = subprocess.run(
+            [sys.executable, *command], env=environment | {sightings.VARIABLE: folder}, check=False
+        )
+        return run.returncode, advice.for_all(sightings.read(folder))
+
+
+def _find(command: list[str]) -> tuple[int, list[Advice]]:
+    """A task that lacks the driver's value may end the script. It is then run again with the lines so far."""
+    declared: dict[str, Advice] = {}
+    for runs_left in reversed(range(_MOST_RUNS)):
+        status, found = _run(command, [*declared.values()])
+        new = {it.name: it for it in found if it.declaration is not None and it.name not in declared}
+        declared |= new
+        if status == 0 or not new or not runs_left:
+            break
+        print(
+            "\ntenure adopt: the script has failed, so it is run again with the lines so far.",
+            file=sys.stderr,
+        )
+    return status, [*declared.values(), *(it for it in found if it.declaration is None)]
+
+
+def _paragraph(found: Advice, script: Path) -> str:
+    line = (
+        f'tenure.{found.declaration}("{found.name}")'
+        if found.declaration
+        else f"{found.name or 'A task'} needs your choice"
+    )
+    places = sources.places_that_change(found.name, script) if found.name else []
+    text = found.reason + (f" It is changed at {', '.join(places)}." if places else "")
+    return "\n".join([line, *textwrap.wrap(text, _WIDTH, initial_indent="    ", subsequent_indent="    ")])
+
+
+def main() -> None:
+    options = json.loads(sys.argv[1])
+    if not (script := Path(options["script"][0]).absolute()).is_file():
+        sys.exit(f"error: there is no script at {script}")
+    status, found = _find([str(script), *options["script"][1:]])
+    lines = [it for it in found if it.declaration is not None]
+    print("", *(_paragraph(it, script) for it in found), sep="\n\n" if found else "")
+    if found:
+        print("\nTasks went on past these differences, so do not use what this run has computed.")
+    elif status == 0:
+        print("The script needs no other declarations.")
+    if lines and options["write"]:
+        try:
+            declarations_file.add(file := script.with_name(FILE), lines[::-1])
+        except (OSError, ValueError) as error:
+            sys.exit(f"error: cannot add these lines to {file}: {error}")
+        print(f"The lines are now in {file}. Review them, since a wrong `local` is believed.")
+    elif lines:
+        print(f"With --write, the lines are added to {script.with_name(FILE)}.")
+    if status != 0:
+        sys.exit(f"error: the script has ended with status {status}, so it may need more")
+    sys.exit(int(len(lines) < len(found)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,124 @@
+"""`tenure adopt` finds the declarations that a script needs, and the script then runs right."""
+
+import subprocess
+import sys
+import textwrap
+import tomllib
+
+import pytest
+from cluster import program
+
+DESK = """
+    import sqlite3, time
+    SETTINGS, SHOCKS, is_ready = {"paths": 100}, {}, False
+    DB = sqlite3.connect(":memory:", check_same_thread=False)
+    def prepare():
+        global is_ready
+        if not is_ready:
+            time.tzset()
+            is_ready = True
+    def price(name):
+        prepare()
+        return DB.execute("select ?", [SETTINGS["paths"]]).fetchone()[0] * SHOCKS.get(name, 1)
+    """
+JOB = """
+    import sys, tenure, desk
+    tenure.init(num_cpus=1)
+    desk.SETTINGS["paths"] = int(sys.argv[2])
+    desk.SHOCKS.update(EUR=2)
+    desk.prepare()
+    print("prices", tenure.get([tenure.remote(desk.price).remote(it) for it in ("EUR", "USD")]))
+    """
+
+
+@pytest.fixture
+def folder(tmp_path):
+    class Folder:
+        toml = tmp_path / "tenure.toml"
+
+        def write(self, **files):
+            for name, text in files.items():
+                (tmp_path / f"{name}.py").write_text(textwrap.dedent(text))
+
+        def run(self, *command):
+            command = [*command, "job.py", "--paths", "500"]
+            return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=150)
+
+        def adopt(self, *options):
+            return self.run(program("tenure"), "adopt", *options)
+
+        def declared(self):
+            return tomllib.loads(self.toml.read_text("utf-8-sig"))
+
+    return Folder()
+
+
+def test_one_run_finds_every_line_and_the_script_is_then_right(folder):
+    folder.write(desk=DESK, job=JOB)
+    assert "StateError" in folder.run(sys.executable).stderr
+
+    listing = folder.adopt()
+    assert listing.returncode == 0 and listing.stdout.count("prices") == 1, listing.stderr
+    assert 'tenure.send("desk.SETTINGS")' in listing.stdout and "job.py:4" in listing.stdout
+    assert not folder.toml.exists()
+
+    assert folder.adopt("--write").returncode == 0
+    assert folder.declared() == {
+        "local": ["desk.DB", "desk.is_ready"],
+        "send": ["desk.SETTINGS", "desk.SHOCKS"],
+    }
+    assert folder.run(sys.executable).stdout == "prices [1000, 500]\n"
+    assert "needs no other declarations" in folder.adopt("--write").stdout
+
+
+def test_a_script_that_fails_without_the_drivers_value_is_run_again(folder):
+    job = JOB + "import late; late.RATES.append(3); assert tenure.get(tenure.remote(late.rate).remote()) == 3"
+    folder.write(desk=DESK.replace("SHOCKS.get(name, 1)", "SHOCKS['EUR']"), job=job)
+    folder.write(late="RATES = []\ndef rate(): return RATES[0]")
+    assert folder.adopt("--write").returncode == 0
+    assert sorted(folder.declared()["send"]) == ["desk.SETTINGS", "desk.SHOCKS", "late.RATES"]
+
+
+def test_a_table_that_is_slow_to_check_is_local_unless_the_driver_has_changed_it(folder):
+    tables = """
+        import numpy as np, polars as pl
+        KEPT, EDITED = (pl.DataFrame({"price": np.arange(2_000_000) + it}) for it in range(2))
+        """
+    job = """
+        import tenure, tables
+        tables.EDITED[0, "price"] = 7
+        task = tenure.remote(lambda: tables.KEPT.height + tables.EDITED.height)
+        tenure.get([task.remote() for _ in range(15)])
+        """
+    folder.write(tables=tables, job=job)
+    assert folder.adopt("--write").returncode == 0
+    assert folder.declared() == {"local": ["tables.KEPT"], "send": ["tables.EDITED"]}
+
+
+def test_a_choice_that_changes_the_numbers_is_left_to_a_person(folder):
+    job = "import random, tenure\nrng = random.Random(1)\ntenure.get(tenure.remote(lambda: rng.random()).remote())"
+    folder.write(job=job)
+    listing = folder.adopt("--write")
+    assert listing.returncode == 1 and "__main__.rng needs your choice" in listing.stdout
+    assert not folder.toml.exists()
+
+
+FILES = {
+    "comments": '# Ours.\nlocal = ["other.cache"]  # Checked.\n',
+    "no last newline": 'constant = []\n# Ours.\nlocal = [\n  "other.cache",\n]',
+    "Windows": '\ufeff"local" = ["other.cache"]\r\n# Ours.\r\n',
+}
+
+
+@pytest.mark.parametrize("case", FILES)
+def test_writing_keeps_what_the_file_has(folder, case):
+    folder.write(desk=DESK, job=JOB)
+    folder.toml.write_bytes(FILES[case].encode())
+    assert folder.adopt("--write").returncode == 0
+    assert folder.declared()["local"] == ["desk.DB", "desk.is_ready", "other.cache"]
+    assert "# Ours." in folder.toml.read_text("utf-8-sig")
+
+
+def test_a_missing_script_is_an_error(folder):
+    listing = folder.adopt()
+    assert listing.returncode == 1 and "there is no script at" in listing.stderr
