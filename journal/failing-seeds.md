@@ -1,0 +1,55 @@
+# The seeds that failed on b2aa64cc
+
+Each was traced on a simulator built from that commit, since any change to the core moves them. No exemption was added. The kinds are model-labelled.
+
+## The oracle was wrong
+
+Each correction has a case in `cases/found.rs` that failed before it.
+
+| Seeds | Report | What happened |
+|---|---|---|
+| 42001035, 42007823 | Freed while held | Nothing was freed. A driver came back from its verdict while it was still cut from the owner, which retained the value. The oracle had assumed that it is listed again soon after waking. It now looks at whether it has been (`awaits_relisting`). |
+| 42004685 | An error with no cause | The node had left by a drain. The oracle did not count a stopped node as gone. |
+| 42017609 | Two attempts overlap | A confined attempt was released before any outcome had come, and so stood for an ordinary one. |
+
+## The runtime was wrong
+
+| Seeds | Cause |
+|---|---|
+| 49322, 98187, and 42270 with `--doubts` | [A `wait` on a stalled child](stalled-waits.md). |
+| 43000408 with `--small-drivers` | Values that had lost a copy shared one cursor over the nodes, so one of them never came to the only node with room. Each now goes round by itself. The new case was not seen to fail without the fix, but the seed did. |
+| 43000543, 43001054 with `--generators` | A task's outcome was not discarded after a failed `wait`. That came with the fix above it, and was never released. |
+
+A task could also wait behind the tasks of another submitter that its node was holding back (known-68). It now passes them.
+
+## Still failing at 01d2fc6b
+
+| Seeds | What is known |
+|---|---|
+| 42001129, 80651 | An innocent task is blamed for crashes that happened to fall on it. |
+| 42007758 | A result is kept at rest for over 30 s. A pending task holds it, and waits for a node on which workers had failed to start. |
+| 42011414, 42015683, 42016060 | A task waits for 8 to 43 s while a worker is free. They were not traced to the end. |
+| 48414, 45653 with `--writers` | A provisional `OwnerLost` comes under overlapping faults, and the oracle does not allow it. |
+| 42221 with `--writers` | The head withholds verdicts. |
+| 44257 | The new mirror of a pack of recipes stays in memory for over 30 s. |
+| 678, 2792, 42680, 43031 with `--generators` | A live worker is killed. This was not traced. |
+
+42003378, 41010, 42554, and 41177 with `--doubts` now pass, perhaps only by their timing.
+
+## New seeds
+
+From 43000000, at 01d2fc6b:
+
+| Kind | Seeds | Failed | Of which fixed |
+|---|---|---|---|
+| Plain | 8,000 | 2 waits: 43000557, 43004914 | 0 |
+| `--generators` | 1,200 | 1 wait, 2 spins | 2 |
+| `--doubts`, `--writers`, `--accounts` | 1,200 each | 0 | |
+| `--small-drivers` | 1,200 | 5 waits, 1 loss | 1 |
+
+Two of those five waits also fail on b2aa64cc. The others, 43000366, 43000505 and 43000759, are new: their tasks' inputs now [wait for room](limits-of-the-core.md#every-copy-dies-at-once).
+
+## Tests that changed
+
+The pins in `cases/release_seeds.rs` follow whichever seeds still show known-61. Those that stopped showing it must now pass.
+`idle_cluster_stops_writing` gives its `wait` a timeout, since the last results no longer become ready with one copy.

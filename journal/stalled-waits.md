@@ -1,0 +1,28 @@
+# A stalled task is never ready
+
+A task stalls when its input's owner is silent, or when no worker can start. Reads of its result then raise a provisional error, though it may still run.
+`wait` returned such a task as ready (tally-9). So a driver could go on to its next step, and the task ran afterwards. A worker's `wait` could instead block for an hour (seeds 49322 and 98187, and 42270 with `--doubts`).
+
+## The rule
+
+`Failure::holds_up` says which failures leave a result unready. A `wait` that cannot be met without such a result raises its error after 8 s, as `get` does. A shorter timeout just returns.
+`as_completed` raises only when all that are left are stalled. The driver's own period of grace in `wait` is deleted.
+
+A task that catches the error has computed with a fallback, so its outcome is discarded like that of a failed `get`. That was missed at first, and seeds 43000543 and 43001054 with `--generators` spun.
+
+Two more faults came to light. `wait(fetch_local=False)` returned a stalled task at once, in tasks too. And the binding remembered a stalled answer as final.
+
+The simulator's `oracle/waits.rs` now checks that no task starts after a `wait` has returned it.
+
+## What is left
+
+This is seeds-3. A handle whose own owner is silent is still returned as failed, though its task may run once that owner is back.
+Treating it as unready was tried first, and undone, because the acceptance test `wait_then_read` requires it to be returned. `wait_returns_no_task_of_a_silent_owner` is expected to panic.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| The chain in `test_lost_work.py` | It waited for a stalled task to be returned. It now asserts that a poll does not return it. |
+| `reader_ends_once` in `test_fallbacks_around_calls.py` | Its `wait` may now raise `OwnerLostError`. |
+| tally-9's case there | It is no longer expected to fail. |
