@@ -10,6 +10,7 @@ import pickle
 import signal
 import sys
 import time
+import weakref
 from dataclasses import dataclass
 
 import pytest
@@ -59,6 +60,22 @@ def test_handles_give_the_cycle_collector_no_work_and_go_with_a_cycle_that_holds
     gc.collect()
     with pytest.raises(ObjectFreedError):
         get(pickle.loads(name))
+
+
+def test_a_functions_first_call_leaves_no_cycle_that_holds_its_callers_variables():
+    class Marker:
+        pass
+
+    def submit():
+        marker = Marker()
+        get(tenure.remote(lambda: 1).remote())
+        return weakref.ref(marker)
+
+    gc.disable()
+    try:
+        assert submit()() is None
+    finally:
+        gc.enable()
 
 
 def test_the_handle_type_is_generic():

@@ -57,6 +57,8 @@ def of_caller(job: dict[str, ModuleType], inherited: Filled) -> Filled:
 def _running_script() -> CodeType | None:
     top = sys._current_frames().get(threading.main_thread().ident or 0)
     frames = [it for it, _ in traceback.walk_stack(top) if it.f_globals is script_globals()] if top else []
+    # It may be this very frame, and that cycle would keep the callers' handles until a collection.
+    del top
     return frames[-1].f_code if frames else None
 
 
