@@ -1,11 +1,13 @@
 """The waiting calls of a lost attempt's finished children are cancelled, as its own are."""
 
+import os
+import signal
 import time
 
 import pytest
 
 import tenure
-from support.actors import crash, start
+from support.actors import Log, crash, start
 from support.tasks import gated, get
 
 
@@ -65,3 +67,55 @@ def test_nor_does_it_if_the_attempt_is_lost_with_its_node(cluster, trace):
     trace.wait_for("posted", 2)
     trace.open("amount")
     assert get(booked) == 100
+
+
+def test_nor_if_its_parent_has_ended_and_died_with_the_attempt(cluster, trace):
+    """Nobody is left who knows of the call, so the actor refuses it."""
+    sound, doomed = cluster.start(2, cpus=3)
+    total, amounts = start(Total, **sound.pin), [gated.options(**sound.pin).remote(trace, "amount", 100)]
+    grandchild = tenure.remote(**sound.pin)(lambda: post(total, amounts) and None)
+    child = tenure.remote(**doomed.pin)(lambda: grandchild.remote() and None)
+
+    @tenure.remote(**doomed.pin)
+    def parent():
+        get(total.reset.remote())
+        get(child.remote())
+        time.sleep(1)
+        trace.stop_at("posted")
+        time.sleep(3)
+        return get(total.read.remote())
+
+    booked = parent.remote()
+    trace.wait_for("posted")
+    doomed.kill()
+    doomed.start()
+    trace.wait_for("posted", 2)
+    trace.open("amount")
+    trace.open("posted")
+    assert get(booked) == 100
+
+
+def test_an_actor_that_has_outlived_a_lost_attempt_goes_on_calling(pair, trace):
+    @tenure.remote
+    def open_desk():
+        return start(Log, name="desk", get_if_exists=True)
+
+    @tenure.remote
+    def parent(total):
+        desk = get(open_desk.remote())
+        get(total.reset.remote())
+        trace.stop_at("opened")
+        return desk
+
+    def add_up(total):
+        return get([*(total.add.remote(amount) for amount in (1, 2, 3)), total.read.remote()])[-1]
+
+    opened = parent.remote(total := start(Total))
+    first = trace.wait_for("opened")
+    desk = tenure.get_actor("desk")
+    pid = get(desk.pid.remote())
+    os.kill(first.pid, signal.SIGKILL)
+    trace.wait_for("opened", 2)
+    assert get([desk.call.remote(add_up, total), desk.pid.remote()]) == [6, pid]
+    trace.open("opened")
+    get(opened)

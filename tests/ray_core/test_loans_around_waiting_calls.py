@@ -17,7 +17,7 @@ LICENSED = {"resources": {"licence": 1}}
 
 
 @pytest.mark.parametrize("caller", ["new worker", "child", "control"])
-def test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting(cluster, trace, caller):
+def test_a_retry_does_not_keep_its_licence_from_what_its_last_try_left_waiting(cluster, trace, caller):
     cluster.start(cpus=3, resources={"licence": 2 if caller == "control" else 1})
     log = start(Log)
     get(log.pid.remote())
@@ -30,14 +30,15 @@ def test_a_retry_lends_its_licence_to_what_its_last_try_left_waiting(cluster, tr
         if trace.note("try") == 1:
             log.add.remote(echo.options(**LICENSED).remote(gated.remote(trace, "quotes")))
             raise ConnectionError
-        trace.open("quotes")
         return tenure.get(tenure.remote(book).remote()) if caller == "child" else book()
 
     result = desk.remote()
-    trace.wait_for("try", 2)
+    trace.wait_for("quotes")
+    time.sleep(2)
+    trace.open("quotes")
     ready, _ = tenure.wait([result], timeout=20)
     assert ready
-    assert get(result) in (1, 2)
+    assert get(result) == 2
 
 
 @pytest.mark.parametrize(("queued_s", "nodes"), [(12, 1), (12, 2), (0, 1)])

@@ -12,10 +12,6 @@ from support.actors import Log, start
 from support.tasks import get, noise
 
 CALLERS = ["running child", "finished child", "actor"]
-OPEN_CASES = {
-    f"test_a_repeat_has_none_of_the_calls_that_were_sent_before_its_crash[{caller}-large]": "annals-1"
-    for caller in CALLERS
-}
 
 PARTS = 6
 

@@ -1,9 +1,10 @@
 //! Routes what processes and nodes say about actors.
 
 use super::Node;
+use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Ending, Message, NameMessage, NodeId,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Life, Message, NameMessage, NodeId,
     Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
@@ -119,59 +120,20 @@ impl Node {
                 let call = services.placement.calls.remove(from, attempt).expect("a call ends once");
                 self.owners.on_call_ended(from, (attempt, call), Some(end), services);
             }
-            ActorMessage::Left(task, calls) => {
-                if let Some(owner) = self.owners.get_mut(task.owner) {
-                    owner.on_calls_left(task.seq, calls);
+            ActorMessage::AskIfStarted { actor, caller, epoch, last } => {
+                let life = Life { owner: actor.owner.node, epoch };
+                let before = self.runner.started_before(life, sender(caller), last);
+                services.cx.send(from, Message::Actor(ActorMessage::HaveStarted { actor, caller, before }));
+            }
+            ActorMessage::HaveStarted { actor, caller, before } => {
+                if let Some(owner) = self.owners.of(caller) {
+                    owner.on_calls_started(actor, before);
                 }
             }
-            ActorMessage::LeftByChild(child, calls) => {
-                if let Some((parent, _)) = services.leases.parent_of(child)
-                    && let Some((task, all)) = self.runner.descendants_calls(parent)
-                {
-                    all.extend(&calls);
-                    if self.runner.has_submitter(parent) {
-                        services
-                            .cx
-                            .send(parent.submitter, Message::Actor(ActorMessage::LeftUnder(task, calls)));
-                    }
-                }
-            }
-            ActorMessage::LeftUnder(task, calls) => {
-                if let Some(owner) = self.owners.get_mut(task.owner) {
-                    owner.on_calls_left_under(task.seq, calls);
-                }
-            }
-            ActorMessage::Withdraw(calls) => {
-                if let Some(owner) = self.owners.get_mut(calls.caller) {
-                    owner.withdraw_left_calls(calls, services);
-                }
-            }
-            ActorMessage::HurryLeft(calls, rank) => {
-                if let Some(owner) = self.owners.get(calls.caller) {
-                    owner.hurry_left_calls(calls, rank, &mut services.cx);
-                }
-            }
-            ActorMessage::AskIfSent { calls, asker, address: ActorAddress { host, epoch, .. } } => {
-                if let Some(may_resend) =
-                    self.owners.get(calls.caller).map_or(Some(false), |it| it.has_sent(calls))
-                {
-                    let question = ActorMessage::AskIfStarted { calls, asker, epoch, may_resend };
-                    services.cx.send(host, Message::Actor(question));
-                }
-            }
-            ActorMessage::AskIfStarted { calls, asker, epoch, may_resend } => {
-                // A question that has not come by way of their caller may be ahead of some.
-                if from != calls.caller.node {
-                    self.runner.pass_over(calls, epoch);
-                }
-                if self.runner.has_started(calls, epoch, may_resend) {
-                    let answer = ActorMessage::HaveStarted { calls, asker: asker.process };
-                    services.cx.send(asker.node, Message::Actor(answer));
-                }
-            }
-            ActorMessage::HaveStarted { calls, asker } => {
-                if let Some(owner) = self.owners.of(asker) {
-                    owner.on_earlier_calls_started(calls);
+            ActorMessage::HasUnstartedCalls(attempt) => {
+                let task = services.placement.on_has_unstarted_calls(from, attempt, services.cx.now);
+                if let Some((parent, _)) = task.and_then(|task| services.leases.parent_of(task)) {
+                    report_unstarted_calls(parent, &mut services.cx);
                 }
             }
             ActorMessage::Name(message) => self.on_name_message(from, *message),
@@ -194,59 +156,10 @@ impl Node {
     pub(super) fn on_calling(&mut self, process: ProcessId, actor: ActorId, caller: Caller) {
         let (attempt, task) = self.runner.running_attempt(process).unzip();
         let task = task.filter(|_| caller == Caller::Task);
-        let left_calls = attempt.map_or(&[][..], |it| self.runner.calls_before(it));
+        let origin = || self.runner.origin_of_calls(attempt?, &self.services.cx);
         let owner = self.owners.of(process).expect("it is alive");
-        owner.note_kind_of_caller(process != ProcessId::DRIVER && !self.runner.is_actor(process));
-        if owner.note_caller(actor, attempt, task, left_calls) {
+        if owner.note_caller(actor, (attempt, task), self.runner.is_actor(process), origin) {
             self.report_use_of_actor(process, actor);
-        }
-    }
-
-    /// The calls that a lost attempt has left waiting must not run among the next attempt's.
-    /// One that has raised by itself keeps them: no try may follow, and they may be its clean-up.
-    /// Either way, the next attempt's calls follow those that remain.
-    pub(super) fn leave_calls(&mut self, process: ProcessId, attempt: SlotId, ending: Option<&Ending>) {
-        if self.will_be_repeated(attempt, ending)
-            && !self.runner.is_actor(process)
-            && let Some(owner) = self.owners.of(process)
-        {
-            owner.withdraw_calls_of(attempt, &mut self.services);
-        }
-        self.report_left_calls(process, ending);
-    }
-
-    fn will_be_repeated(&self, attempt: SlotId, ending: Option<&Ending>) -> bool {
-        let is_lost = self.runner.is_given_up(attempt)
-            || self.runner.has_met_passing_failure(attempt)
-            || !matches!(ending, Some(Ending::Returned { .. } | Ending::Raised { .. }));
-        is_lost && self.runner.cancellation_of(attempt).is_none()
-    }
-
-    /// Call it as the worker's attempt ends, while the worker still has its table.
-    pub(super) fn report_left_calls(&mut self, process: ProcessId, ending: Option<&Ending>) {
-        let running = self.runner.running_attempt(process).filter(|_| !self.runner.is_actor(process));
-        let Some((attempt, task)) = running else { return };
-        let is_lost = self.will_be_repeated(attempt, ending);
-        let mut left =
-            self.runner.descendants_calls(attempt).map(|(_, it)| std::mem::take(it)).unwrap_or_default();
-        let cx = &mut self.services.cx;
-        for &calls in left.iter().filter(|_| is_lost) {
-            cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));
-        }
-        let mut held_up = left.clone();
-        if let Some(owner) = self.owners.of(process) {
-            let own = owner.calls_left_by(attempt);
-            held_up.extend(own.iter().filter(|&&calls| owner.is_any_held_up(calls)));
-            left.extend(own);
-        }
-        if left.is_empty() || !self.runner.has_submitter(attempt) {
-            return;
-        }
-        if is_lost || matches!(ending, Some(Ending::Raised { .. })) {
-            cx.send(attempt.submitter, Message::Actor(ActorMessage::Left(task, left)));
-        }
-        if !is_lost && !held_up.is_empty() && task.owner.process != ProcessId::DRIVER {
-            cx.send(attempt.submitter, Message::Actor(ActorMessage::LeftByChild(task, held_up)));
         }
     }
 

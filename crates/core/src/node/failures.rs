@@ -459,7 +459,6 @@ impl Node {
             self.reads.forget(process, &mut self.services);
             self.owners.inherit(process);
         } else if self.owners.of_running(process).is_some() {
-            self.report_left_calls(process, None);
             self.dispossess(process);
         }
     }

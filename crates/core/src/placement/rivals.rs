@@ -26,6 +26,7 @@ use crate::{
 };
 
 /// A retry waits this long for the descendants of a try that raised, which may be endless or be waiting for it.
+/// It waits for their calls to actors until those have started, since they would otherwise run among its own.
 const EARLIER_TRY_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 type Key = (TaskId, AttemptId);
@@ -405,6 +406,20 @@ impl Placement {
         }
     }
 
+    /// Returns the attempt's task, if the attempt is remembered.
+    pub fn on_has_unstarted_calls(
+        &mut self,
+        runner: NodeId,
+        attempt: AttemptId,
+        now: Time,
+    ) -> Option<TaskId> {
+        let task = *self.rivals.by_runner.get(&(runner, attempt))?;
+        if let State::Raised { due } = &mut self.rivals.all.get_mut(&(task, attempt))?.state {
+            *due = now + EARLIER_TRY_AWAITED_FOR;
+        }
+        Some(task)
+    }
+
     pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome, now: Time) {
         let Some(rival) = self.rivals.all.get_mut(&key) else {
             self.rivals.confined.remove(&key);
@@ -541,6 +556,12 @@ impl Placement {
     pub fn repeated_attempts(&self) -> impl Iterator<Item = (NodeId, AttemptId, TaskId)> {
         let repeated = self.rivals.all.iter().filter(|(_, it)| it.is_repeated && it.loss.is_none());
         repeated.map(|(&(task, attempt), rival)| (rival.runner, attempt, task))
+    }
+
+    /// The task's attempts that have ended, and whose descendants run on as the program's own.
+    pub fn counted_attempts(&self, task: TaskId) -> Vec<AttemptId> {
+        let counted = self.rivals.all.range(of_task(task)).filter(|(_, rival)| rival.state == State::Counted);
+        counted.map(|(&(_, attempt), _)| attempt).collect()
     }
 
     /// Whether the attempt or one of its descendants is unfinished, on a node that has had no verdict.

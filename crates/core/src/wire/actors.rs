@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, AttemptId, Blob, Failure, Input, JobId, NodeId, Outcome, OwnerId, ProcessId, Rank, ResultId,
-    TaskId, TaskSeq, Time, Wanter,
+    ActorId, Ancestors, AttemptId, AttemptName, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId,
+    Rank, ResultId, TaskId, Time, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,52 +66,42 @@ pub enum ActorMessage {
     MayRetry(AttemptId, bool),
     Ended(AttemptId, CallEnd),
 
-    // The attempts of one task (`owner/actors/earlier_tries.rs`)
-    /// To the task's owner, before the outcome of an attempt that another may follow.
-    Left(TaskId, Vec<LeftCalls>),
-    /// To the task's owner, if that is a worker: an attempt has returned with these calls held up. Its parent answers for them.
-    LeftByChild(TaskId, Vec<LeftCalls>),
-    /// To the parent's owner, which withdraws them if the parent's attempt is lost with its node.
-    LeftUnder(TaskId, Vec<LeftCalls>),
-    /// To their caller: an ancestor of the attempt that made them is lost.
-    Withdraw(LeftCalls),
-    /// To their caller: a blocked holder of named resources waits for a call that must follow these.
-    HurryLeft(LeftCalls, Rank),
-    /// From a later attempt to their caller, which passes it on if it has sent them all.
-    AskIfSent {
-        calls: LeftCalls,
-        asker: OwnerId,
-        address: ActorAddress,
-    },
-    /// From that caller to the host. Answered by `HaveStarted`, but only if so.
+    /// Which of the caller's calls, up to this last one, have been given to the worker? Answered by `HaveStarted`.
     AskIfStarted {
-        calls: LeftCalls,
-        asker: OwnerId,
+        actor: ActorId,
+        caller: ProcessId,
         epoch: AttemptId,
-        /// The caller would send again any that have been handed back.
-        may_resend: bool,
+        last: AttemptId,
     },
+    /// All have that were sent before this attempt, and that have not ended.
     HaveStarted {
-        calls: LeftCalls,
-        asker: ProcessId,
+        actor: ActorId,
+        caller: ProcessId,
+        before: AttemptId,
     },
+
+    /// From a runner to a submitter, again and again: this attempt has ended, and a call of its or of a descendant's has yet to
+    /// start. If it raised, its retry goes on waiting.
+    HasUnstartedCalls(AttemptId),
 
     Name(Box<NameMessage>),
 }
 
-/// The calls to one actor that were unfinished when the attempt which had made them ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LeftCalls {
-    pub actor: ActorId,
-    pub caller: OwnerId,
-    pub first: TaskSeq,
-    pub last: TaskSeq,
+/// Says that a task has been sent out again, so that its earlier attempts' calls must not start after this one's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fence {
+    pub attempt: AttemptName,
+    /// The earlier attempts that raised, and whose descendants run on. All the others have been given up.
+    pub spared: Vec<AttemptId>,
 }
 
-impl LeftCalls {
-    pub(crate) fn contains(&self, call: TaskSeq) -> bool {
-        (self.first..=self.last).contains(&call)
-    }
+/// The attempts on whose behalf a worker makes a call (`runner/actors/fences.rs`).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallOrigin {
+    /// The worker's own is the last.
+    pub attempts: Ancestors,
+    /// Of those that are not their tasks' first.
+    pub fences: Vec<Fence>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -174,6 +164,7 @@ pub struct MethodCall {
     pub resumes: bool,
     /// It may have run before.
     pub is_repeat: bool,
+    pub origin: Option<Arc<CallOrigin>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

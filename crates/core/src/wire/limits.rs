@@ -248,6 +248,8 @@ impl Attempt {
         require(self.inputs.len() <= INPUTS_LIMIT, "too many inputs")?;
         let nodes = self.ancestry.as_ref().map_or(0, |it| it.nodes.len().max(it.lost_nodes.len()));
         self.ancestors.check_limits()?;
+        let fences = self.ancestry.as_ref().map_or(0, |it| it.fences.len());
+        require(fences <= crate::Ancestors::MOST, "too many fences in an ancestry")?;
         require(nodes <= crate::Ancestry::MOST_NODES, "too many nodes in an ancestry")?;
         self.inputs.iter().try_for_each(|input| match input {
             Input::Inline(_) => Ok(()),

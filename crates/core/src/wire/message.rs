@@ -428,8 +428,8 @@ pub struct Ancestry {
     pub lost_nodes: Vec<NodeId>,
     /// Whether an ancestor is a rebuild.
     pub is_rebuild: bool,
-    /// The calls that its earlier attempts have left, or an ancestor's. Its own calls follow those.
-    pub left_calls: Vec<crate::LeftCalls>,
+    /// Its own if it has been sent before, and those of its nearest ancestors that had been.
+    pub fences: Vec<crate::Fence>,
 }
 
 impl Ancestry {

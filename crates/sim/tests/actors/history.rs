@@ -27,6 +27,13 @@ pub struct History {
     pub provisional_error_at: Option<Time>,
     /// The processes that have exited, or whose nodes have crashed.
     exited: BTreeSet<OwnerId>,
+    /// For each task and call, the runs from which it descends: a task or a life, and the number of that run.
+    pub origins: BTreeMap<TaskId, Vec<(TaskId, u32)>>,
+    runs: BTreeMap<TaskId, u32>,
+    /// The runs that have raised, whose descendants run on beside a retry.
+    pub raised: BTreeSet<(TaskId, u32)>,
+    /// For each actor's process, the latest run of each task for which it has started a call.
+    latest_runs: BTreeMap<(OwnerId, TaskId), u32>,
     pub seen: BTreeMap<&'static str, u64>,
     attempts: BTreeMap<(NodeId, AttemptId), TaskId>,
     /// The calls whose hosts have sent an answer with a handle inside, and the node of that handle's owner.
@@ -113,7 +120,31 @@ impl History {
         }
     }
 
+    /// Returns the origin of what this run submits. An actor may outlive its ancestors.
+    pub fn on_claimed(&mut self, task: TaskId) -> Vec<(TaskId, u32)> {
+        let runs = self.runs.entry(task).and_modify(|count| *count += 1).or_default();
+        let ancestors = if self.actors.contains_key(&task) { &[][..] } else { &self.origins[&task] };
+        [ancestors, &[(task, *runs)]].concat()
+    }
+
+    /// No call starts after one of a later attempt's, unless a descendant of a try that raised has made it.
+    fn check_order_of_attempts(&mut self, id: TaskId, process: OwnerId) {
+        let origin = self.origins[&id].clone();
+        for (depth, &(task, run)) in origin.iter().enumerate() {
+            let latest = self.latest_runs.entry((process, task)).or_insert(run);
+            let is_spared = depth + 1 < origin.len() && self.raised.contains(&(task, run));
+            assert!(
+                run >= *latest || is_spared,
+                "{id:?} of run {run} of {task:?} starts after a call of run {latest}"
+            );
+            if run > std::mem::replace(latest, run.max(*latest)) {
+                self.count("called by a later attempt");
+            }
+        }
+    }
+
     pub fn on_started(&mut self, id: TaskId, actor: ActorId, process: OwnerId) {
+        self.check_order_of_attempts(id, process);
         let call = self.calls.get_mut(&id).expect("it was made");
         assert_eq!(call.actor, actor, "{id:?} has reached another actor");
         let runs = call.runs.len() as u32;
@@ -154,6 +185,11 @@ impl History {
                     _ => return,
                 };
                 self.lenders.extend(handles.map(|it| (call, it.owner.node)));
+            }
+            Message::Actor(ActorMessage::Ended(attempt, CallEnd::Overtaken))
+                if self.attempts[&(to, *attempt)].owner.process != ProcessId::DRIVER =>
+            {
+                self.count("refused at a fence")
             }
             _ => {}
         }

@@ -20,12 +20,13 @@ use std::time::Duration;
 use world::{Faults, World};
 
 /// What the rules would hold for nothing without.
-const MUST_BE_SEEN: [&str; 11] = [
+const MUST_BE_SEEN: [&str; 12] = [
     "answered",
     "answered after a retry",
     "restarted",
     "died",
     "unavailable",
+    "called by a later attempt",
     "told of a silence",
     "name taken",
     "name passed on",

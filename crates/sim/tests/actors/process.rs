@@ -41,6 +41,8 @@ pub struct Process {
     /// How many assignments it has claimed. Unlike the turnstile, a revocation does not move it.
     pub claims: u64,
     pub life: Option<ActorId>,
+    /// The runs from which what it submits descends.
+    pub origin: Vec<(TaskId, u32)>,
     /// One hold each.
     pub actors: Vec<ResultId>,
     pub values: Vec<ResultId>,
@@ -69,6 +71,7 @@ impl Process {
             requests,
             turnstile,
             claims: 0,
+            origin: Vec::new(),
             life,
             actors,
             values,
@@ -229,6 +232,7 @@ impl Process {
         assert!(self.life.is_none(), "{:?} is an actor, and is given {task:?}", self.id);
         self.turnstile += 1;
         self.claims += 1;
+        self.origin = scene.history.on_claimed(task);
         let views =
             inputs.into_iter().filter_map(|it| if let Argument::View(view) = it { Some(view) } else { None });
         self.load_arguments(task, &views.collect::<Vec<_>>(), scene);
@@ -298,7 +302,11 @@ impl Process {
         if !held.is_empty() {
             self.requests.push(Request::Release(held));
         }
-        if let Some(task) = self.task.take() {
+        if self.task.take_if(|_| scene.is_working && scene.rng.u8(..6) == 0).is_some() {
+            scene.history.raised.extend(self.origin.last());
+            let summary = Blob::default();
+            self.requests.push(Request::Done(Ending::Raised { summary, exception: None, retry: true }));
+        } else if let Some(task) = self.task.take() {
             let outputs = vec![seal(&(task, 0, None), true, None).0];
             self.requests.push(Request::Done(Ending::Returned {
                 outputs,

@@ -77,6 +77,10 @@ impl Process {
             call,
             Recorded { actor, max_retries, made_at: scene.now, callers_turn: self.claims, runs: Vec::new() },
         );
+        // A task may end with its calls unfinished.
+        if scene.rng.u8(..3) == 0 {
+            return self.requests.push(Request::Release(vec![call.first_output()]));
+        }
         scene.history.unanswered.insert(call, scene.now);
         self.read_answer(call, scene);
         if scene.rng.u8(..30) == 0 {
@@ -109,6 +113,10 @@ impl Process {
         let hash = xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&template).expect("it is plain data"));
         let (id, seq) = (TemplateId(hash.into()), TaskSeq::of_first_output(Seq(self.numbers)));
         self.numbers += 1;
+        scene.history.origins.insert(
+            self.id.task(seq),
+            if self.life.is_some() && template.role == Role::Task { Vec::new() } else { self.origin.clone() },
+        );
         scene.history.carried.insert(self.id.task(seq), carried.clone());
         let carried = actor.map(ActorId::first_output).into_iter().chain(carried).collect();
         let call =

@@ -3,6 +3,8 @@
 //! Its outputs could never be made again, so they are fetched to the caller's node before they are ready. **A call that may have
 //! run is sent again only if it has a retry left**, which [the rule](crate::owner::retries::rule) decides.
 
+use std::sync::Arc;
+
 use super::calls;
 use crate::owner::copies::securing;
 use crate::owner::results::exceptions;
@@ -15,7 +17,9 @@ use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::{Keeping, Unavailable};
 use crate::timing::DISK_REST;
-use crate::{AttemptId, CallEnd, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time};
+use crate::{
+    AttemptId, CallEnd, CallOrigin, Cause, Happening, NodeId, Outcome, Reach, Role, Seq, TaskSeq, Time,
+};
 
 /// An output whose download has failed. Its host may only have paused, or room may yet be freed.
 #[derive(Clone, Copy, Debug)]
@@ -103,8 +107,14 @@ fn on_finished(
     }
 }
 
-fn on_unfinished(state: &mut OwnerState, ended: Ended, end: Option<CallEnd>, services: &mut Services) {
+fn on_unfinished(state: &mut OwnerState, ended: Ended, mut end: Option<CallEnd>, services: &mut Services) {
     let call = ended.task.seq;
+    // An actor ends with an attempt that is given up, unless others share it. So this one has outlived its ancestors.
+    if end == Some(CallEnd::Overtaken) && state.actors.is_of_actor {
+        let fences = state.actors.caller.origin.take().map(|it| it.fences.clone()).unwrap_or_default();
+        state.actors.caller.origin = Some(Arc::new(CallOrigin { fences, ..CallOrigin::default() }));
+        end = Some(CallEnd::HandedBack);
+    }
     let line = calls::wake_line_of(state, call);
     line.remove_sent(ended.id);
     if end == Some(CallEnd::Overtaken) {

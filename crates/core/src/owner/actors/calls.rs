@@ -44,8 +44,9 @@ impl Actors {
 pub(super) fn on_submitted(state: &mut OwnerState, call: TaskSeq, cx: &mut Context) {
     let (actor, caller) = (state.tasks.task(call).actor(), state.results.owner.process);
     let line = state.actors.lines.entry(actor).or_insert_with(|| Line::new(actor, caller, cx));
-    line.add(call, &state.actors.origin);
+    line.add(call, &state.actors.caller);
     line.last_used = cx.now;
+    state.tasks.run(call).origin = state.actors.caller.origin.clone();
 }
 
 pub(super) fn wake_line_of(state: &mut OwnerState, call: TaskSeq) -> &mut Line {
@@ -109,9 +110,6 @@ fn advance(state: &mut OwnerState, actor: ActorId, services: &mut Services) -> b
         return true;
     }
     let is_dead = matches!(line.status, Some(ActorStatus::Dead(_)));
-    if let Some(address) = line.address() {
-        line.earlier_tries.ask_if_due(state.results.owner.process, address, cx);
-    }
     let has_inputs = |call| matches!(state.tasks.phase(call), None | Some(Phase::AwaitingActor));
     let Some(place) = line.next_ready(has_inputs) else { return false };
     let call = line.unsent[place];
@@ -147,7 +145,8 @@ fn send(
     let run = state.tasks.run(call);
     assert!(std::mem::take(&mut run.has_leave), "call {call:?} may not run again");
     (run.phase, run.was_sent) = (Phase::Called(id), true);
-    let is_repeat = run.failures > 0;
+    let origin = if state.actors.is_of_actor { &state.actors.caller.origin } else { &run.origin };
+    let (is_repeat, origin) = (run.failures > 0, origin.clone());
     let inputs = starting::inputs_for(state, call, address.host, None, services);
     let recipe = state.tasks.get(call).expect("it has a run");
     let is_generator = recipe.is_generator();
@@ -167,6 +166,7 @@ fn send(
         inputs,
         resumes,
         is_repeat,
+        origin,
     };
     services.cx.note_task(task, Happening::SentTo(address.host));
     services.placement.calls.add(address.host, id, task);

@@ -1,10 +1,8 @@
 //! What a caller does about a line of calls that stands still, in case it waits for a named resource that only it could free.
 //!
 //! If a blocked holder of such a resource waits for a call, then the actor's own tasks and the inputs of the earlier calls are its heirs too.
-//! That includes the calls which an earlier attempt has left in another process.
 //! And if the next call's input is lost or long in coming, its task may need what the actor holds, so the actor is asked to lend that.
 
-use std::ops::RangeBounds;
 use std::time::Duration;
 
 use super::line::Line;
@@ -52,10 +50,9 @@ pub(super) fn tick(line: &mut Line, tasks: &Tasks, results: &Results, cx: &mut C
                 Message::Actor(ActorMessage::HurryStart(line.actor, Rank { depth, ..rank })),
             ),
         }
-        let rank = Rank { depth, ..rank };
-        hurry_inputs(line, ..last, tasks, rank, cx);
-        for calls in line.earlier_tries.awaited_until(last) {
-            cx.send(calls.caller.node, Message::Actor(ActorMessage::HurryLeft(calls, rank)));
+        let earlier = line.unsent.iter().copied().take(LOOKED_AT).filter(|&call| call < last);
+        for &result in earlier.filter_map(unfinished).flat_map(|(_, task)| task.needed()) {
+            cx.send(result.owner.node, Message::Hurry { result, rank: Rank { depth, ..rank } });
         }
     }
     let mut unsent = line.unsent.iter().copied().take(LOOKED_AT).filter_map(unfinished);
@@ -68,20 +65,5 @@ pub(super) fn tick(line: &mut Line, tasks: &Tasks, results: &Results, cx: &mut C
     let lacking = next.inputs().iter().skip(first as usize).take(LOOKED_AT).copied();
     for input in lacking.filter(|&input| may_borrow(input)).collect::<Vec<_>>() {
         cx.send(host, Message::Actor(ActorMessage::Lend { life, input }));
-    }
-}
-
-/// Hurries the inputs of those of these calls that are unsent.
-pub(super) fn hurry_inputs(
-    line: &Line,
-    calls: impl RangeBounds<TaskSeq>,
-    tasks: &Tasks,
-    rank: Rank,
-    cx: &mut Context,
-) {
-    let unsent = line.unsent.iter().take(LOOKED_AT).filter(|&call| calls.contains(call));
-    let unfinished = unsent.filter_map(|&call| tasks.get(call).filter(|it| it.run.is_some()));
-    for &result in unfinished.flat_map(|task| task.needed()) {
-        cx.send(result.owner.node, Message::Hurry { result, rank });
     }
 }

@@ -6,15 +6,15 @@
 //! But a call from a thread that the running task did not start passes none, since that thread may have made the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::earlier_tries::EarlierTries;
 use super::hurrying::Standstill;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, LeftCalls, Message, ProcessId, TaskId,
+    ActorAddress, ActorId, ActorMessage, ActorStatus, AttemptId, CallOrigin, Message, ProcessId, TaskId,
     TaskSeq, Time,
 };
 
@@ -26,13 +26,12 @@ pub(super) const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// Where in its process a call comes from.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Origin {
+pub(super) struct Caller {
     /// The attempt that the process was running.
     pub attempt: Option<SlotId>,
     /// That attempt's task, if the calling thread descends from it.
     pub task: Option<TaskId>,
-    /// What the earlier attempts of that attempt's task have left.
-    pub left_calls: Vec<LeftCalls>,
+    pub origin: Option<Arc<CallOrigin>>,
 }
 
 #[derive(Clone, Debug)]
@@ -60,7 +59,9 @@ pub(super) struct Line {
     task_starts: BTreeMap<TaskSeq, Option<TaskSeq>>,
     /// The attempt that was running at the last call.
     pub last_attempt: Option<SlotId>,
-    pub earlier_tries: EarlierTries,
+    /// The calls that were sent before this attempt are known to have been given to the actor's worker.
+    pub started_before: AttemptId,
+    ask_if_started_at: Time,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
@@ -88,7 +89,8 @@ impl Line {
             handed_back,
             task_starts: BTreeMap::new(),
             last_attempt: None,
-            earlier_tries: EarlierTries::default(),
+            started_before: AttemptId::default(),
+            ask_if_started_at: cx.now,
             ready: BTreeSet::new(),
             ask_at,
             unavailable_for,
@@ -148,7 +150,7 @@ impl Line {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
-    pub fn add(&mut self, call: TaskSeq, &Origin { attempt, task, ref left_calls }: &Origin) {
+    pub fn add(&mut self, call: TaskSeq, &Caller { attempt, task, .. }: &Caller) {
         if self.is_empty() {
             self.task_starts.clear();
         } else if attempt.is_some() && attempt != self.last_attempt {
@@ -161,42 +163,33 @@ impl Line {
         {
             start.get_mut().get_or_insert(call);
         }
-        if std::mem::replace(&mut self.last_attempt, attempt) != attempt {
-            self.earlier_tries.begin(call, left_calls.iter().copied());
-        }
-        self.earlier_tries.add(call);
+        self.last_attempt = attempt;
         self.unsent.push_back(call);
     }
 
-    /// The first and the last of the last attempt's unfinished calls.
-    pub fn left_by_last_attempt(&self) -> Option<(TaskSeq, TaskSeq)> {
+    pub fn calls_of_last_attempt(&self) -> impl Iterator<Item = TaskSeq> {
         let start = self.task_starts.keys().next_back();
-        let calls = self.sent.iter().map(|(_, call)| call).chain(&self.unsent);
-        let own = calls.filter(|&call| Some(call) >= start).copied();
-        own.clone().min().zip(own.max())
+        self.sent
+            .iter()
+            .map(|(_, call)| call)
+            .chain(&self.unsent)
+            .filter(move |&call| Some(call) >= start)
+            .copied()
     }
 
-    pub fn on_earlier_calls_started(&mut self, calls: LeftCalls) {
-        for first in self.earlier_tries.on_started(calls) {
-            if let Some(&next) = self.unsent.get(self.unsent.partition_point(|&call| call < first)) {
-                self.note_ready(next);
-            }
+    /// Whether the call that was sent as this attempt is known to have started. If not, the host is asked.
+    pub fn has_started(&mut self, attempt: AttemptId, cx: &mut Context) -> bool {
+        let has_started = attempt < self.started_before;
+        if let Some((ActorAddress { host, epoch, .. }, &(last, _))) = self.sent_to.zip(self.sent.back())
+            && !has_started
+            && self.ask_if_started_at <= cx.now
+            && !cx.suspicion.is_suspect(host)
+        {
+            self.ask_if_started_at = cx.now + crate::timing::TICK;
+            let Self { actor, caller, .. } = *self;
+            cx.send(host, Message::Actor(ActorMessage::AskIfStarted { actor, caller, epoch, last }));
         }
-    }
-
-    /// The unsent calls of the last attempt's, from the first that lacks an input or a place in the window, or may not pass one that does.
-    pub fn held_up_of_last_attempt(&self, has_inputs: impl Fn(TaskSeq) -> bool) -> Vec<TaskSeq> {
-        let (start, in_order_from) = self.task_starts.last_key_value().unzip();
-        let can_go = |call, place| place < WINDOW && has_inputs(call) && !self.earlier_tries.hold_up(call);
-        let first_held =
-            self.unsent.iter().zip(self.sent.len()..).find(|&(&call, place)| !can_go(call, place));
-        let behind_from = in_order_from.and_then(|&from| Some(from?.max(*first_held?.0)));
-        let own = self.unsent.iter().copied().filter(|call| Some(call) >= start);
-        let places = own.zip(self.sent.len()..);
-        places
-            .skip_while(|&(call, place)| can_go(call, place) && behind_from.is_none_or(|from| call < from))
-            .map(|(call, _)| call)
-            .collect()
+        has_started
     }
 
     /// The call has its inputs, or has ended.
@@ -209,7 +202,7 @@ impl Line {
     /// The place of an unsent call that is no longer waiting for its inputs, and is the first of its task's.
     pub fn next_ready(&mut self, has_inputs: impl Fn(TaskSeq) -> bool) -> Option<usize> {
         let is_dead = matches!(self.status, Some(ActorStatus::Dead(_)));
-        let is_ready = |call| is_dead || (has_inputs(call) && !self.earlier_tries.hold_up(call));
+        let is_ready = |call| is_dead || has_inputs(call);
         if self.unsent.front().is_some_and(|&call| is_ready(call)) {
             return Some(0);
         }

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | `lives` | whether an actor is up, starts again or is dead |
 //! | `line`, `calls` | the order of one caller's calls to one actor, and when each is sent |
-//! | `earlier_tries` | the order between the calls of two attempts of one task |
 //! | `answers` | what becomes of a call that was sent |
 //! | `hurrying` | calls that stand still for want of a named resource |
 //!
@@ -12,7 +11,6 @@
 
 pub(super) mod answers;
 pub(super) mod calls;
-mod earlier_tries;
 mod hurrying;
 mod line;
 pub(super) mod lives;
@@ -22,15 +20,16 @@ use std::sync::Arc;
 
 use super::retries::rule;
 use super::state::OwnerState;
-use super::tasks::{Phase, Run, Tasks, ending};
+use super::tasks::{Phase, Run, ending};
 use super::{Owner, Owners};
 use crate::context::Context;
+use crate::placement::Placement;
 use crate::policy::lanes::Ended;
 use crate::services::Services;
 use crate::signal::SlotId;
 use crate::{
-    ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, CallEnd, Cancellation, Killing,
-    LeftCalls, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
+    ActorAddress, ActorEnd, ActorId, ActorStatus, Ancestors, AttemptId, AttemptName, CallEnd, CallOrigin,
+    Fence, Killing, Message, NodeId, OwnerId, Rank, Role, TaskId, TaskSeq, Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -45,9 +44,9 @@ pub(super) struct Actors {
     /// A retired actor's tasks and results outlast it. Its own actors must not, since they may hold each other for ever.
     lives_end_at: Option<Time>,
     /// That of the owner's latest call.
-    origin: line::Origin,
-    /// Whether its process runs tasks, and so is neither a driver nor an actor.
-    pub are_calls_of_tasks: bool,
+    caller: line::Caller,
+    /// Whether the owner's process is itself an actor. It is known from its first call.
+    pub is_of_actor: bool,
 }
 
 impl Actors {
@@ -100,12 +99,12 @@ pub(super) fn on_run_ended(
     }
 }
 
-/// An attempt is about to take the place of the earlier ones. It does what their nodes would have, had they lived.
-pub(super) fn withdraw_descendants_calls(run: &mut Run, cx: &mut Context) {
-    for calls in std::mem::take(&mut run.descendants_calls) {
-        cx.send(calls.caller.node, Message::Actor(ActorMessage::Withdraw(calls)));
-        Arc::make_mut(run.ancestry.get_or_insert_default()).left_calls.push(calls);
-    }
+/// The attempt is not its task's first. Its calls, and those of its descendants, say so to each actor.
+pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, placement: &Placement) {
+    let fences = &mut Arc::make_mut(run.ancestry.get_or_insert_default()).fences;
+    fences.retain(|fence| fence.attempt.task != attempt.task);
+    fences.drain(..(fences.len() + 1).saturating_sub(Ancestors::MOST));
+    fences.push(Fence { attempt, spared: placement.counted_attempts(attempt.task) });
 }
 
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
@@ -115,91 +114,57 @@ pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     calls::tick(state, gap, &mut services.cx);
 }
 
-fn held_up(line: &line::Line, tasks: &Tasks) -> Vec<TaskSeq> {
-    line.held_up_of_last_attempt(|call| matches!(tasks.phase(call), None | Some(Phase::AwaitingActor)))
-}
-
 impl Owner {
     /// Call it before submitting a call. Returns whether that may be this attempt's first of the actor.
     pub fn note_caller(
         &mut self,
         actor: ActorId,
-        attempt: Option<SlotId>,
-        task: Option<TaskId>,
-        left_calls: &[LeftCalls],
+        (attempt, task): (Option<SlotId>, Option<TaskId>),
+        is_actor: bool,
+        origin: impl FnOnce() -> Option<CallOrigin>,
     ) -> bool {
-        let left_calls = left_calls.iter().copied().filter(|it| it.actor == actor).collect();
-        self.state.actors.origin = line::Origin { attempt, task, left_calls };
-        self.state.actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
-    }
-
-    pub fn note_kind_of_caller(&mut self, runs_tasks: bool) {
-        self.state.actors.are_calls_of_tasks = runs_tasks;
-    }
-
-    /// Cancels the attempt's calls from the first that is held up. Those that only lack an address still go.
-    pub fn withdraw_calls_of(&mut self, attempt: SlotId, services: &mut Services) {
-        let OwnerState { actors, tasks, .. } = &self.state;
-        let lines = actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
-        for call in lines.flat_map(|line| held_up(line, tasks)).collect::<Vec<_>>() {
-            self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
+        let actors = &mut self.state.actors;
+        if std::mem::replace(&mut actors.caller.attempt, attempt) != attempt {
+            actors.caller.origin = origin().map(Arc::new);
         }
+        (actors.caller.task, actors.is_of_actor) = (task, is_actor);
+        actors.lines.get(&actor).is_none_or(|line| line.last_attempt != attempt)
     }
 
-    /// Cancels those of them that are unsent.
-    pub fn withdraw_left_calls(&mut self, calls: LeftCalls, services: &mut Services) {
-        let unsent = self.state.actors.lines.get(&calls.actor).into_iter().flat_map(|line| &line.unsent);
-        for call in unsent.copied().filter(|&call| calls.contains(call)).collect::<Vec<_>>() {
-            self.cancel(call.first_output(), Cancellation { force: false, recursive: false }, services);
-        }
+    /// The attempt's unfinished calls, in their order for each actor.
+    pub fn calls_left_by(&self, attempt: SlotId) -> impl Iterator<Item = TaskId> {
+        let lines = self.state.actors.lines.values().filter(move |line| line.last_attempt == Some(attempt));
+        lines.flat_map(line::Line::calls_of_last_attempt).map(|call| self.state.results.owner.task(call))
     }
 
-    pub fn hurry_left_calls(&self, calls: LeftCalls, rank: Rank, cx: &mut Context) {
-        if let Some(line) = self.state.actors.lines.get(&calls.actor) {
-            hurrying::hurry_inputs(line, ..=calls.last, &self.state.tasks, rank, cx);
-        }
-    }
-
-    pub fn is_any_held_up(&self, calls: LeftCalls) -> bool {
-        !held_up(&self.state.actors.lines[&calls.actor], &self.state.tasks).is_empty()
-    }
-
-    /// The attempt's unfinished calls, for each actor.
-    pub fn calls_left_by(&self, attempt: SlotId) -> Vec<LeftCalls> {
-        let lines = self.state.actors.lines.values().filter(|line| line.last_attempt == Some(attempt));
-        let left = |line: &line::Line| {
-            let (first, last) = line.left_by_last_attempt()?;
-            Some(LeftCalls { actor: line.actor, caller: self.state.results.owner, first, last })
+    /// Whether it is a call that its actor's worker has yet to be given. It may ask the actor's node.
+    pub fn is_call_unstarted(&mut self, call: TaskSeq, cx: &mut Context) -> bool {
+        let Some(task) = self.state.tasks.get(call).filter(|task| task.template.role == Role::Method) else {
+            return false;
         };
-        lines.filter_map(left).collect()
-    }
-
-    /// An attempt of this task has left these calls, which those of its later attempts must follow.
-    pub fn on_calls_left(&mut self, task: TaskSeq, calls: Vec<LeftCalls>) {
-        if self.state.tasks.phase(task).is_some() {
-            let run = self.state.tasks.run(task);
-            run.descendants_calls.retain(|it| !calls.contains(it));
-            Arc::make_mut(run.ancestry.get_or_insert_default()).left_calls.extend(calls);
+        match task.phase() {
+            None | Some(Phase::Securing { .. }) => false,
+            Some(Phase::Called(attempt)) => !self
+                .state
+                .actors
+                .lines
+                .get_mut(&task.actor())
+                .expect("it has calls")
+                .has_started(attempt, cx),
+            Some(_) => true,
         }
     }
 
-    /// Finished descendants of this task's running attempt have left these calls held up.
-    pub fn on_calls_left_under(&mut self, task: TaskSeq, calls: Vec<LeftCalls>) {
-        if self.state.tasks.phase(task).is_some() {
-            self.state.tasks.run(task).descendants_calls.extend(calls);
+    pub fn on_calls_started(&mut self, actor: ActorId, before: AttemptId) {
+        if let Some(line) = self.state.actors.lines.get_mut(&actor) {
+            line.started_before = line.started_before.max(before);
         }
     }
 
-    /// `None` while one of these calls of this owner's is unsent. Otherwise, whether any is unfinished.
-    pub fn has_sent(&self, calls: LeftCalls) -> Option<bool> {
-        let Some(line) = self.state.actors.lines.get(&calls.actor) else { return Some(false) };
-        let is_unsent = |&call: &TaskSeq| calls.contains(call) && self.state.tasks.phase(call).is_some();
-        (!line.unsent.iter().any(is_unsent)).then(|| line.sent.iter().any(|&(_, call)| calls.contains(call)))
-    }
-
-    pub fn on_earlier_calls_started(&mut self, calls: LeftCalls) {
-        if self.state.actors.lines.contains_key(&calls.actor) {
-            self.state.actors.wake(calls.actor).on_earlier_calls_started(calls);
+    /// The attempt that made the call has been given up. One that has been sent is left to the actor's fences.
+    pub fn withdraw_call(&mut self, call: TaskSeq, services: &mut Services) {
+        if !matches!(self.state.tasks.phase(call), None | Some(Phase::Called(_) | Phase::Securing { .. })) {
+            self.give_up(call, services);
         }
     }
 

@@ -118,8 +118,8 @@ pub(super) struct Run {
     pub strikes: Option<Box<Strikes>>,
     pub supervision: Option<Supervision>,
     pub ancestry: Option<Arc<Ancestry>>,
-    /// The calls that its attempts' finished descendants have left held up, unless the attempt's node has dealt with them.
-    pub descendants_calls: Vec<crate::LeftCalls>,
+    /// Set if it is a worker's call.
+    pub origin: Option<Arc<crate::CallOrigin>>,
     /// The deaths and exceptions that count against `max_retries`.
     pub failures: u32,
     pub setbacks: Option<Box<Setbacks>>,
@@ -519,7 +519,7 @@ impl Tasks {
             strikes: None,
             supervision: None,
             ancestry: None,
-            descendants_calls: Vec::new(),
+            origin: None,
             failures: 0,
             setbacks: None,
             stall: None,

@@ -256,7 +256,7 @@ fn patience(state: &OwnerState, seq: TaskSeq, failure: &Failure, cx: &Context) -
         },
         // So do an actor's, which a dead client of its must not hold up.
         _ if is_call
-            && !state.actors.are_calls_of_tasks
+            && (state.actors.is_of_actor || state.results.owner.process == ProcessId::DRIVER)
             && failure.awaited().is_some_and(|node| has_had_verdict(node, cx)) =>
         {
             Duration::ZERO

@@ -579,8 +579,12 @@ fn send(
     run.sent_at = services.cx.now;
     let is_backup = matches!(run.phase, Phase::Placed(..));
     run.confined.extend((is_confined && !is_backup).then_some(id));
-    if !is_confined && !is_backup {
-        actors::withdraw_descendants_calls(run, &mut services.cx);
+    if run.was_sent && !is_backup {
+        actors::fence_earlier_attempts(
+            run,
+            crate::AttemptName { task: name, attempt: id },
+            &services.placement,
+        );
     }
     run.phase = Phase::Placed(node, id);
     run.attempts.push((node, id));

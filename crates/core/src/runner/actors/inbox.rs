@@ -1,12 +1,13 @@
 //! One actor's calls, from their arrival until its worker has ended them.
 //!
 //! Invariant: **the worker gets each caller's calls in the order that they came.** Between callers the oldest call goes first,
-//! but one that waits for an input holds up only its own caller.
+//! but one that waits for an input holds up only its own caller, and the calls behind a [fence](super::fences).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::end;
+use super::fences::Fences;
 use super::shared_name::SharedName;
 use crate::context::Context;
 use crate::placement::calls::position;
@@ -15,9 +16,9 @@ use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
 use crate::timing::{DISK_REST, LEASE_WITH_SLACK, REPORT_WAIT_EVERY};
 use crate::{
-    ActorMessage, ActorName, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, LeftCalls,
-    Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId,
-    TaskSeq, Time, View,
+    ActorMessage, ActorName, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time,
+    View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
@@ -45,8 +46,7 @@ pub(super) struct Inbox {
     fetching: BTreeMap<u64, OwnerId>,
     /// The callers whose calls are being handed back.
     barred: BTreeSet<OwnerId>,
-    /// The calls that later attempts have stopped waiting for, since their callers were silent. Any that comes now is too late.
-    passed_over: Vec<LeftCalls>,
+    fences: Fences,
     /// Those that the worker has, by their turns.
     assigned: VecDeque<(u64, Assigned)>,
     /// Those of the calls that are generators, waiting or assigned.
@@ -74,6 +74,8 @@ struct Waiting {
     /// One for each input once they have been asked for. It has a pin on each that is stored.
     views: Vec<Option<View>>,
     missing: usize,
+    /// It starts only after every call with a lower number of arrival than this.
+    follows: u64,
     arrived: Time,
     failure: Option<Unavailable>,
     /// When an input first found no room.
@@ -139,7 +141,7 @@ impl Inbox {
             firsts,
             fetching,
             barred,
-            passed_over: Vec::new(),
+            fences: Fences::default(),
             assigned,
             producers,
             retrying: BTreeMap::new(),
@@ -160,18 +162,20 @@ impl Inbox {
         } else if self.barred.contains(&caller) {
             return end(id_of(&call), CallEnd::HandedBack, &mut services.cx);
         }
-        if self.passed_over.iter().any(|it| it.caller == caller && it.contains(call.task.seq)) {
+        self.arrivals += 1;
+        let Some(follows) = call.origin.as_ref().map_or(Some(0), |it| self.fences.admit(it, self.arrivals))
+        else {
             return end(id_of(&call), CallEnd::Overtaken, &mut services.cx);
-        }
+        };
         if call.is_generator {
             self.producers.insert(id_of(&call), Producer::for_call());
         }
-        self.arrivals += 1;
         let (number, bytes) = (self.arrivals, input_bytes(&call));
         let mut call = Waiting {
             call,
             views: Vec::new(),
             missing: 0,
+            follows,
             arrived: services.cx.now,
             failure: None,
             shortage_since: None,
@@ -326,17 +330,8 @@ impl Inbox {
         self.assigned.iter().map(|(_, call)| call.rank).chain(next).fold(inherited, Rank::raised_to)
     }
 
-    /// Whether the worker has yet to be given one of these calls.
-    pub fn awaits(&self, calls: LeftCalls, may_resend: bool) -> bool {
-        let mut waiting = self.waiting.get(&calls.caller).into_iter().flatten();
-        waiting.any(|(_, it)| calls.contains(it.call.task.seq))
-            || (may_resend && self.barred.contains(&calls.caller))
-    }
-
-    pub fn pass_over(&mut self, calls: LeftCalls) {
-        if !self.passed_over.contains(&calls) {
-            self.passed_over.push(calls);
-        }
+    pub fn first_waiting(&self, caller: OwnerId) -> Option<AttemptId> {
+        Some(self.waiting.get(&caller)?.front()?.1.call.id)
     }
 
     /// The calls that may be waiting for one of the actor's reads. The node cannot tell which do, so it leaves out only new ones.
@@ -433,10 +428,15 @@ impl Inbox {
         bytes == 0 || self.input_bytes + bytes <= services.store.budget_bytes() / STORE_PARTS
     }
 
+    /// Whether the caller's first call is behind no fence. Older calls that are not fetching come before it in `firsts`.
+    fn has_turn(&self, caller: &OwnerId) -> bool {
+        self.fetching.keys().next().is_none_or(|&oldest| oldest >= self.waiting[caller][0].1.follows)
+    }
+
     /// Gives the worker all the calls that it may have now.
     fn advance(&mut self, services: &mut Services) {
         while self.may_assign(&services.cx)
-            && let Some((&number, &caller)) = self.firsts.first_key_value()
+            && let Some((&number, &caller)) = self.firsts.iter().find(|(_, caller)| self.has_turn(caller))
         {
             let first = &self.waiting[&caller][0].1;
             let bytes = if first.has_asked() { 0 } else { input_bytes(&first.call) };

@@ -3,6 +3,7 @@
 //! An actor's life is an ordinary attempt, which keeps its slot, its lease and a worker of its own. Its calls need none of those,
 //! so they pass the queue by: each waits only in its actor's [inbox].
 
+mod fences;
 mod inbox;
 mod lending;
 mod shared_name;
@@ -20,7 +21,7 @@ use crate::services::Services;
 use crate::signal::{Gate, SlotId, Unavailable};
 use crate::timing::{DORMANCY, SUSPECT_AFTER};
 use crate::{
-    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, Ending, Extent, Generator, JobId, LeftCalls, Life,
+    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, CallOrigin, Ending, Extent, Generator, JobId, Life,
     Map, Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId,
     Role, Sealed, TaskId, Time,
 };
@@ -147,11 +148,6 @@ impl Runner {
         self.is_actor(process) && !life.is_some_and(|it| it.is_retiring)
     }
 
-    /// Whether one of the attempt's reads has failed for a cause that may pass, so that its outcome will not count.
-    pub fn has_met_passing_failure(&self, attempt: SlotId) -> bool {
-        self.slots.get(attempt).is_some_and(|it| it.met_passing_failure)
-    }
-
     /// The actor whose life the worker is running.
     pub fn actor_of(&self, process: ProcessId) -> Option<(SlotId, ActorId)> {
         self.running_attempt(process).filter(|_| self.is_actor(process))
@@ -209,27 +205,17 @@ impl Runner {
         }
     }
 
-    /// This epoch of the actor is to refuse any of these calls that has yet to come.
-    pub fn pass_over(&mut self, calls: LeftCalls, epoch: AttemptId) {
-        let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
-        self.actors.inboxes.get_mut(&life).into_iter().for_each(|inbox| inbox.pass_over(calls));
+    /// The attempt before which none of the caller's calls, up to the `last`, is waiting here.
+    pub fn started_before(&self, life: Life, caller: OwnerId, last: AttemptId) -> AttemptId {
+        let first = self.actors.inboxes.get(&life.into()).and_then(|inbox| inbox.first_waiting(caller));
+        first.unwrap_or(AttemptId(last.0 + 1))
     }
 
-    /// Whether this epoch of the actor has been given all of these calls that it ever will.
-    pub fn has_started(&self, calls: LeftCalls, epoch: AttemptId, may_resend: bool) -> bool {
-        let life = SlotId { submitter: calls.actor.owner.node, attempt: epoch };
-        self.actors.inboxes.get(&life).map_or(!may_resend, |inbox| !inbox.awaits(calls, may_resend))
-    }
-
-    /// With the attempt's task. `None` if the attempt has ended.
-    pub fn descendants_calls(&mut self, attempt: SlotId) -> Option<(TaskId, &mut Vec<LeftCalls>)> {
-        let task = self.slots.get(attempt)?.attempt.task;
-        Some((task, &mut self.slots.slot(attempt).descendants_calls))
-    }
-
-    /// The calls that this attempt's must follow.
-    pub fn calls_before(&self, attempt: SlotId) -> &[LeftCalls] {
-        self.slots.get(attempt).and_then(|it| it.attempt.ancestry.as_ref()).map_or(&[], |it| &it.left_calls)
+    /// What the calls that a running attempt makes say of it.
+    pub fn origin_of_calls(&self, attempt: SlotId, cx: &Context) -> Option<CallOrigin> {
+        let ancestry = self.slots.get(attempt)?.attempt.ancestry.as_deref();
+        let fences = ancestry.map(|it| it.fences.clone()).unwrap_or_default();
+        Some(CallOrigin { attempts: self.as_parent(attempt, cx)?.line, fences })
     }
 
     pub fn cancel_call(&mut self, life: Life, caller: OwnerId, attempt: AttemptId, services: &mut Services) {
