@@ -1,19 +1,20 @@
 """A name leads to one live actor."""
 
 import shutil
+import signal
 import subprocess
 import sys
 import textwrap
 import time
 
 import pytest
-from cluster import Cluster, wait_until
+from cluster import Cluster, program, wait_until
 from harness.sandbox import scratch
 from network import Network
 
 import tenure
 from support import MIB
-from support.actors import Log, start
+from support.actors import Log, other_driver, start
 from support.ray_cases import run
 from support.standbys import Site
 from support.tasks import get
@@ -47,7 +48,7 @@ NEW_JOB = """
 """
 
 
-def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False):
+def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=False, head_restarts=False):
     answers = scratch() / "answers"
 
     def keep_asking():
@@ -77,6 +78,8 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=Fal
         else:
             run(keep_asking, resources={"n0": 1})
         wait_until(answers.exists, 30, "the first answer")
+        if head_restarts:
+            cluster.head.kill()
         for host in network.hosts if rejects else ():
             host.nft(
                 "insert rule ip cuts input ip saddr @blocked meta l4proto tcp reject with tcp reset",
@@ -84,9 +87,12 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=Fal
             )
         if is_cut:
             network.unplug(hosts[0])
-        if not job_runs_on:
-            first.communicate()
-            assert first.returncode == 0
+        if head_restarts:
+            cluster.head.start()
+        if job_runs_on:
+            return check_that_the_name_waits_for_an_operator(first, answers, cluster.address)
+        first.communicate()
+        assert first.returncode == 0
         time.sleep(0.5)
         # The old actor's lease ends within the minute for which this may wait, so a refusal is wrong too.
         if claimant_is_new:
@@ -95,6 +101,25 @@ def pass_a_name_on(is_cut, job_runs_on=False, claimant_is_new=False, rejects=Fal
             new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
             tenure.get(new.pid.remote(), timeout=90)
         check_no_later_answer(first, answers)
+
+
+def check_that_the_name_waits_for_an_operator(first_job, answers, address):
+    def claim():
+        return start(Log, name="lock", namespace="shared", resources={"n1": 1})
+
+    with pytest.raises(ActorError, match="tenure release lock --namespace shared"):
+        claim()
+    count = len(answers.read_text())
+    wait_until(lambda: len(answers.read_text()) > count, 10, "the old actor to answer behind its cut")
+    first_job.kill()
+    first_job.wait()
+    assert "has been released" in release("lock", address).stderr
+    assert get(claim().add.remote("entry")) == 1
+
+
+def release(name, address):
+    command = [program("tenure"), "release", name, "--namespace", "shared", "--address", address]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
 def check_no_later_answer(first_job, answers):
@@ -114,20 +139,19 @@ def pass_a_name_on_from_the_leaders_side():
     first.stdin.close()
     wait_until(answers.exists, 60, "the first answer")
     site.network.unplug(*side)
-    new = start(Log, name="lock", namespace="shared", resources={"n1": 1})
-    tenure.get(new.pid.remote(), timeout=90)
-    check_no_later_answer(first, answers)
+    check_that_the_name_waits_for_an_operator(first, answers, site.address)
 
 
 @pytest.mark.privileged
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
-def test_an_actor_that_is_cut_off_with_a_replaced_head_gives_up_its_name(sandboxed):
+def test_an_actor_that_is_cut_off_with_a_replaced_head_keeps_its_name(sandboxed):
     sandboxed(pass_a_name_on_from_the_leaders_side)
 
 
 @pytest.mark.privileged
-def test_so_does_one_behind_a_firewall_that_rejects(sandboxed):
-    sandboxed(pass_a_name_on, True, True, False, True)
+@pytest.mark.parametrize("head_restarts", [False, True])
+def test_so_does_one_behind_a_firewall_that_rejects(sandboxed, head_restarts):
+    sandboxed(pass_a_name_on, True, True, False, True, head_restarts)
 
 
 @pytest.mark.privileged
@@ -141,13 +165,69 @@ def test_so_it_does_for_a_driver_that_joins_after_that_end(sandboxed):
 
 
 @pytest.mark.privileged
-def test_a_job_that_runs_on_behind_a_cut_gets_no_answer_once_its_name_has_passed_on(sandboxed):
+def test_a_job_that_runs_on_behind_a_cut_keeps_its_name_until_an_operator_releases_it(sandboxed):
     sandboxed(pass_a_name_on, True, True)
 
 
 @pytest.mark.privileged
 def test_control_a_name_passes_on_when_its_job_ends(sandboxed):
     sandboxed(pass_a_name_on, False)
+
+
+@pytest.mark.parametrize("disk", ["kept", "emptied"])
+def test_a_new_head_gives_no_name_out_twice(cluster, disk):
+    cluster.start()
+    log = start(Log, "first", name="log", namespace="shared")
+    get(log.pid.remote())
+    cluster.head.kill()
+    if disk == "emptied":
+        shutil.rmtree(cluster.head.folder)
+    cluster.head.start()
+    claim = """
+        from support.actors import Log, start
+        say(ray.get(start(Log, "second", name="log", get_if_exists=True).read.remote())[0])
+    """
+    assert other_driver(cluster, claim, namespace="shared") == ["first"]
+
+
+def test_an_operator_cannot_release_the_name_of_a_live_actor(cluster):
+    cluster.start()
+    log = start(Log, name="log", namespace="shared")
+    refused = release("log", cluster.address)
+    assert refused.returncode and "has not been declared dead" in refused.stderr
+    assert "No actor has" in release("other", cluster.address).stderr
+    assert tenure.get_actor("log", "shared") == log
+
+
+@pytest.mark.parametrize("creator", ["driver", "task"])
+def test_a_driver_that_returns_to_find_its_name_taken_loses_its_actor(cluster, script, trace, creator):
+    cluster.start()
+    first = script(f"""
+        from pathlib import Path
+        import tenure
+        from support.actors import Log, answer, start
+        from support.trace import Trace
+
+        def create():
+            return start(Log, "first", name="log", max_restarts=-1, max_task_retries=-1)
+
+        tenure.init({cluster.address!r}, namespace="shared")
+        log = create() if {creator!r} == "driver" else tenure.get(tenure.remote(create).remote())
+        tenure.get(log.pid.remote())
+        Trace(Path({str(trace.folder)!r})).stop_at("up")
+        try:
+            print(answer(log.read.remote()))
+        except tenure.exceptions.ActorDiedError:
+            print("dead")
+    """)
+    trace.wait_for("up")
+    first.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: time.sleep(1) or not all(it["alive"] for it in cluster.members()), 60, "its verdict")
+    second = start(Log, "second", name="log", namespace="shared")
+    trace.open("up")
+    first.process.send_signal(signal.SIGCONT)
+    assert first.succeed().splitlines()[-1] == "dead"
+    assert get(tenure.get_actor("log", "shared").read.remote()) == get(second.read.remote()) == ["second"]
 
 
 # 14. `get_if_exists` returns the handle of a dead actor.

@@ -218,11 +218,15 @@ def test_an_actor_that_is_dropped_is_not_listed_as_a_failed_task(cluster):
     assert "Failed: none" in listing
 
 
-def test_actors_and_their_names_need_no_head(cluster):
-    assert get(start(Log).add.remote("before")) == 1
+@pytest.mark.parametrize("namespace", [None, "shared"])
+def test_actors_and_their_names_need_no_head(cluster, namespace):
+    """Only giving out a shared name does, and moving its actor to another node."""
+    options = dict(name="headless", namespace=namespace, max_restarts=1, **cluster.nodes[0].pin)
+    actor = start(Log, **(options if namespace else {}))
+    assert get(actor.add.remote("before")) == 1
     cluster.head.kill()
-    actor = start(Log, name="headless", namespace="shared", max_restarts=1)
-    pid = get(run(lambda: get(tenure.get_actor("headless", "shared").pid.remote())))
+    actor = actor if namespace else start(Log, **options)
+    pid = get(run(lambda: get(tenure.get_actor("headless", namespace).pid.remote())))
     os.kill(pid, signal.SIGKILL)
     await_restart(actor, pid)
 

@@ -45,6 +45,8 @@ pub(crate) enum Command {
     Kill(Kill),
     /// Run a script on this machine, and list the declarations that its variables need
     Adopt(Adopt),
+    /// Free an actor's shared name, once you know that its silent machines have stopped
+    Release(Release),
     #[command(flatten)]
     Look(Look),
     #[command(flatten)]
@@ -289,6 +291,17 @@ pub(crate) struct Asking {
     /// Print JSON
     #[arg(long)]
     pub(crate) json: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct Release {
+    /// The actor's name
+    pub(crate) name: String,
+    /// The namespace that it was created in
+    #[arg(long)]
+    pub(crate) namespace: String,
+    #[command(flatten)]
+    pub(crate) target: Target,
 }
 
 #[derive(Debug, Args)]

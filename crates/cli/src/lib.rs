@@ -9,6 +9,7 @@ mod local;
 mod look;
 mod overnight;
 mod policy;
+mod release;
 mod serve;
 
 use std::backtrace::Backtrace;
@@ -79,6 +80,7 @@ fn dispatch(
         }
         Command::Drain(options) => drain::run(&options.nodes, &options.target.cluster(credentials()?)?),
         Command::Kill(options) => kill::run(options, credentials()?),
+        Command::Release(options) => release::run(options, credentials()?),
         Command::Up(options) => local::up(&options, &credentials()?, &interpreter),
         Command::Down => local::down(),
     }

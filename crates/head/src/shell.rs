@@ -179,6 +179,7 @@ impl Shell {
                 members.iter().for_each(log);
                 members.iter().for_each(|member| lobby.ledger.on_member(member));
             }
+            HeadEffect::SaveNames(records) => self.term.append(&records)?,
             HeadEffect::Replace(records) => self.term.replace(&records)?,
             HeadEffect::Send(connection, message) => {
                 if self.connections.get(&connection).is_some_and(|sender| sender.try_send(message).is_err()) {

@@ -104,6 +104,10 @@ impl Cluster {
         Ok(runtime()?.block_on(tenure_link::drain(nodes, &self.heads, &self.credentials))?.into())
     }
 
+    pub fn release_name(&self, name: tenure_core::ActorName) -> Result<tenure_core::NameRelease, Error> {
+        Ok(runtime()?.block_on(tenure_link::release_name(name, &self.heads, &self.credentials))?)
+    }
+
     /// Gives the head a driver's last report. If none has saved it in time, these nodes keep it until one has.
     pub fn report_end(&self, report: &JobReport, witnesses: &[Peer]) {
         let (Self { heads, credentials }, report) = (self, || Box::new(report.clone()));

@@ -165,12 +165,8 @@ async fn find_leader(Caller { credentials, heads, post, .. }: &Caller, trusts_re
             DialError::Refused => trusts_refusals,
             _ => !is_silence(&cause),
         };
-        post.send(Inbound::HeadMissed {
-            error: HeadError { heads: heads.clone(), cause },
-            is_machine_up,
-            is_any_out_of_reach: search.may_have_missed_leader(trusts_refusals),
-        })
-        .await;
+        post.send(Inbound::HeadMissed { error: HeadError { heads: heads.clone(), cause }, is_machine_up })
+            .await;
     }
 }
 

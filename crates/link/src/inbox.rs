@@ -37,8 +37,6 @@ pub(crate) enum Inbound {
         error: HeadError,
         /// The failure shows that a head's machine can be reached.
         is_machine_up: bool,
-        /// One of the heads may be leading beyond a cut.
-        is_any_out_of_reach: bool,
     },
     Inquiry(Inquiry, Inquirer),
 }

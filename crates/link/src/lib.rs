@@ -50,7 +50,7 @@ pub use inbound_lag::InboundLagGauge;
 pub use inquiry::{Inquirer, Interview};
 pub use listener::{BindError, Listener, raise_descriptor_limit};
 pub use network::{Network, NetworkOptions, Notice};
-pub use roster::{Roster, ask_ledger, drain, roster};
+pub use roster::{Roster, ask_ledger, drain, release_name, roster};
 pub use secret::{Secret, SecretError};
 pub use tunnel::Permit;
 pub use wire::was_closed_by_kernel;

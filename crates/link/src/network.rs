@@ -90,7 +90,6 @@ struct HeadLine {
     is_on_last_chance: bool,
     is_late: watch::Sender<bool>,
     is_down: bool,
-    is_any_out_of_reach: bool,
     trouble: Option<String>,
     ever_connected: bool,
     task: JoinHandle<()>,
@@ -215,11 +214,6 @@ impl Network {
         self.head.is_down
     }
 
-    /// Whether one of the heads may be leading beyond a cut.
-    pub fn is_any_head_out_of_reach(&self) -> bool {
-        self.head.is_any_out_of_reach
-    }
-
     /// Why the last dial to the head failed, unless one has succeeded since.
     pub fn head_trouble(&self) -> Option<String> {
         self.head.trouble.clone()
@@ -317,18 +311,14 @@ impl Network {
                 Event::UploadWanted(transfer, wanted)
             }
             Inbound::HeadConnected(sender, socket) => self.head.connected(sender, socket),
-            Inbound::HeadMissed { error, is_machine_up, is_any_out_of_reach } => {
-                self.head.is_any_out_of_reach = is_any_out_of_reach;
+            Inbound::HeadMissed { error, is_machine_up } => {
                 self.head.is_down = is_machine_up;
                 return self.head.missed(error);
             }
         };
         match event {
             Event::Downloaded(transfer, _) => self.downloads.end(transfer),
-            Event::FromHead(_) => {
-                let HeadLine { is_on_last_chance, is_down, is_any_out_of_reach, .. } = &mut self.head;
-                (*is_on_last_chance, *is_down, *is_any_out_of_reach) = (false, false, false);
-            }
+            Event::FromHead(_) => (self.head.is_on_last_chance, self.head.is_down) = (false, false),
             _ => {}
         }
         Some(Notice::Event(event))
@@ -350,7 +340,6 @@ impl HeadLine {
             is_on_last_chance: false,
             is_late,
             is_down: false,
-            is_any_out_of_reach: false,
             trouble: None,
             ever_connected: false,
             task,

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use tenure_core::{FromHead, FromLedger, Member, NodeId, ToHead, ToLedger, Usage};
+use tenure_core::{ActorName, FromHead, FromLedger, Member, NameRelease, NodeId, ToHead, ToLedger, Usage};
 use tokio::time::{Instant, timeout};
 
 use crate::search::Search;
@@ -25,6 +25,16 @@ pub async fn roster(heads: &Heads, us: &Credentials) -> Result<Roster, HeadError
 /// Like [`roster`], but the head first tells those of these nodes that it is in touch with to drain.
 pub async fn drain(nodes: &[NodeId], heads: &Heads, us: &Credentials) -> Result<Roster, HeadError> {
     ask_the_leader(&ToHead::Drain(nodes.into()), as_roster, heads, us).await
+}
+
+/// Has the head free a shared name whose actor's end nobody can confirm.
+pub async fn release_name(
+    name: ActorName,
+    heads: &Heads,
+    us: &Credentials,
+) -> Result<NameRelease, HeadError> {
+    let as_outcome = |word| if let FromHead::NameReleased(outcome) = word { Some(outcome) } else { None };
+    ask_the_leader(&ToHead::ReleaseName(name), as_outcome, heads, us).await
 }
 
 /// The answer is JSON.

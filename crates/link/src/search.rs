@@ -27,9 +27,6 @@ pub(crate) struct Search {
     heads: Vec<Candidate>,
     except: Option<SocketAddr>,
     dials: JoinSet<(usize, Result<Wire, DialError>)>,
-    /// How many heads refused in the last round, and how many gave no sign of their machines.
-    refused: usize,
-    silent: usize,
 }
 
 struct Candidate {
@@ -51,14 +48,7 @@ impl Search {
             failure: None,
         };
         let heads = heads.iter().map(candidate).collect();
-        let mut search = Self {
-            credentials: credentials.clone(),
-            heads,
-            except,
-            dials: JoinSet::new(),
-            refused: 0,
-            silent: 0,
-        };
+        let mut search = Self { credentials: credentials.clone(), heads, except, dials: JoinSet::new() };
         (0..search.heads.len()).for_each(|index| search.dial(index));
         search
     }
@@ -77,10 +67,6 @@ impl Search {
             self.dial(index);
         }
         let mut failures: Vec<_> = self.heads.iter_mut().filter_map(|head| head.failure.take()).collect();
-        self.refused = failures.iter().filter(|it| matches!(it, DialError::Refused)).count();
-        // A lone address that stands by says nothing of the head that it stands by for.
-        self.silent =
-            failures.iter().filter(|it| is_silence(it) || (it.is_standby() && failures.len() == 1)).count();
         failures.sort_by_key(|it| (it.is_standby(), it.is_mismatch()));
         let most_telling = failures.pop().expect("there is at least one head");
         // The standby may yet lead, so the caller is to wait as for that.
@@ -88,12 +74,6 @@ impl Search {
             Some(mismatch) => DialError::StandsByBeside(mismatch.into()),
             None => most_telling,
         })
-    }
-
-    /// Whether one of the heads that have just failed may be leading beyond a cut. If only some refuse, they may be behind a
-    /// firewall, and the head that closed its connection may have done so because it was replaced.
-    pub(crate) fn may_have_missed_leader(&self, trusts_refusals: bool) -> bool {
-        self.silent > 0 || (self.refused > 0 && !(trusts_refusals && self.refused == self.heads.len()))
     }
 
     fn dial(&mut self, index: usize) {

@@ -1,6 +1,6 @@
 """Finding an actor by its name, and giving a new one its name."""
 
-import random
+import shlex
 import time
 from typing import Any
 
@@ -14,15 +14,13 @@ _PATIENCE_S = 60
 """It outlasts the verdict on a silent node, and the lease of an actor that may still be running there."""
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.002, 0.5
 
-_random = random.SystemRandom()  # The program's own generator must not be moved.
-
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
     """A handle of the live actor that has this name. The default namespace is the one that `init` was given.
 
     Raises:
         ValueError: There is no such actor.
-        ActorUnavailableError: A job that might have it has not answered for a minute.
+        ActorUnavailableError: The head, or a job that might have it, has not answered for a minute.
     """
     if (found := settle(check_name("name", name), namespace, None)) is None:
         raise ValueError(
@@ -55,9 +53,20 @@ def settle(name: str, namespace: str | None, new: ActorHandle[Any] | None) -> Ac
         elif new is None and holder != "unknown":
             return None
         if is_last_try:
-            raise ActorUnavailableError(
-                f"It is not known which actor has the name {name!r} in {where(namespace)}, because a driver "
-                "or a node that might know does not answer. Try again, or create it if its job is gone."
-            )
-        time.sleep(_random.uniform(0, pause))  # Two claims that meet both give way.
+            raise ActorUnavailableError(_why_unsettled(name, namespace, holder == "stranded"))
+        time.sleep(pause)
         pause = min(2 * pause, _LONGEST_PAUSE_S)
+
+
+def _why_unsettled(name: str, namespace: str | None, is_stranded: bool) -> str:
+    if is_stranded:
+        command = shlex.join(["tenure", "release", name, "--namespace", str(namespace)])
+        return (
+            f"The name {name!r} in {where(namespace)} belongs to an actor that may still be running, since "
+            "its node and its creator's have both fallen silent. Once you know that they have stopped, "
+            f"run: {command}"
+        )
+    return (
+        f"It is not known which actor has the name {name!r} in {where(namespace)}, because the head or "
+        "a node that might know does not answer. A shared name is given out only by a head. Try again."
+    )

@@ -22,8 +22,6 @@ pub enum ActorRequest {
     /// The constructor has returned, and the worker takes calls from now on.
     Serve {
         concurrency: u32,
-        /// The actor's, if it is in a namespace that jobs share.
-        shared_name: Option<Box<ActorName>>,
     },
     /// Asks for leave to call this turn's method again. Answered as `WasRestarted` is.
     Retry(RequestId, u64),

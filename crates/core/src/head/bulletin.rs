@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::HeadEffect;
+use super::register::Register;
 use crate::membership::Roster;
 use crate::membership::changelog::{Changelog, Position};
 use crate::{Map, Member, NodeId, RosterRecord, RosterVersion};
@@ -69,12 +70,13 @@ impl Bulletin {
     }
 
     /// Appends the effects that bring what is saved up to date.
-    pub fn save(&mut self, roster: &Roster, effects: &mut Vec<HeadEffect>) {
+    pub fn save(&mut self, roster: &Roster, register: &mut Register, effects: &mut Vec<HeadEffect>) {
         if !self.unsaved.is_empty() {
             effects.push(HeadEffect::Save(std::mem::take(&mut self.unsaved)));
         }
-        if std::mem::take(&mut self.is_horizon_unsaved) {
-            effects.push(HeadEffect::Replace(roster.records()));
+        effects.extend(register.take_unsaved().map(HeadEffect::SaveNames));
+        if std::mem::take(&mut self.is_horizon_unsaved) || register.is_log_mostly_stale() {
+            effects.push(HeadEffect::Replace([register.take_snapshot(), roster.records()].concat()));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The head keeps the roster and nothing else. It alone declares an incarnation dead.
+//! The head keeps the roster, and the [register](register) of the actors' names that jobs share. It alone declares an incarnation dead.
 //!
 //! It saves a line of the roster before it tells anyone. What it finds saved may be old or empty, so
 //! unless it founds the cluster it first only listens, and catches up from the nodes.
@@ -13,6 +13,7 @@ mod liveness;
 mod losses;
 mod quorum;
 mod quorum_check;
+mod register;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -31,6 +32,7 @@ use bulletin::Bulletin;
 use feeds::{Feeds, Group, Holding, Turn, Unrecognised};
 use liveness::{Contact, Liveness};
 use losses::Losses;
+use register::Register;
 
 const TICK: Duration = Duration::from_millis(250);
 
@@ -61,7 +63,7 @@ pub struct HeadConfig {
 pub enum Origin {
     /// No node can have known an earlier head.
     Founder,
-    /// With whatever earlier heads saved, in any order and with any repeats.
+    /// With whatever earlier heads saved, and with any repeats. Only the records of names need be in order.
     Successor(Vec<RosterRecord>),
 }
 
@@ -86,6 +88,8 @@ pub enum HeadEffect {
     /// that another has taken its place starts no more. One whose disk is full carries on: the nodes
     /// remember the roster too.
     Save(Vec<Member>),
+    /// The same, for changes to the register of names.
+    SaveNames(Vec<RosterRecord>),
     /// The same, but these replace all that was saved before. None may be kept without those before it.
     Replace(Vec<RosterRecord>),
     Send(ConnectionId, FromHead),
@@ -116,6 +120,7 @@ pub struct Head {
     /// The nodes whose profiles some member has been denied, since they had yet to call.
     withheld: Set<NodeId>,
     losses: Losses,
+    register: Register,
     remembrance: Duration,
     forget_at: Time,
     /// Who was quiet at the last tick, and for how long.
@@ -145,6 +150,8 @@ impl Head {
             Origin::Founder => (Stage::CaughtUp, Vec::new()),
             Origin::Successor(saved) => (Stage::Listening, saved),
         };
+        let mut register = Register::replay(&saved);
+        register.is_caught_up = stage == Stage::CaughtUp;
         let (bulletin, roster) = Bulletin::replay(saved);
         let mut liveness = Liveness::new(host, now);
         roster.live_peers().for_each(|peer| liveness.enrol(peer));
@@ -160,6 +167,7 @@ impl Head {
             withheld: Set::default(),
             told_silent_drivers: Set::default(),
             losses: Losses::default(),
+            register,
             liveness,
             stage,
             listeners: BTreeMap::new(),
@@ -227,7 +235,12 @@ impl Head {
         let next_round = self.feeds.next_round(self.bulletin.changes().end()).filter(|_| speaks);
         let next_round = next_round.into_iter().chain(self.feeds.next_relay()).min();
         let next_tick = self.allocate(now).map_or(next_tick, |due| due.min(next_tick));
-        self.bulletin.save(&self.roster, effects);
+        for (node, words) in self.register.take_unsent().into_iter().filter(|_| speaks) {
+            if let Some(&connection) = self.routes.get(&node).filter(|it| self.listeners.contains_key(it)) {
+                self.send(connection, FromHead::Names(words));
+            }
+        }
+        self.bulletin.save(&self.roster, &mut self.register, effects);
         effects.append(&mut self.effects);
         next_round.map_or(next_tick, |due| due.min(next_tick))
     }
@@ -267,6 +280,7 @@ impl Head {
                 usage.check_limits()?;
                 (strangers.iter().filter_map(|(_, peer)| *peer)).try_for_each(check_number)
             }
+            ToHead::Names(words) => words.iter().try_for_each(crate::ToRegister::check_limits),
             ToHead::Demand(demand) => demand.check_limits(),
             ToHead::Caps(uses) => uses.iter().try_for_each(CapUse::check_limits),
             _ => Ok(()),
@@ -365,6 +379,15 @@ impl Head {
                 if self.note_route(sender, connection) {
                     self.allocator.on_caps(sender.node, &uses);
                 }
+            }
+            (ToHead::Names(words), Some(sender)) => {
+                for word in words.into_iter().filter(|_| !self.roster.has_ended(sender)) {
+                    self.register.on_message(sender, word, &self.roster, now);
+                }
+            }
+            (ToHead::ReleaseName(name), _) => {
+                let outcome = self.register.release(&name, &self.roster);
+                self.send(connection, FromHead::NameReleased(outcome));
             }
             (ToHead::Ledger(_), _) | (_, None) => {}
         }
@@ -693,6 +716,8 @@ impl Head {
                 self.send(member, question);
             }
         }
+        self.register.is_caught_up |= self.stage == Stage::CaughtUp && self.liveness.has_everybody_reported();
+        self.register.tick(&self.roster, now);
         for (prober, request) in self.liveness.take_indirect_probes() {
             self.send(prober, request);
         }

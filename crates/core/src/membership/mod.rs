@@ -9,7 +9,6 @@
 //! | `overload` | whether so many members are late that a silence means nothing |
 
 pub(crate) mod changelog;
-mod head_contact;
 pub(crate) mod inbound_lag;
 mod isolation;
 pub(crate) mod overload;

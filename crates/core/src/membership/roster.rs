@@ -67,7 +67,7 @@ impl Roster {
                 }
                 RosterRecord::Horizon(saved) if saved.check_limits().is_ok() => _ = horizon.raise(&saved),
                 // Release 0.1.0 saved whatever a member said.
-                RosterRecord::Line(_) | RosterRecord::Horizon(_) => {}
+                RosterRecord::Line(_) | RosterRecord::Horizon(_) | RosterRecord::Name(..) => {}
             }
         }
         Self { horizon, ..roster }
@@ -179,6 +179,12 @@ impl Roster {
     pub fn is_past(&self, incarnation: Incarnation) -> bool {
         self.horizon.covers(incarnation)
             && self.peer(incarnation.node).is_none_or(|peer| peer.incarnation != incarnation)
+    }
+
+    /// Whether it is known to be dead, though a later incarnation may be alive.
+    pub fn has_ended(&self, incarnation: Incarnation) -> bool {
+        let alive = crate::Recency { number: incarnation.number, is_dead: false };
+        self.is_past(incarnation) || self.get(incarnation.node).is_some_and(|line| line.recency() > alive)
     }
 
     pub fn has_forgotten(&self, incarnation: Incarnation) -> bool {

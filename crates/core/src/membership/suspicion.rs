@@ -18,7 +18,6 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::head_contact::HeadContact;
 use super::inbound_lag::InboundLag;
 use super::isolation::Isolation;
 use super::overload::{self, Overload};
@@ -53,7 +52,6 @@ pub(crate) struct Suspicion {
     /// When each peer was last heard.
     last_heard: Map<NodeId, Time>,
     inbound_lag: InboundLag,
-    pub head_contact: HeadContact,
     overload: Overload<NodeId>,
     /// `None` on a node with CPUs, which can run work again itself.
     isolation: Option<Isolation>,
@@ -98,7 +96,6 @@ impl Suspicion {
     }
 
     pub fn on_head_answered(&mut self, now: Time) {
-        self.head_contact.on_answered(now);
         self.isolation.iter_mut().for_each(|isolation| isolation.on_head_answered(now));
     }
 
@@ -112,7 +109,6 @@ impl Suspicion {
     }
 
     pub fn note_head_down(&mut self, is_down: bool) {
-        self.head_contact.is_head_down = is_down;
         self.isolation.iter_mut().for_each(|isolation| isolation.note_head_down(is_down));
     }
 
@@ -358,7 +354,6 @@ impl Suspicion {
         remote_machine: impl Fn(NodeId) -> Option<IpAddr>,
     ) -> Overdue {
         self.ticked = Some(now);
-        self.head_contact.tick(now);
         self.excuse(gap, now);
         self.review_isolation(gap, now);
         self.overload.review(|span| count_heard_within(&self.last_heard, span, now), now);

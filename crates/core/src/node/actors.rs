@@ -4,8 +4,8 @@ use super::Node;
 use super::descendants::report_unstarted_calls;
 use crate::signal::{ReadId, SlotId};
 use crate::{
-    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Life, Message, NameMessage, NodeId,
-    Outcome, OwnerId, ProcessId, Reply, Violation, Wanter, require,
+    ActorAddress, ActorId, ActorMessage, ActorRequest, CallEnd, Caller, Life, Message, NodeId, Outcome,
+    OwnerId, ProcessId, Reply, Violation, Wanter, require,
 };
 
 impl Node {
@@ -24,13 +24,7 @@ impl Node {
             }
             ActorRequest::Name(request, question) => {
                 if self.allows_use_of_actors(process) {
-                    let ((name, claim), asker) = (*question, Wanter { worker, request });
-                    let driver = self.owners.job_of(process).expect("it is alive").driver();
-                    super::names::send(
-                        driver,
-                        NameMessage::Ask { asker, name, claim },
-                        &mut self.services.cx,
-                    );
+                    self.ask_for_name(Wanter { worker, request }, question.0, question.1);
                 }
             }
             ActorRequest::WasRestarted(request) => match self.runner.actor_of(process) {
@@ -40,8 +34,8 @@ impl Node {
                 }
                 None => services.cx.reply(process, Reply::whether(request, false)),
             },
-            ActorRequest::Serve { concurrency, shared_name } => {
-                self.runner.on_serving(process, concurrency, shared_name.map(|it| *it), &mut services.cx)
+            ActorRequest::Serve { concurrency } => {
+                self.runner.on_serving(process, concurrency, &mut services.cx)
             }
             ActorRequest::Retry(request, turn) => {
                 self.runner.ask_to_retry(process, request, turn, &mut services.cx)
@@ -55,9 +49,7 @@ impl Node {
         let sender = |process| OwnerId { node: from, process };
         match message {
             ActorMessage::Up { actor, epoch, concurrency } => {
-                if let Some(owner) = self.owners.get_mut(actor.owner) {
-                    owner.on_actor_up(actor.seq, ActorAddress { host: from, epoch, concurrency }, services);
-                }
+                self.on_actor_up(actor, ActorAddress { host: from, epoch, concurrency })
             }
             ActorMessage::Retire(attempt) => {
                 let process = self.runner.retire_actor(SlotId { submitter: from, attempt }, &mut services.cx);

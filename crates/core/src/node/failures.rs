@@ -186,6 +186,7 @@ impl Node {
                 self.services.cx.accounts = accounts;
                 self.runner.on_accounts_changed(&self.services.cx);
             }
+            FromHead::Names(words) => words.into_iter().for_each(|word| self.on_word_from_register(word)),
             FromHead::Ack { dead_owners, .. } => {
                 self.services.borrows.on_owners_dead(&dead_owners, &mut self.services.cx);
                 self.services.locator.on_owners_dead(dead_owners, &mut self.services.cx)
@@ -356,7 +357,7 @@ impl Node {
             driver.claim_copies();
         }
         placement.policy.report_again();
-        self.names.on_reborn(cx);
+        self.names.on_reborn();
         self.membership.on_reborn(cx);
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Ancestors, AttemptId, AttemptName, Blob, Failure, Input, JobId, NodeId, Outcome, ProcessId,
-    Rank, ResultId, TaskId, Time, Wanter,
+    ActorId, Ancestors, AttemptId, AttemptName, Blob, Failure, Input, JobId, NameMessage, NodeId, Outcome,
+    ProcessId, Rank, ResultId, TaskId, Wanter,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -184,91 +184,4 @@ pub enum CallEnd {
     Overtaken,
     /// It is a generator, and was closed because other calls were waiting behind it while its caller was silent.
     Unread,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ActorName {
-    /// `None` is the job's own, which no other job sees.
-    pub namespace: Option<String>,
-    pub name: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NamedActor {
-    pub actor: ActorId,
-    /// Its methods. Only Python reads it.
-    pub description: Blob,
-}
-
-/// Who has a name.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum NameHolder {
-    Nobody,
-    Actor(NamedActor),
-    /// No live actor has it, but one is claiming it, or one that had it may still be running.
-    Unsettled,
-    /// A node that might know has not answered.
-    Unknown,
-}
-
-/// Each job's driver keeps a register of that job's names.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum NameMessage {
-    /// To the asker's own driver: who has this name? If nobody does, it goes to `claim`. Answered by `Answer`.
-    Ask {
-        asker: Wanter,
-        name: ActorName,
-        claim: Option<NamedActor>,
-    },
-    Answer {
-        asker: Wanter,
-        holder: NameHolder,
-    },
-    /// From that driver to each that may have the name. Answered by `Polled`.
-    Poll {
-        round: u64,
-        name: ActorName,
-        /// The jobs that have lately ended. A node that still runs a named actor of one answers `Unsettled`.
-        ended: Vec<JobId>,
-    },
-    Polled {
-        round: u64,
-        holder: NameHolder,
-    },
-    /// To every node, if no register has a name: did it run an actor of that name for one of these silent drivers' jobs?
-    /// Answered by `Polled`.
-    Recall {
-        round: u64,
-        name: ActorName,
-        absent: Vec<JobId>,
-    },
-    /// From an actor's host to its driver: does it still have its name? Answered by `Confirmed`, but only if so.
-    Confirm {
-        name: ActorName,
-        actor: ActorId,
-        life: Life,
-        asked: Time,
-    },
-    /// By the host's clock, until when the driver cannot have lost its names.
-    Confirmed(Life, Time),
-    /// From a register to an actor's owner, perhaps for the sake of this driver's poll. Answered by `Checked`.
-    Check {
-        name: ActorName,
-        actor: ActorId,
-        poll: Option<(NodeId, u64)>,
-    },
-    Checked {
-        name: ActorName,
-        actor: ActorId,
-        poll: Option<(NodeId, u64)>,
-        vitality: Vitality,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Vitality {
-    Alive,
-    /// It is dead to its callers, but its process may not have stopped yet.
-    Dying,
-    Gone,
 }

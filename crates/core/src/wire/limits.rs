@@ -125,6 +125,16 @@ impl crate::ActorMessage {
     }
 }
 
+impl crate::ToRegister {
+    pub(crate) fn check_limits(&self) -> Result<(), Violation> {
+        let (Self::Find { name, .. }
+        | Self::Record { name, .. }
+        | Self::Ended { name, .. }
+        | Self::NotHosted { name, .. }) = self;
+        require(name.is_shared() && !name.is_too_long(), "a name that the head does not keep")
+    }
+}
+
 impl RosterUpdate {
     fn check_limits(&self) -> Result<(), Violation> {
         self.horizon.check_limits().and(self.lines.iter().try_for_each(Member::check_limits))

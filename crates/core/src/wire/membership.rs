@@ -179,6 +179,8 @@ impl Relay {
 pub enum RosterRecord {
     Line(Member),
     Horizon(Horizon),
+    /// It replaces any earlier record of this shared name.
+    Name(crate::ActorName, Option<crate::NameEntry>),
 }
 
 /// The end of an incarnation.
@@ -306,6 +308,9 @@ pub enum ToHead {
     Left(Incarnation),
     /// Needs no `Hello`.
     Ledger(ToLedger),
+    Names(Vec<crate::ToRegister>),
+    /// From an operator, who vouches that the name's actor has ended. Needs no `Hello`. Answered by `NameReleased`.
+    ReleaseName(crate::ActorName),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -348,4 +353,6 @@ pub enum FromHead {
     /// A verdict is due, and the head gives it only if most members answer this.
     CheckQuorum(ProbeStamp),
     Ledger(FromLedger),
+    Names(Vec<crate::FromRegister>),
+    NameReleased(crate::NameRelease),
 }

@@ -87,6 +87,7 @@ fn holder_of_name<'py>(
         }
         NameHolder::Nobody => "nobody".into_bound_py_any(py),
         NameHolder::Unsettled => "unsettled".into_bound_py_any(py),
+        NameHolder::Stranded => "stranded".into_bound_py_any(py),
         NameHolder::Unknown => "unknown".into_bound_py_any(py),
     }
 }

@@ -12,7 +12,7 @@ use pyo3::types::{PyBytes, PyString};
 use smallvec::SmallVec;
 use tenure_codec::Method;
 use tenure_core::{
-    ActorName, ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
+    ActorReply, ActorRequest, Blob, Ending, Invocation, Killing, Reply, Request, Sealed, TaskId,
 };
 
 use super::answers;
@@ -61,12 +61,7 @@ pub struct ActorServer {
 impl ActorServer {
     /// Tells the node that the actor takes calls from now on.
     #[new]
-    fn new(
-        py: Python<'_>,
-        client: Py<Client>,
-        concurrency: u32,
-        shared_name: Option<(String, String)>,
-    ) -> PyResult<Self> {
+    fn new(py: Python<'_>, client: Py<Client>, concurrency: u32) -> PyResult<Self> {
         let session = &client.get().session;
         session.misses.end_task();
         IS_SERVING.store(true, Ordering::Relaxed);
@@ -75,9 +70,7 @@ impl ActorServer {
         let channel = &session.channel;
         channel.cork();
         answers::report_subprocesses(session);
-        let shared_name =
-            shared_name.map(|(space, name)| Box::new(ActorName { namespace: Some(space), name }));
-        channel.post(Request::Actor(ActorRequest::Serve { concurrency, shared_name }));
+        channel.post(Request::Actor(ActorRequest::Serve { concurrency }));
         Ok(Self {
             client,
             last_turn: 0,

@@ -200,6 +200,7 @@ impl HeadServer {
         for effect in effects {
             env.note(Site::Head, format_args!("-> {effect:?}"));
             match effect {
+                HeadEffect::SaveNames(records) => self.folder.extend(records),
                 HeadEffect::Save(members) => {
                     members.iter().try_for_each(|member| oracle.history.review(member, machines, env))?;
                     let dead = members.iter().filter(|member| member.verdict.is_some());
@@ -284,7 +285,7 @@ impl HeadServer {
         // A member that only a lost folder had has never answered this head.
         let saved = self.folder.iter().filter_map(|record| match record {
             RosterRecord::Line(line) => Some(line),
-            RosterRecord::Horizon(_) => None,
+            RosterRecord::Horizon(_) | RosterRecord::Name(..) => None,
         });
         let forgotten = self.admitted.values().filter(|it| self.buried.contains(&it.peer.incarnation));
         saved.chain(forgotten).filter_map(machine_if_late).collect::<BTreeSet<_>>().len() >= 4

@@ -42,8 +42,6 @@ pub struct History {
     latest: BTreeMap<(OwnerId, OwnerId, u64), TaskId>,
     /// The same for each actor over all its restarts, among the calls that have no retries.
     latest_ever: BTreeMap<(ActorId, OwnerId, u64), TaskId>,
-    /// For each actor, when a later one of its name first started a call.
-    replaced_at: BTreeMap<ActorId, Time>,
 }
 
 pub struct Actor {
@@ -62,7 +60,6 @@ pub struct Actor {
 pub struct Call {
     pub actor: ActorId,
     pub max_retries: Option<u32>,
-    pub made_at: Time,
     /// It differs between the tasks of one worker, whose calls have no order among them.
     pub callers_turn: u64,
     /// Where each run was, and what it returned.
@@ -83,9 +80,12 @@ impl History {
         });
         let mut has_forerunner = false;
         for (other, it) in namesakes {
-            // A job that has been declared dead may run on behind a cut, so `check_name` sees that its actor gets no call.
-            let is_apart = it.job != actor.job
-                && [it.job, actor.job].iter().any(|job| self.condemned.contains(&job.driver()));
+            // An owner that has had its verdict may still run a constructor, but `check_name` sees that it gets no call.
+            let has_had_verdict = |node| self.verdicts.keys().any(|it| it.node == node);
+            let has_lapsed =
+                |id: &ActorId, it: &Actor| has_had_verdict(id.owner.node) || has_had_verdict(it.job.driver());
+            let is_building = it.process.is_some_and(|process| !it.servers.contains(&process));
+            let is_apart = is_shared && (has_lapsed(&id, actor) || (is_building && has_lapsed(other, it)));
             assert!(it.process.is_none() || is_apart, "{id:?} and {other:?} both run as {:?}", actor.name);
             has_forerunner |= !it.servers.is_empty();
         }
@@ -105,19 +105,15 @@ impl History {
         }
     }
 
-    /// Once an actor has started a call, no call that is made later starts in an earlier actor of its shared name.
-    pub fn check_name(&mut self, call: TaskId, now: Time) {
-        let Call { actor, made_at, .. } = self.calls[&call];
-        let Actor { name, servers, .. } = &self.actors[&actor];
-        let replaced_at = self.replaced_at.get(&actor);
-        assert!(replaced_at.is_none_or(|&at| made_at < at), "{actor:?} runs {call:?}, and has lost {name:?}");
-        if servers.is_empty() && name.as_ref().is_some_and(|it| it.namespace.is_some()) {
-            for (&earlier, _) in
-                self.actors.iter().filter(|(_, it)| it.name == *name && !it.servers.is_empty())
-            {
-                self.replaced_at.entry(earlier).or_insert(now);
-            }
-        }
+    /// No call starts while another actor of that shared name has a process that has taken calls.
+    pub fn check_name(&self, call: TaskId) {
+        let actor = self.calls[&call].actor;
+        let Some(name) = self.actors[&actor].name.as_ref().filter(|it| it.is_shared()) else { return };
+        let is_serving = |it: &Actor| it.process.is_some_and(|process| it.servers.contains(&process));
+        let mut namesakes =
+            self.actors.iter().filter(|&(&other, it)| other != actor && it.name.as_ref() == Some(name));
+        let other = namesakes.find(|(_, it)| is_serving(it)).map(|(other, _)| other);
+        assert_eq!(other, None, "{actor:?} runs {call:?} while another serves as {name:?}");
     }
 
     /// Returns the origin of what this run submits. An actor may outlive its ancestors.

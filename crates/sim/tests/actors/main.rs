@@ -20,7 +20,7 @@ use std::time::Duration;
 use world::{Faults, World};
 
 /// What the rules would hold for nothing without.
-const MUST_BE_SEEN: [&str; 12] = [
+const MUST_BE_SEEN: [&str; 13] = [
     "answered",
     "answered after a retry",
     "restarted",
@@ -33,6 +33,7 @@ const MUST_BE_SEEN: [&str; 12] = [
     "handed back",
     "killed by the kernel",
     "driver rejoined",
+    "head restarted",
 ];
 
 fn seeds(default: Range<u64>) -> Range<u64> {

@@ -197,14 +197,9 @@ impl Process {
         {
             self.claim(assignment, scene);
         }
-        if let Some(life) = self.life
-            && !self.is_serving
-            && scene.rng.bool()
-        {
+        if self.life.is_some() && !self.is_serving && scene.rng.bool() {
             self.is_serving = true;
-            let shared_name =
-                scene.history.actors[&life].name.clone().filter(|it| it.namespace.is_some()).map(Box::new);
-            self.requests.push(Request::Actor(ActorRequest::Serve { concurrency: 1, shared_name }));
+            self.requests.push(Request::Actor(ActorRequest::Serve { concurrency: 1 }));
         }
         while self.serve(scene) {}
         for (_, call) in self.rereads.extract_if(.., |(due, _)| *due <= scene.now).collect::<Vec<_>>() {
@@ -261,7 +256,7 @@ impl Process {
         let Some(Invocation { turn, task, inputs, .. }) = self.calls.front().cloned() else { return false };
         match self.call_ends {
             None => {
-                scene.history.check_name(task, scene.now);
+                scene.history.check_name(task);
                 scene.history.on_started(task, self.life.expect("only an actor gets calls"), self.id);
                 self.load_arguments(task, &inputs, scene);
                 // Some calls end their actor often enough to use up any limited retries.

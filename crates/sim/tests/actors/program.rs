@@ -73,10 +73,10 @@ impl Process {
         let (max_retries, carried) = (any_limit(scene), self.any_handle(12, scene));
         let template = self.template(Role::Method, max_retries);
         let call = self.submit(template, self.any_input(scene), carried, Some(actor), scene);
-        scene.history.calls.insert(
-            call,
-            Recorded { actor, max_retries, made_at: scene.now, callers_turn: self.claims, runs: Vec::new() },
-        );
+        scene
+            .history
+            .calls
+            .insert(call, Recorded { actor, max_retries, callers_turn: self.claims, runs: Vec::new() });
         // A task may end with its calls unfinished.
         if scene.rng.u8(..3) == 0 {
             return self.requests.push(Request::Release(vec![call.first_output()]));

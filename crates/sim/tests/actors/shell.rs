@@ -289,7 +289,10 @@ impl World {
                 let node = NodeId(connection.0 & 0xff);
                 self.send(HEAD, node, Action::FromHead(node, connection, word));
             }
+            HeadEffect::SaveNames(records) => self.saved.extend(records),
+            HeadEffect::Replace(records) => self.saved = records,
             HeadEffect::Save(lines) => {
+                self.saved.extend(lines.iter().cloned().map(RosterRecord::Line));
                 let has_driver = |node: &NodeId| {
                     self.machines.get(node).is_some_and(|it| it.processes.contains_key(&ProcessId::DRIVER))
                 };

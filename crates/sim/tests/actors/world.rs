@@ -43,6 +43,8 @@ pub struct World {
     pub is_traced: bool,
     pub head: Head,
     pub head_due: Time,
+    /// The head's disk.
+    pub saved: Vec<RosterRecord>,
     pub machines: BTreeMap<NodeId, Machine>,
     /// The nodes that have crashed, each with whether its port refuses calls.
     pub crashed: BTreeMap<NodeId, bool>,
@@ -72,6 +74,7 @@ impl World {
             is_traced: std::env::var_os("ACTOR_TRACE").is_some(),
             is_working: true,
             head_due: now,
+            saved: Vec::new(),
             serial: 0,
             now,
             history,
@@ -217,6 +220,9 @@ impl World {
         if !is_short && self.rng.u8(..5) == 0 {
             self.add_trouble(Trouble::Paused(HEAD), self.now..self.now + Duration::from_secs(45));
         }
+        if !is_short && self.rng.u8(..8) == 0 {
+            self.restart_head();
+        }
         match self.rng.u8(..if is_short { 4 } else { 8 }) {
             0..2 => self.add_trouble(Trouble::Paused(node), during),
             2..4 => {
@@ -235,6 +241,15 @@ impl World {
                 self.crash_node(node, is_plain);
             }
         }
+    }
+
+    /// The nodes find that their connections are silent, and dial again.
+    fn restart_head(&mut self) {
+        self.add_trouble(Trouble::Paused(HEAD), self.now..self.now + Duration::from_secs(1));
+        let (origin, term) = (Origin::Successor(self.saved.clone()), TermId(self.serial as u32));
+        let (host, remembrance) = ([127, 0, 0, 0].into(), timing::REMEMBRANCE);
+        self.head = Head::new(HeadConfig { origin, term, host, remembrance }, self.now);
+        self.history.count("head restarted");
     }
 
     fn add_trouble(&mut self, trouble: Trouble, during: Range<Time>) {

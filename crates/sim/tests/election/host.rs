@@ -113,6 +113,7 @@ impl Term {
             && let Some(effect) = self.backlog.pop_front()
         {
             match effect {
+                HeadEffect::SaveNames(_) => unreachable!("no actor has a name here"),
                 HeadEffect::Save(lines) => {
                     self.leader.append(&lines.into_iter().map(RosterRecord::Line).collect::<Vec<_>>());
                 }

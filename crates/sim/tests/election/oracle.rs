@@ -59,7 +59,7 @@ impl Oracle {
                 assert!(self.afflicted.contains(&incarnation.node), "a false verdict on {incarnation:?}");
                 self.verdicts.entry(*incarnation).or_insert(term);
             }
-            RosterRecord::Line(_) => {}
+            RosterRecord::Line(_) | RosterRecord::Name(..) => {}
         }
     }
 

@@ -323,6 +323,7 @@ impl<P: Program> World<P> {
         for effect in effects {
             match effect {
                 HeadEffect::Send(ConnectionId(to), word) => self.tell(NodeId(to), word),
+                HeadEffect::SaveNames(_) => unreachable!("no actor has a name here"),
                 HeadEffect::Save(lines) => {
                     for dead in lines.iter().filter(|line| line.verdict.is_some()) {
                         self.tally.verdicts += 1;

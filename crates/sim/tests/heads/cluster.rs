@@ -242,6 +242,7 @@ impl Stepped for Cluster {
         self.head.as_mut().map(|head| head.poll(self.now, &mut effects));
         for effect in effects {
             match effect {
+                HeadEffect::SaveNames(_) => unreachable!("no actor has a name here"),
                 HeadEffect::Save(lines) => {
                     if lines.iter().any(|line| line.verdict.is_some()) {
                         self.is_head_cut_off |= std::mem::take(&mut self.cuts_head_at_verdict);

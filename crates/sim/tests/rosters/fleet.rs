@@ -170,6 +170,7 @@ impl Fleet {
         self.head.poll(self.now, &mut effects);
         for effect in effects {
             match effect {
+                HeadEffect::SaveNames(_) => unreachable!("no actor has a name here"),
                 HeadEffect::Save(lines) => {
                     self.verdicts += lines.iter().filter(|line| line.verdict.is_some()).count();
                     self.folder.extend(lines.into_iter().map(RosterRecord::Line));

@@ -174,6 +174,9 @@ fn most_bytes(record: &RosterRecord) -> usize {
     let profile = match record {
         RosterRecord::Line(Member { profile: Some(profile), .. }) => profile,
         RosterRecord::Line(_) => return NUMBERS_BYTES,
+        RosterRecord::Name(name, _) => {
+            return NUMBERS_BYTES + name.name.len() + name.namespace.as_ref().map_or(0, String::len);
+        }
         RosterRecord::Horizon(horizon) => return NUMBERS_BYTES + horizon.0.len() * AMOUNT_BYTES,
     };
     let resources: usize = profile.resources.named.keys().map(|name| name.len() + AMOUNT_BYTES).sum();

@@ -173,6 +173,19 @@ impl Owner {
         self.state.actors.lives_end_at.get_or_insert(now + lives::RETIRE_WITHIN);
     }
 
+    /// Whether that is the actor's current attempt.
+    pub fn is_actor_placed(&self, actor: TaskSeq, address: ActorAddress) -> bool {
+        self.state.tasks.phase(actor) == Some(Phase::Placed(address.host, address.epoch))
+    }
+
+    pub fn has_attempt(&self, actor: TaskSeq) -> bool {
+        matches!(self.state.tasks.phase(actor), Some(Phase::Placed(..)))
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.state.is_suspended()
+    }
+
     pub fn on_actor_up(&mut self, actor: TaskSeq, address: ActorAddress, services: &mut Services) {
         lives::on_up(&mut self.state, actor, address, &mut services.cx);
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use super::end;
 use super::fences::Fences;
-use super::shared_name::SharedName;
 use crate::context::Context;
 use crate::placement::calls::position;
 use crate::runner::Producer;
@@ -16,9 +15,8 @@ use crate::services::Services;
 use crate::signal::{SlotId, Taker, Unavailable};
 use crate::timing::{DISK_REST, LEASE_WITH_SLACK, REPORT_WAIT_EVERY};
 use crate::{
-    ActorMessage, ActorName, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message,
-    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time,
-    View,
+    ActorMessage, ActorReply, AttemptId, CallEnd, Extent, Input, Invocation, JobId, Message, MethodCall,
+    NodeId, Outcome, OwnerId, ProcessId, Rank, Reply, RequestId, ResultId, TaskId, TaskSeq, Time, View,
 };
 
 /// The worker is sent this many calls beyond those that it runs at once, so that it need not wait for the node between them.
@@ -36,7 +34,6 @@ pub(super) struct Inbox {
     life: SlotId,
     pub process: ProcessId,
     concurrency: usize,
-    name: Option<SharedName>,
     /// The latest call of each driver's that the worker has had. Only a driver outlives a verdict, and sends its calls again.
     latest: BTreeMap<OwnerId, TaskSeq>,
     /// For each caller that has any, by their numbers of arrival.
@@ -128,14 +125,13 @@ impl Waiting {
 }
 
 impl Inbox {
-    pub fn new(life: SlotId, process: ProcessId, concurrency: u32, name: Option<SharedName>) -> Self {
+    pub fn new(life: SlotId, process: ProcessId, concurrency: u32) -> Self {
         let (waiting, firsts, fetching, barred, assigned, producers, covered) = Default::default();
         let (concurrency, input_bytes, arrivals, turns) = (concurrency as usize, 0, 0, 0);
         Self {
             life,
             process,
             concurrency,
-            name,
             latest: BTreeMap::new(),
             waiting,
             firsts,
@@ -186,7 +182,7 @@ impl Inbox {
         }
         if call.missing > 0 {
             self.fetching.insert(number, caller);
-        } else if call.has_asked() && self.waiting.is_empty() && self.may_assign(&services.cx) {
+        } else if call.has_asked() && self.waiting.is_empty() && self.may_assign() {
             return self.assign(call, services);
         }
         let queue = self.waiting.entry(caller).or_default();
@@ -228,19 +224,9 @@ impl Inbox {
         }
     }
 
-    pub fn on_name_confirmed(&mut self, until: Time, services: &mut Services) {
-        self.name.iter_mut().for_each(|name| name.confirm(until));
-        self.advance(services);
-    }
-
-    pub fn name_of_absent_job(&self, cx: &Context) -> Option<(JobId, ActorName)> {
-        self.name.as_ref()?.of_absent_job(cx)
-    }
-
     pub fn needs_ticks(&self) -> bool {
         !self.crowded_out.is_empty()
             || !self.retrying.is_empty()
-            || self.may_await_name()
             || self.lends_until.is_some()
             || self.may_wait_behind_generator()
     }
@@ -254,10 +240,6 @@ impl Inbox {
         self.advance(services);
     }
 
-    fn may_await_name(&self) -> bool {
-        self.name.is_some() && !self.waiting.is_empty()
-    }
-
     pub fn tick(&mut self, services: &mut Services) {
         self.ask_for_room_again(services);
         if self.may_wait_behind_generator() {
@@ -266,10 +248,6 @@ impl Inbox {
         let overdue = self.retrying.iter().filter(|(_, it)| it.1 <= services.cx.now).map(|(&call, _)| call);
         for call in overdue.collect::<Vec<_>>() {
             self.on_leave_to_retry(call, false, &mut services.cx);
-        }
-        if self.may_await_name() {
-            self.name.iter_mut().for_each(|name| name.ask_if_due(self.life.into(), &mut services.cx));
-            self.advance(services);
         }
     }
 
@@ -418,10 +396,8 @@ impl Inbox {
         }
     }
 
-    fn may_assign(&self, cx: &Context) -> bool {
-        self.assigned.len() < self.concurrency + SENT_AHEAD
-            && !self.name.as_ref().is_some_and(|name| name.is_in_doubt(cx))
-            && self.lends_until.is_none()
+    fn may_assign(&self) -> bool {
+        self.assigned.len() < self.concurrency + SENT_AHEAD && self.lends_until.is_none()
     }
 
     fn has_room_for(&self, bytes: u64, services: &Services) -> bool {
@@ -435,7 +411,7 @@ impl Inbox {
 
     /// Gives the worker all the calls that it may have now.
     fn advance(&mut self, services: &mut Services) {
-        while self.may_assign(&services.cx)
+        while self.may_assign()
             && let Some((&number, &caller)) = self.firsts.iter().find(|(_, caller)| self.has_turn(caller))
         {
             let first = &self.waiting[&caller][0].1;

@@ -6,24 +6,22 @@
 mod fences;
 mod inbox;
 mod lending;
-mod shared_name;
 pub(super) mod state;
 
 use std::collections::BTreeMap;
 
 use self::inbox::Inbox;
-use self::shared_name::SharedName;
 use super::halting::Halt;
 use super::slot::Stage;
 use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
 use crate::signal::{Gate, SlotId, Unavailable};
-use crate::timing::{DORMANCY, SUSPECT_AFTER};
+use crate::timing::SUSPECT_AFTER;
 use crate::{
-    ActorId, ActorMessage, ActorName, AttemptId, CallEnd, CallOrigin, Ending, Extent, Generator, JobId, Life,
-    Map, Message, MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId,
-    Role, Sealed, TaskId, Time,
+    ActorId, ActorMessage, AttemptId, CallEnd, CallOrigin, Ending, Extent, Generator, Life, Map, Message,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Sealed, TaskId,
+    Time,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -32,8 +30,6 @@ pub(super) struct Hosted {
     inboxes: Map<SlotId, Inbox>,
     /// The outcomes that wait for this node to be listed. There is none if the caller's node has died meanwhile.
     withheld: BTreeMap<SlotId, Option<Withheld>>,
-    /// The shared names of the actors that have ended here while their drivers were silent, and until when those may return.
-    absent: BTreeMap<(JobId, ActorName), Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,9 +67,6 @@ impl Hosted {
     /// The worker that had this attempt has ended it, or has exited.
     pub fn on_exited(&mut self, life: SlotId, services: &mut Services) {
         if let Some(inbox) = self.inboxes.remove(&life) {
-            let cx = &services.cx;
-            self.absent.retain(|_, until| cx.now < *until);
-            self.absent.extend(inbox.name_of_absent_job(cx).map(|it| (it, cx.now + DORMANCY)));
             inbox.close(services);
         }
     }
@@ -153,34 +146,19 @@ impl Runner {
         self.running_attempt(process).filter(|_| self.is_actor(process))
     }
 
-    pub fn on_serving(
-        &mut self,
-        process: ProcessId,
-        concurrency: u32,
-        name: Option<ActorName>,
-        cx: &mut Context,
-    ) {
+    pub fn on_serving(&mut self, process: ProcessId, concurrency: u32, cx: &mut Context) {
         let Some((life, actor)) = self.actor_of(process) else { return };
         if self.pool.worker(process).has_met_shutdown {
             return;
         }
         self.pool.worker(process).runs_several_calls = concurrency > 1;
-        let driver = self.pool.worker(process).job.id.driver();
         self.actors.inboxes.entry(life).or_insert_with(|| {
             cx.send(
                 life.submitter,
                 Message::Actor(ActorMessage::Up { actor, epoch: life.attempt, concurrency }),
             );
-            let mut name = name.map(|name| SharedName::new(name, actor, driver, cx.now));
-            name.iter_mut().for_each(|name| name.ask_if_due(life.into(), cx));
-            Inbox::new(life, process, concurrency, name)
+            Inbox::new(life, process, concurrency)
         });
-    }
-
-    pub fn on_name_confirmed(&mut self, life: Life, until: Time, services: &mut Services) {
-        if let Some(inbox) = self.actors.inboxes.get_mut(&life.into()) {
-            inbox.on_name_confirmed(until, services);
-        }
     }
 
     pub fn retire_actor(&mut self, life: SlotId, cx: &mut Context) -> Option<ProcessId> {
@@ -246,19 +224,10 @@ impl Runner {
         self.inbox_of(process).is_some_and(Inbox::has_all_callers)
     }
 
-    /// Whether an actor that has a name, and is of one of these jobs, may still answer here.
-    pub fn hosts_named_actor_of(&self, jobs: &[JobId]) -> bool {
-        let mut lives = self.actors.inboxes.keys().filter_map(|&life| self.slots.get(life));
-        lives.any(|it| {
-            it.template.role == Role::Actor { is_named: true } && jobs.contains(&it.template.job.id)
-        })
-    }
-
-    /// Whether an actor of this name and job is here, or has ended while its driver was silent.
-    pub fn has_hosted(&self, job: JobId, name: &ActorName, cx: &Context) -> bool {
-        let wanted = (job, name.clone());
-        self.actors.absent.contains_key(&wanted)
-            || self.actors.inboxes.values().any(|it| it.name_of_absent_job(cx).as_ref() == Some(&wanted))
+    /// Whether a worker here has the actor's life, and has yet to exit.
+    pub fn has_process_of(&self, actor: ActorId) -> bool {
+        let mut lives = self.pool.iter().filter_map(|worker| self.slots.get(worker.running()?));
+        lives.any(|slot| slot.attempt.task == actor)
     }
 
     /// An actor works for its callers, so its own tasks must not wait behind those.
