@@ -40,3 +40,24 @@ one that another value brought. Every other disagreement raises. `_script_global
 
 Programs that were right only through the merging now raise, each with the variable's name. The commonest is an actor that changes a global which its arguments' code reads. `tenure.local` mends that.
 An actor cannot do better: `RATE = 1` in a driver whose `RATE` is 1 already leaves no trace, so two programs that need different answers send the same bytes.
+
+## Tests that changed
+
+None was removed. Each keeps its program, unless this table says otherwise.
+
+| Test | Now | Why |
+|---|---|---|
+| The open cases of the rows above, and the fork oracle's `tasks`, `actors` and `per_worker_objects` with the script | Pass. Several no longer allow a refusal. | |
+| `a_task_does_not_succeed_if_a_results_method_has_missed_its_change` (renamed), `never_reads_an_outdated_holder` (2), `a result keeps the global...` (2), `a task fetches a result after...`, `a part of the global that the result has too`, `a handle in a table` | The right value, with no remedy | They raised only because of the copies. |
+| `a_results_change_is_seen[through another name]` | Reads the global after the change | It expected 2 as one process's value, but one process gives 1. |
+| `an argument is a copy, although a class keeps it too` (renamed) | 2, as in a fork, and not 1 | The value holds the task's own. |
+| `each result has the memo of its own settings`, `results_may_each_set_a_global`, `a chain of results fills a cache`, `what its maker had set`, three chains that count in a class, two that fit a class attribute | Raise, and pass with a remedy | A task's changes end with it. |
+| `a_lock_with_its_flag_and_its_count`, `a_parent_may_fill_a_global...` | Raise, and pass with `local` | A variable that cannot be pickled cannot be shown to be unchanged. |
+| `two_reads_of_a_holder_are_two_copies` | Raises, and passes with a deep copy | Both reads hold the task's own part. |
+| `an_object_that_the_script_has_only_moved` (2), `only_while_the_script_has_it_in_that_place` | Raise, and pass after a new `put` | A path cannot follow an object that has moved. |
+| `the entries of a table are put after the value` | `TypeError`, as in the driver, and passes with `local` | A guess about handles is gone. |
+| `a_put_value_is_still_in_the_scripts_tables_after` | The error names `DESKS`, and not `BY_NAME` | Both have changed. |
+| `test_globals_that_an_actor_moves.py`, `an_arguments_arrival_does_not_undo_an_actors_update` | Raise, and pass with `local` | The actor has changed the variable. |
+| `its_caller_has_set_back` (7 of 8), `where_the_actors_would_mislead_it` (3 of 4), `a_callers_reset_reaches_a_class`, `sees_a_reload_after_its_actors_shock`, `after_the_caller_has_changed_another_global`, `a_call_raises_only_if_it_reads_what_cannot_be_had` (all renamed but one) | Assert the refusal and its name | An actor has one of each variable. |
+| `does_not_use_the_constructor_that_an_overlapping_call_has_brought` | A third call releases the barrier | The second now raises before its method starts. |
+| `a_thread_takes_back_during_a_pickle` | The threads run only during the first call | They also ran during the second call's own pickle, which therefore always had 2. The test passed only if a walk of the objects happened to leave 2 in the driver too. |

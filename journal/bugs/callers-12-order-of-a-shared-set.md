@@ -23,3 +23,10 @@ The test is `test_a_set_that_items_share_has_one_order_whatever_the_parts` in `t
 ## What is left
 
 A shared set that an item returns is copied before it is stored, which may reorder it. An operand of `reduce` is copied too if its class holds it, since the function may change it. No fix for either has been tried, and nothing shows that none exists. The tests are in `tests/state/test_changes_that_no_check_sees.py`.
+
+## Second pass
+
+An operand of `reduce` now keeps the parts of the script's variables that it holds, and `reduce` raises if its function changes such a variable.
+
+The order of a returned set is still open. Three fixes were rejected on paper. `set.copy` may choose a table of another size. A stand-in that lists the members changes the digest, so a rebuild that is cut differently would not match.
+Keeping the original until the part ends fails if two items return one set. A part that hands items to children also pickles their values a second time. The remedy is probably to store each item's own pickle in the part, with a digest of each.

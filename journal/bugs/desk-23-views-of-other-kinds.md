@@ -15,3 +15,5 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 **Second pass.** Views of arrays of objects are now joined too, and so are the cells and the masks of masked arrays. A view that its array's own cells lead to is still a copy, since it would be loaded before that array has any memory.
 
 No fix for that case has been tried, and nothing shows that none exists. Raising at the call would refuse the tasks that only read the two, which are right today.
+
+**Closed.** Such an array is now pickled as an empty one of its shape, whose cells are copied in once they are loaded. So its memory is there for the view.

@@ -16,3 +16,5 @@ A tester of the core found it. Its kind is "wrong answer" (model-labelled).
 From reading, so do its attributes once the task has changed it, and a global that both have changed. Tasks have no guards like those of `_actors/uses.py`, and none have been tried.
 
 **The test.** See `tests/ray_core/test_queue_of_script_objects.py`, and `test_a_queues_consumer_prices_each_item_as_one_process_would` in `tests/ray_core/test_what_actors_keep.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. A consumer that started with the class raises, and any other follows the driver.

@@ -1,4 +1,4 @@
-# encore-1: An argument that writes to a global misses the actor's changes (open in part)
+# encore-1: An argument that writes to a global misses the actor's changes
 
 A tester of the fixes to actors, licences and caps found it. Its kind is "wrong answer" (model-labelled).
 
@@ -11,3 +11,5 @@ A tester of the fixes to actors, licences and caps found it. Its kind is "wrong 
 **What is left.** A ledger or a cache behind a common helper is not shared. Nor is a global that the argument changes first, if the actor changes it only in ways such as `heappush` or `next`. Undoing that part of cfa2ab8c would mend the former, but a caller's `MEMO.clear()` would then be missed again.
 
 **The test.** See `tests/ray_core/test_globals_that_an_actor_moves.py`. `pytest --runxfail tests -k write_to_one_ledger` shows what is left.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The call raises, and with `tenure.local` both write to one ledger.

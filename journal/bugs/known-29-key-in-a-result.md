@@ -1,4 +1,4 @@
-# known-29: A key that comes back in a result is not found (open in part)
+# known-29: A key that comes back in a result is not found
 
 It was on the list of known issues of 0.2.0. Its kind is "wrong answer" (model-labelled).
 
@@ -10,3 +10,5 @@ It was on the list of known issues of 0.2.0. Its kind is "wrong answer" (model-l
 The driver could be given its own object where the task has not changed the copy. Each result would then have to name the function's objects that it has, also in a rebuild and in a saved run. That has not been tried.
 
 **The test.** See `test_a_table_finds_a_key_that_comes_back_in_a_result`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The task that returns the key raises.

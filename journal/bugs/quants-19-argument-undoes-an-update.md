@@ -14,3 +14,5 @@ A tester of the clients found it. Its kind is "wrong answer" (model-labelled).
 Take the failing case, and let the driver run `QUOTES["EUR"] = 1` before its second `Market()`. One process then gives 1, and so does the actor today. That write changes nothing in the driver, so both programs send the same bytes, and one process gives 5 for one and 1 for the other. Keeping the update, or raising, would break the second. A caller's `MEMO.clear()` is such a write too.
 
 **The test.** See `test_an_arguments_arrival_does_not_undo_an_actors_update` in `tests/ray_core/test_what_actors_keep.py`. The second program is `test_a_callers_reset_reaches_a_class_that_came_with_a_call`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The call raises, and with `tenure.local` the update stays.

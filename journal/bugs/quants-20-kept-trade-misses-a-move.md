@@ -14,3 +14,5 @@ A tester of the clients found it. Its kind is "wrong answer" (model-labelled).
 Nothing is shared if the caller has changed one of those globals, if the argument's code assigns a global or changes one that the actor lacks, or if the argument has a second reference to one. A class attribute or a default such as `fx=FX` is a copy, since calls of actors have no anchors. No fix for these has been tried.
 
 **The test.** See `test_a_trade_that_an_actor_keeps_follows_its_market` in `tests/ray_core/test_what_actors_keep.py`. The cases of `UNSHARED` are the sound programs that sharing must not break.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. It gives the right answer, and raises if the caller has changed one of the actor's globals.

@@ -1,4 +1,4 @@
-# quants-21: A result's method kept its own cache (open in part)
+# quants-21: A result's method kept its own cache
 
 Found by a tester of the clients.
 
@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **What is left.** If the task that made the result had loaded the global already, and the reading task has not, each has its own copy. No fix for that has been tried.
 
 **Test.** `test_shocks_of_scenarios.py`, and `test_a_change_that_a_result_keeps_is_seen_or_refused`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The task that reads the result raises.

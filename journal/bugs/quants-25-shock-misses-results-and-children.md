@@ -1,4 +1,4 @@
-# quants-25: A shock missed children, other results and actors (open in part)
+# quants-25: A shock missed children, other results and actors
 
 Found by a tester of the clients.
 
@@ -13,3 +13,5 @@ Among a task's results, the first whose code changes a global lends its copy to 
 What an actor's argument changes is its own in the cases of [quants-20](quants-20-kept-trade-misses-a-move.md). No fix for these has been tried.
 
 **Test.** `test_shocks_of_scenarios.py` and `test_changes_by_results.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. It gives the right answer.

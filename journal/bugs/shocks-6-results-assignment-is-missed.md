@@ -1,4 +1,4 @@
-# shocks-6: A task misses what a result's method assigns (open in part)
+# shocks-6: A task misses what a result's method assigns
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It is in 0.2.0 too. Its kind is "wrong answer" (model-labelled).
 
@@ -14,3 +14,5 @@ A comparison at the task's end was rejected on paper, since it would miss a `wit
 **What is left.** An Executor's call does not share its globals with a result. A result whose code has `eval`, `exec` or a `class` statement gets no box, since those read the entries directly. An assignment also stays the result's own if the task's code assigns that global too, and the two have unequal copies of any variable that both use. It may be a flag that guards such a copy. No fix for these has been tried.
 
 **The tests.** See `tests/values/test_changes_by_results.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. It gives the right answer.

@@ -1,4 +1,4 @@
-# shocks-7: A lock hides a shock from a child (open in part)
+# shocks-7: A lock hides a shock from a child
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It is in 0.2.0 too. Its kind is "wrong answer" (model-labelled).
 
@@ -13,3 +13,5 @@ A tester of the fixes to values, generators and exit handlers found it at 9b41c7
 **What is left.** A new entry does not count, and nor does one that was `None`, a boolean, the integer 0 or an empty string at the `put`. Those are also what a connection's flag, count and cache look like, and a child is right without them. No way to tell the two apart has been found or tried.
 
 **The tests.** See the tests of locks in `tests/values/test_shocks_through_other_copies.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The child raises, and names the variable.

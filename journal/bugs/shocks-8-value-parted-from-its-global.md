@@ -1,4 +1,4 @@
-# shocks-8: A value is parted from the global that it holds (open in part)
+# shocks-8: A value is parted from the global that it holds
 
 A tester of the fixes to values, generators and exit handlers found it at 9b41c703. It came with c8e1f3d1 for a function that mentions no data, where 0.2.0 is right. With other functions, 0.2.0 parts them too. Its kind is "wrong answer" (model-labelled).
 
@@ -16,3 +16,5 @@ From reading, two holders of different classes also stay apart if one holds the 
 A global that the task's own function mentions is never the value's object, as the manual says.
 
 **The tests.** See the tests of holders in `tests/values/test_shocks_through_other_copies.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. It gives the right answer.

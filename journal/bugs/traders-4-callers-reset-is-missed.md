@@ -1,4 +1,4 @@
-# traders-4: An actor's argument misses its caller's reset of a global (open in part)
+# traders-4: An actor's argument misses its caller's reset of a global
 
 A tester of the clients found it. It came with the fixes of known-21, quants-19 and quants-20, and 0.2.0 is right. Its kind is "wrong answer" (model-labelled).
 
@@ -18,3 +18,5 @@ Since the fix of [lastlook-5](lastlook-5-repeated-shock-after-a-reload.md), a ne
 From reading, an assignment is also missed if the next call has only handles for arguments, if the new object has the old one's `id`, or if the caller is not the driver that created the actor. No fix for those has been tried.
 
 **The test.** See `test_an_argument_has_the_global_that_its_caller_has_set_back` in `tests/ray_core/test_what_actors_keep.py`.
+
+**Closed** by [one namespace for the script](../one-namespace-for-the-script.md), which deleted the mechanism above. The call raises.
