@@ -145,6 +145,23 @@ CASES = {
         array, handle, trade = queue.get()
         report([99_999, 5, 1], lambda: [int(array[-1]), tenure.get(handle), trade()])
     """,
+    "a holder may be a cell of a frame": """
+        import pandas
+        frame = pandas.DataFrame({"holder": [Holder()]})
+        report([2, 2], lambda: [call(lambda it: FX and it.holder[0](), it) for it in (frame, tenure.put(frame))])
+    """,
+    "a key is refused in an answer, and from a table that has changed": """
+        class Book: pass
+        LIMITS = {Book(): 5}
+        def raised():
+            LIMITS[min(LIMITS)] += 1
+            return min(LIMITS)
+        @tenure.remote
+        class Keeper:
+            def key(self): return min(LIMITS)
+        report("StateError", lambda: LIMITS.get(call(raised)))
+        report("StateError", lambda: LIMITS.get(tenure.get(Keeper.remote().key.remote())))
+    """,
     "a result that is not verified is checked for keys too": """
         class Book: pass
         LIMITS = {Book(): 5}

@@ -12,7 +12,7 @@ from cloudpickle import cloudpickle
 from tenure._inspection import reach
 from tenure._inspection.digests import caches
 from tenure._interpreter.bytecode import names_in
-from tenure._script_globals import arrivals, manifest, scripts, shared_parts, variables, versions
+from tenure._script_globals import arrivals, keys, manifest, scripts, shared_parts, variables, versions
 from tenure._script_globals.arrivals import Arrival
 from tenure._script_globals.namespaces import is_code
 from tenure._script_globals.shared_parts import Part, Place, Tie
@@ -154,6 +154,8 @@ class Departure:
         if not self._functions and not self._unpacked:
             return False
         own: list[Variable] = [*(it for it in self.mentioned if isinstance(it, str)), *self._unpacked]
+        if self._unpacked:  # The collector does not see the cells of an array.
+            value = [value, keys.instances_in_cells([value])]
         brought = self._brought or manifest.Brought()
         parts_of = {it: parts for it in own if it not in brought.names and (parts := self._parts_of(it))}
         if omitted := [it for it in own if it in brought.names]:  # They may be far larger than the value.
@@ -164,12 +166,11 @@ class Departure:
                 shared = {key: sent[key] for key in brought.parts[str(name)].intersection(sent)}
                 parts_of |= {name: parts} if (parts := shared_parts.with_identity(shared)) else {}
         kept = self._kept_by_closures(value)
-        if (
-            self._manifest is None and not self._is_result
-        ):  # An actor's call brings no variable apart from it.
+        # An actor's call brings no variable apart from its arguments.
+        if self._manifest is None and not self._is_result:
             kept |= reach.mutable_among({key: it for parts in parts_of.values() for key, it in parts.items()})
-        for name, keys in self._possible_holders() if kept else ():
-            if name not in parts_of and (parts := {key: kept[key] for key in keys & kept.keys()}):
+        for name, ids in self._possible_holders() if kept else ():
+            if name not in parts_of and (parts := {key: kept[key] for key in ids & kept.keys()}):
                 parts_of[name] = parts
         if parts_of:
             left_out = () if self._brought is None else self._brought.variables

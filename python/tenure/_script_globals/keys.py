@@ -56,6 +56,18 @@ def _objects_in(values: Iterable[object]) -> Objects:
     return objects
 
 
+def instances_in_cells(values: Iterable[object]) -> list[object]:
+    """The instances of the job's classes that these values' frames and arrays have."""
+    tables = [it for it in reach.objects_in(values).values() if _may_have_cells(it)]
+    return [it for it in _objects_in(tables).values() if is_jobs(type(it))] if tables else []
+
+
+def _may_have_cells(value: Any) -> bool:
+    if (kind := type(value)).__name__ == "ndarray":
+        return bool(value.dtype.hasobject)
+    return kind.__name__ in ("DataFrame", "Series") and reach.package_of(kind) == "pandas"
+
+
 def _may_hide_objects(kind: type) -> bool:
     if kind in (dict, frozenset, list, set, tuple) or reach.is_constant(kind) or reach.is_code(kind):
         return False
@@ -123,21 +135,24 @@ def check(
             _refuse(it, found)
 
 
+def note_own(script: Script) -> None:
+    """No code has run yet, so these are the keys that the caller's tables have too."""
+    if any(isinstance(it, type) and is_found_only_by_identity(it) for it in script.states()):
+        script.own_keys = among({it: script.namespace.get(it) for it in script.names})
+
+
 def check_result(value: object, script: Script) -> None:
     """A task's copy of a key would not be found in the table of its caller, or of any other reader."""
-    if script.own_keys is None:
-        script.own_keys = among({it: script.namespace.get(it) for it in script.names})
     brought = (it for it in script.brought_by_values() if isinstance(it, str))
     tables = among({it: script.namespace.get(it) for it in brought}) | script.own_keys
     objects = _objects_in([value]) if tables else {}
     found = objects.keys() & tables.keys()
     for key in found - _keys_in(objects) if found else ():
-        name = f"__main__.{tables[key]}"
-        if (
-            key in among({name: script.namespace.get(tables[key])})
-            and not script.changes_in(tables[key])
-            and not declarations.is_local(name)
-        ):
+        variable = tables[key]
+        # The task may have added a key, or have dropped one whose `id` is now another object's.
+        is_callers = key in script.own_keys or not script.changes_in(variable)
+        is_a_key = key in among({variable: script.namespace.get(variable)})
+        if is_callers and is_a_key and not declarations.is_local(name := f"__main__.{variable}"):
             script.refuse(
                 f"This result has a {type(objects[key]).__name__} that is a key in {name}, and equals only "
                 "itself. Its reader gets a copy, and would not find that there. Give the class an __eq__ "

@@ -124,8 +124,8 @@ class Script:
         self.namespace, self.briefing, self.is_for_a_pool = namespace, briefing, is_for_a_pool
         self.names = set[str]()
         """The globals that the function mentions, whether or not its caller had them."""
-        self.own_keys: dict[int, str] | None = None
-        """What `keys.among` has found in those."""
+        self.own_keys: dict[int, str] = {}
+        """See `keys.note_own`."""
         self.lock = threading.RLock()
         self._own_functions: list[FunctionType] = []
         self._own: dict[Variable, State] = {}

@@ -219,7 +219,7 @@ impl IncomingCall {
         let unpicklable = |error| errors::unpicklable(py, &format!("what {} returned", method.name), error);
         let seal = |value: PyResult<Bound<'_, PyAny>>| {
             let value = value?;
-            answers::seal(py, session, || Encoded::new(&value).map_err(unpicklable))
+            answers::seal(py, session, || Encoded::unverified(&value).map_err(unpicklable))
         };
         let mut inner = SmallVec::new();
         let ending = match values.map(seal).collect::<PyResult<Result<SmallVec<[_; 1]>, _>>>()? {

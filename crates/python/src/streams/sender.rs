@@ -39,7 +39,7 @@ impl ItemSender {
     fn send(&mut self, item: &Bound<'_, PyAny>) -> PyResult<()> {
         let (py, session, method) = (item.py(), &self.client.get().session, &self.method);
         session.channel.check_open()?;
-        let encode = if self.may_repeat { Encoded::inspected } else { Encoded::new };
+        let encode = if self.may_repeat { Encoded::inspected } else { Encoded::unverified };
         let unpicklable = |error| errors::unpicklable(py, &format!("what {method} yielded"), error);
         let unsent = answers::seal(py, session, || encode(item).map_err(unpicklable))?
             .map_err(|full| errors::store_full(&format!("Could not store what {method} yielded"), &full))?;
