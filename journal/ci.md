@@ -88,3 +88,62 @@ The suite now has 11,900 cases, of which 4,000 are repeats on three later Python
 - **The queue has no hot spot.** In a run on a busy machine, the largest file took 3.5% of the main stage's time, and the median case 3.4 s.
 - **Not tried: more cases at once than cores.** The whole run used 387 CPU minutes, which is 15 of the 32 cores, so 20 minutes is probably
   within reach. But many cases measure time limits, and there was no time for the several whole runs that would show it to be safe.
+
+# CI in 15 minutes
+
+At b2aa64cc `.ci/run` took 40 minutes on 32 cores, and `make demo` took 9:46. Figures for single changes are from four cores of a busy
+machine, on a seeded sample of 113 of the cases that take under 20 s. CPU is the kernel's task clock, which counts killed workers too.
+
+## Where the CPU went
+
+The sample took 451 s of waiting time and about 206 CPU seconds, without collection. So a case used under half a core, and had a whole one.
+Seven tenths of the CPU was in the interpreter, 18% in the kernel, and 3% in tenure's native module. The garbage collector alone had 11%.
+
+| After the command was made cheaper | CPU seconds | Processes |
+|---|---|---|
+| Fork servers. Each spends 160 ms importing tenure, 78 ms fixing the hash of `None`, and 53 ms importing NumPy. | 50 | 143 |
+| Workers, mostly importing the job's libraries. An empty one costs 16 ms. | 43 | 188 |
+| Driver scripts | 40 | 98 |
+| pytest, as the driver of other cases | about 30 | 6 |
+| Heads, nodes and `tenure status` | 12 | 201 |
+
+## What each change gained
+
+| Change | Before | After | Cost |
+|---|---|---|---|
+| 16 code units, still with thin LTO. `make install` on a busy machine. | 9:46 for `make demo` | 1:33 | Up to a tenth of empty tasks a second, by [an earlier measurement](task-cost.md). `make wheel` keeps one unit. |
+| The command skips `tenure/__init__.py`. | 200 ms a command | 49 ms | A second top-level package of 17 lines |
+| conda-forge's Python, which is built with profile-guided optimization, in place of pyenv's | 199 CPU seconds | 160 | CI no longer runs on a Python with a shared `libpython`. |
+| A third of the `by_version` cases on each later Python | 1,886 cases each | see below | A case that fails on one version only is missed two times in three, until `make test-whole`. |
+
+## Tried or considered, and not kept
+
+- **No LTO and 64 code units** built in the same 1:34, with the same 11 CPU minutes.
+- **Debian's Python 3.11** imports as fast as conda-forge's, but it is 3.11.2, and Debian has no later versions.
+- **Turning the collector off during `import tenure`** gained nothing: 143 ms either way.
+- **`gc.freeze` in pytest's workers** would hide objects from the driver's own searches, so tests would not see what users do.
+- **Admission by recorded CPU** was the first plan. The record would be wrong after every change to the product and on every other machine,
+  and a run under load records lower shares, which would admit more the next time. Measuring idle time needs no record. CPU is still recorded, to find the costly tests.
+- **Sharing clusters between cases.** A head and a node now cost 0.1 s. The fork server's 0.35 s could be saved, but each case has its own home,
+  secret and environment, which its nodes inherit, and many check what a fresh node does. It was not built.
+- **Reading the process table less often.** Ending a cluster reads it three times, at 12 ms for 540 processes. That code is in a frozen file of `acceptance/`.
+
+## A loss that the other build of Python showed
+
+conda-forge builds against an old C library, so its Python has no `os.memfd_create`. The saver of a submitted script's files used it, and
+ignores errors so that the script can go on. So nothing was saved until the script ended, and the files were lost with their machine.
+Four existing tests failed for it. A comparison of the two builds' `os`, `fcntl`, `signal`, `socket`, `mmap` and `select` found no other name that tenure uses and conda's lacks.
+
+## The three slow fault scenarios
+
+`rolling_restart`, `spot_churn` and `task_stalls_its_machine` ran side by side on four cores, beside ten test workers, with the machine's load near 66.
+
+| | A fresh worker's CPU | `spot_churn` | `rolling_restart` | `task_stalls_its_machine` |
+|---|---|---|---|---|
+| As they are | 1.64 s | Passed in 82 s | A drain ran out of its 30 s | No outcome in 60 s |
+| For diagnosis only, without two modules that they do not use | 0.21 s | Passed in 15 s | Passed | Passed |
+
+Their tasks use the module `kit`, whose dictionary `SCENARIOS` the other modules fill as they are imported. A worker gives a task its caller's
+`kit` by importing all that filled it, and one of those imports pandas and SciPy. No task reads that dictionary. All three scenarios start many workers.
+
+**This is not fixed.** The remedy is to import what fills a registry only when a task reads it, which changes how state reaches a worker, and is speed work.
