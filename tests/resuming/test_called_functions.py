@@ -269,6 +269,17 @@ tenure.get(tenure.checkpoint("name", stage))
     assert ("called" in night.succeed(), night.succeed()) == (True, "")
 
 
+def test_a_date_that_is_read_after_a_new_value_has_its_name_computed_again(night):
+    """This is the limit resume-1: the date might just as well have come from that value."""
+    night.write(f"""{START}
+rng = random.Random()
+init()
+tenure.get(tenure.checkpoint("shock", lambda: tenure.put(rng.random())))
+print(tenure.get(tenure.checkpoint("report", tenure.remote(str).remote, os.environ["DAY"])))
+""")
+    assert [night.succeed(DAY=it) for it in ("Monday", "Tuesday")] == ["Monday", "Tuesday"]
+
+
 @pytest.mark.parametrize("place", ["script", "function"])
 def test_a_new_value_that_the_script_has_read_excuses_only_what_may_stem_from_it(night, place):
     body = """

@@ -170,6 +170,11 @@ class Reruns:
         saved = [it.entry for it in all_saved if it.stamp <= stamp]
         if stamp.version == 1:  # It has no record of a result that was not saved.
             return name not in self._computed and len(saved) == len(all_saved)
+        if not any(it.stamp.launch == stamp.launch for it in all_saved if it.stamp <= stamp) and any(
+            it.stamp.launch == stamp.launch and not (saved and saved[-1].generation == it.entry.generation)
+            for it in all_saved
+        ):
+            return True  # That launch was computing it, and had not used its older value.
         unsaved = [(it, at) for it, at in self._index.unsaved.get(name, ()) if at <= stamp]
         then = max([it.generation for it in saved] + [it.generation for it, _ in unsaved], default=0)
         if any(it.generation == then for it in saved) and (
