@@ -134,6 +134,23 @@ print(tenure.get(tenure.checkpoint("name", stage)) == rows[0])
     assert [night.succeed(), night.succeed()] == ["True", "True"]
 
 
+def test_a_function_that_looks_for_the_file_of_its_task_does_not_wait_for_good(night):
+    night.write(f"""{START}
+import tenure._resume.submissions
+tenure._resume.submissions.IDLE_S = 1
+def stage():
+    flag = pathlib.Path(RUN + ".flag")
+    flag.unlink(missing_ok=True)
+    result = tenure.remote(lambda: pathlib.Path(RUN + ".flag").touch() or 3).remote()
+    while not flag.exists():
+        time.sleep(0.05)
+    return result
+init()
+print(tenure.get(tenure.checkpoint("name", stage)))
+""")
+    assert [night.succeed(), night.succeed()] == ["3", "3"]
+
+
 RECORDINGS = {
     "counted": ("rows.append(1)", "Monday [1]"),
     "kept": ("rows.append(day)", "Tuesday ['Tuesday']"),

@@ -11,6 +11,7 @@ import dataclasses
 import functools
 import itertools
 import sys
+import time
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
@@ -30,6 +31,10 @@ Position = tuple[int, int]
 """The number of a submission within its call, and that of one of its results."""
 
 _FEW = 64
+IDLE_S = 60.0
+"""A function that submits nothing for so long may be waiting for the file of a dormant task."""
+
+_WAKING_S = 0.01
 
 _groups = itertools.count(1)
 
@@ -101,7 +106,7 @@ class Recorder:
         self._puts: dict[Hashable, Digest | None] = {}
         """A value that has handles has no digest here."""
         self._open: dict[int, _Submission] = {}
-        self._swept_count = 0
+        self._swept_count, self._submitted_at = 0, time.monotonic()
         self._begin_stage()
 
     def _begin_stage(self) -> None:
@@ -180,6 +185,14 @@ class Recorder:
                 yield
         finally:
             runs.set_recorder(self)
+
+    def wake_if_idle(self) -> None:
+        """Another thread calls it. A wait is a use, so the stage is then not loaded."""
+        if self._group is not None and time.monotonic() > self._submitted_at + IDLE_S:
+            self._submitted_at = time.monotonic()
+            latest = [it.results[0] for it in list(self._open.values()) if isinstance(it.results[0], ObjectRef)][-1:]
+            if latest:
+                self._client.wait(latest, 1, _WAKING_S, False)
 
     # Stages
 
@@ -271,7 +284,7 @@ class Recorder:
         self._unread = self._unread or used.digest.unread
         if len(self._values) > _FEW:
             self._values, self._codes = [joined(self._values)], [joined(self._codes)]
-        self._count += 1
+        self._count, self._submitted_at = self._count + 1, time.monotonic()
         return self._count
 
     def _token_of(self, handle: Any) -> Position | int:
