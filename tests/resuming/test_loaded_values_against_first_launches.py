@@ -4,12 +4,6 @@ import pytest
 
 from support.scenes.nights import REFUSED, answer, computed
 
-OPEN_CASES = {
-    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[class_attribute]": "nightshift-3",
-    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[global]": "nightshift-3",
-    "test_a_loaded_model_has_the_parameters_that_it_was_built_with[bump_that_is_undone]": "nightshift-3",
-}
-
 DESKS = """
 init()
 shared = tenure.checkpoint("shared", make)
@@ -58,6 +52,9 @@ Model.price = lambda self: 100 * self.vol * MARKET["rate"]
 {DESKS}
 print(results)
 """)
+    if case in ("class_attribute", "global"):  # Such a change ends with its task, in a first launch too.
+        assert "which the task that made the value had changed" in night.fail(DESKS="01")
+        return
     night.succeed(DESKS="01")
     unbroken = night.succeed(RUN=f"{night.address}-unbroken")
     assert answer(night) in (unbroken, REFUSED)

@@ -15,9 +15,9 @@ from tenure._resume.index import Entry, OldCall
 
 SAMPLES = Path(__file__).with_name("samples")
 COMPUTED = {
-    "format-2-launches": ["base", "bump", "inner", "of a connection", "outer", "quote"],
+    "format-2-launches": ["base", "bump", "inner", "of a connection", "outer"],
     "format-2-draft": ["error", "half batch"],
-    "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer", "quote"],
+    "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer"],
 }
 
 

@@ -13,14 +13,14 @@ import io
 import pickle
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from tenure._batches.batch import Batch
 from tenure._interpreter.bytecode import names_in
 from tenure._resume import generators, handles, long_lists
-from tenure._resume.comparison import ITEMS, Adaptation, OutdatedError, remedy
+from tenure._resume.comparison import AFTERWARDS, ITEMS, Adaptation, OutdatedError, remedy
 from tenure._resume.digests import Digest, Digester, Handle, Marked, is_own
 from tenure._resume.index import Found, Index, OldCall
 from tenure._resume.inputs import CODE, GENERATOR, HANDLES, NO_INPUTS, Reach
@@ -129,15 +129,21 @@ class Acceptance:
             recorder.on_map = acceptance._note_map
         return acceptance
 
-    def accept(self, stages: Stages, stage: Stage, result: Handle, changed: Changed, is_kept: bool) -> Value:
+    def accept(
+        self, stages: Stages, stage: Stage, result: Handle, changed: Changed, read: Callable[[], Reach]
+    ) -> Value:
         """Raises `OutdatedError` if the saved value does not stand."""
-        entry = self._saved[0].entry
+        entry, is_kept = self._saved[0].entry, any(it is result for it in changed.handles)
         self._check_changes(changed, result, has_run_tasks=stages.has_run_tasks)
         length = len(result) if isinstance(result, Batch) else None
         if not self._intact or (entry.items and entry.items[2]) != length:
             raise OutdatedError("its function has returned another kind of result than before")
         if isinstance(result, Batch) and not is_whole(self._intact):
             self._check_items(result)
+        if any(it is not result for it in changed.handles):
+            stages.start(stage)
+            self._check_kept_values(read(), changed.additions)
+            stage = stage._replace(kept=[], has_tasks=False)
         value = Value(entry.name, result, NO_INPUTS, "", is_whole(self._intact))
         if own := [it for it in stage.kept if it.handle is result]:
             [parts] = stages.replace(stage._replace(kept=own), [self._intact])
@@ -164,10 +170,29 @@ class Acceptance:
             is_same = is_same and (old_before == before or old.seeded is None or name in old.seeded)
             if not is_same and name.removesuffix(".mtrand") not in despite:
                 raise OutdatedError(generators.advice(name))
-        if any(it is not result for it in changed.handles) or not self._has_added_the_same(changed, result):
+        if not self._has_added_the_same(changed, result):
             raise OutdatedError("the release that saved it has no record of all that its function keeps")
         if has_run_tasks and changed.additions and self._saved[0].stamp.version == 1:
             raise OutdatedError("the release that saved it has no record of what its function waits for")
+
+    def _check_kept_values(self, after: Reach, additions: object) -> None:
+        """They have been computed again. Format 2 has one digest of what the call left, theirs included."""
+        (digester := Digester("")).digest(additions)
+        has_added_handles = bool(digester.handles)
+        recorded = self._old.changes[0] if self._old.changes else {}
+        marks = [Marked(Digest(it)) for _, it in recorded.values()]
+        for reading in filter(None, map(after.readings.get, recorded)):
+            states = generators.digests_of({str(at): it for at, it in enumerate(reading.generators)})
+            marks += Marked(reading.digest), Marked(Digest(str(states))), *filter(None, [reading.marked])
+        if (
+            has_added_handles
+            or not recorded
+            or not self._tools.comparer.has_same(
+                AFTERWARDS, self._saved[0], (left := handles.merge(marks)).mark
+            )
+        ):
+            raise OutdatedError("the results that its function keeps are not known to be as they were")
+        self._tools.check(self._intact, [left.sources])
 
     def _has_added_the_same(self, changed: Changed, result: Handle) -> bool:
         """Additions that a script only prints were not recorded."""

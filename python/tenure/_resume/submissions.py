@@ -190,7 +190,9 @@ class Recorder:
         """Another thread calls it. A wait is a use, so the stage is then not loaded."""
         if self._group is not None and time.monotonic() > self._submitted_at + IDLE_S:
             self._submitted_at = time.monotonic()
-            latest = [it.results[0] for it in list(self._open.values()) if isinstance(it.results[0], ObjectRef)][-1:]
+            latest = [
+                it.results[0] for it in list(self._open.values()) if isinstance(it.results[0], ObjectRef)
+            ][-1:]
             if latest:
                 self._client.wait(latest, 1, _WAKING_S, False)
 
