@@ -109,7 +109,12 @@ def _file_system(pid: int) -> Any:
     """It has an event loop of its own, which leaves the program's use of fsspec as it is."""
     loop = asyncio.SelectorEventLoop()
     loop.set_default_executor(_Inline())
-    s3 = _FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)
-    # The thread keeps it alive for good. If it were collected, it would complain of its open connections.
-    threading.Thread(target=lambda _: loop.run_forever(), args=[s3], name="tenure-s3", daemon=True).start()
-    return s3
+    loop.set_exception_handler(_unless_left_open)
+    threading.Thread(target=loop.run_forever, name="tenure-s3", daemon=True).start()
+    return _FileSystem(loop=loop, use_listings_cache=False, skip_instance_cache=True)
+
+
+def _unless_left_open(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """The connections are open for as long as the process lives. The client complains of that as it ends."""
+    if not context["message"].startswith("Unclosed "):
+        loop.default_exception_handler(context)
