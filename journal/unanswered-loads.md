@@ -23,4 +23,5 @@ A name that is loaded behind a cut of over 8 s used to keep its value in most ca
 | `cases/silent_drivers.rs` | Five cases keep their programs, and require that no handle is left to be freed. |
 | `test_handles.py` | Two are restated in that way. Two are new, for a task and an actor. |
 | `test_handles_behind_a_cut.py`, `test_machines.py` | The handle must give its value or be dead. Before, it had to give its value, so **these are looser**. |
+| `…third_driver_has_a_verdict_too` | It required one repeat. It now requires exactly one more for each load that gave up. |
 | The planted bugs | The one for kept names is replaced by one that keeps the outcome of a task whose load has given up. |

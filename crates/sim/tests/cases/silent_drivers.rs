@@ -527,7 +527,9 @@ fn a_withheld_output_is_not_used_if_that_third_driver_has_a_verdict_too() {
             if report.coverage.total("task: run again") > 0
                 || !reads_outcome_before_own_verdict(&replay(plan))
             {
-                saw(&report, "task: run again", 1..=1);
+                // The second run loads the name again, and is discarded if the third driver is still silent.
+                let repeats = 1 + report.coverage.total("hold: name's owner lost");
+                saw(&report, "task: run again", repeats..=repeats);
             }
             saw(&report, "error: freed", ..1);
         });
