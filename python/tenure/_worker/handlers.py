@@ -179,7 +179,10 @@ def _finalizable() -> list[tuple[bool, str, object]]:
     The job's come first, since they use the libraries' objects.
     """
     found: list[tuple[bool, str, object]] = []
+    in_archives = {id(layer()) for it in open_files.archives for layer in it.layers}
     for value in open_files.search_heap(lambda: Exiting.with_finalizers(are_classes=False)):
+        if id(value) in in_archives:  # These are closed from the top, or buffered text would be lost.
+            continue
         if (function := _finalizer_of(type(value))) is not None:
             found.append((threads.is_the_jobs(function.__code__), str(function.__module__), value))
         elif type(value) is GeneratorType and value.gi_suspended and threads.is_the_jobs(value.gi_code):
