@@ -88,6 +88,7 @@ def test_a_second_build_does_not_undo_or_repeat_what_the_first_has_done(script, 
 def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     table = getattr(pytest.importorskip(library), make)({"pnl": [1.0, 2.0]})
     watched = leftovers.region_of_object("build", [table]).ledger
+    assert not watched.changes() and not watched.changes()  # The quick form of the check begins after these.
     read, reads = digests.contents.Contents.of_node, []
     monkeypatch.setattr(
         digests.contents.Contents, "of_node", lambda *it, **at: reads.append(1) or read(*it, **at)
@@ -96,10 +97,33 @@ def test_a_table_is_not_read_again_after_a_task(monkeypatch, library, make):
     assert not reads
 
 
-OPEN_CASES = {
-    "test_a_table_is_not_read_again_after_a_task[polars-DataFrame]": "quants-9",
-    "test_a_table_is_not_read_again_after_a_task[pyarrow-table]": "quants-9",
-}
+@pytest.mark.parametrize(
+    "change",
+    [
+        "table[0, 'pnl'] = 5",
+        "table[0, 'desk'] = 'fx'",
+        "table[1, 'pnl'] = None",
+        "table.extend(table.clone())",
+        "table.columns = ['a', 'b']",
+        "model.alpha = 0.5",
+        "model.estimators_[1, 0].tree_.value[0] = 5",
+        "model.estimators_[1, 0].max_depth = 9",
+        "model.train_score_[0] = 5",
+        "model.fit([[0], [1]], [5, 7])",
+    ],
+)
+def test_the_quick_check_of_a_table_or_a_model_sees_each_change(change):
+    ensemble, polars = pytest.importorskip("sklearn.ensemble"), pytest.importorskip("polars")
+    values = {
+        "table": polars.DataFrame({"pnl": [1.0, 2.0], "desk": ["rates", "rates"]}),
+        "model": ensemble.GradientBoostingRegressor(n_estimators=3).fit([[0], [1]], [0, 1]),
+    }
+    ledger = leftovers.region_of_object("build", values).ledger
+    for _ in range(4):
+        values["model"].predict([[0]]), values["table"].sum()
+        assert not ledger.changes()
+    exec(change, dict(values))
+    assert ledger.changes()
 
 
 REMEDIES = {

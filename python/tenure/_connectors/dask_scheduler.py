@@ -34,8 +34,8 @@ if dask.config.get("dataframe.shuffle.method", None) is None:
 
 _Graph = dict[Any, Any]
 
-_Receipt = tuple[int | None, bool]
-"""The task's node if its worker has threads to wait for, and whether it has any of the job's modules."""
+_Receipt = int | None
+"""The task's node if its worker has threads to wait for."""
 
 
 def get(graph: Any, keys: Any, /, **options: Any) -> Any:
@@ -61,10 +61,10 @@ def get(graph: Any, keys: Any, /, **options: Any) -> Any:
         outputs = _submit(nodes, wanted, variants_of(task), pool, unfinished, check_finished)
         check_finished(None)
         values = writable(results.get(list(outputs.values())))
-        if receipts == {(None, False)}:
+        if receipts == {None}:
             pool.leave_workers()
         pool.end()
-        pool.await_workers(session.client(), {node for node, _ in receipts if node is not None})
+        pool.await_workers(session.client(), {node for node in receipts if node is not None})
         return nested_get(keys, dict(zip(outputs, values, strict=True)))
     except BaseException as error:
         with contextlib.suppress(TenureError):  # If the session has ended, so have its tasks.
@@ -107,7 +107,7 @@ def _run(
             for folder, identity in folders.items():
                 dask_targets.check_shared(folder, identity)
             value = node(dict(zip(keys, values, strict=True)))
-        return guarded(value), (executor.node_if_unfinished(), pool_worker.has_job_modules())
+        return guarded(value), executor.node_if_unfinished()
     finally:
         inputs = (
             values

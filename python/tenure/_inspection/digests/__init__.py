@@ -7,6 +7,7 @@ only make two equal values look different.
 - `contents`: what one object consists of, with `built_in_types`, `definitions`, `annotations`, `layouts`,
   `libraries` and `sql`. `built_in_declarations` lists the classes of libraries that need special treatment.
 - `objects`: the graph of those objects, and the exact check that none of them has changed.
+- `footprints` and `probes`: how that check avoids reading arrays, frames and libraries' objects.
 - `variables` and `reader`: a module's variables, and a digest for each, from that graph.
 - `ledger` and `restoring`: what a task has changed in that graph, and how it is undone.
 - `slow_checks`: the warning that names a variable which slows every call.

@@ -6,6 +6,7 @@ object is a node of the graph, so it matters whether two of them are one object.
 
 import _io
 import dataclasses
+import functools
 import gc
 import logging
 import pathlib
@@ -20,7 +21,7 @@ from typing import Any, NamedTuple
 from tenure._code.stand_ins import StandIn
 from tenure._inspection.digests import annotations, built_in_declarations, caches, definitions, libraries, sql
 from tenure._inspection.digests.built_in_types import IMMUTABLE, NATIVE_BASES, Members, MemoTable
-from tenure._inspection.digests.layouts import Layout, layout_of, name_of_class, package_of
+from tenure._inspection.digests.layouts import HEAP_TYPE, Layout, layout_of, name_of_class, package_of
 from tenure._inspection.digests.scope import Exemptions, Scope, module_of, namespace_of, peek
 from tenure._inspection.reach import Cached
 from tenure._native import Buffer, Encoder, ObjectRef
@@ -101,9 +102,18 @@ class Contents:
 
     def layout(self, kind: type) -> Layout:
         if (known := self._layouts.get(id(kind))) is None:
-            known = self._layouts[id(kind)] = kind, layout_of(kind, self.scope, self.exemptions)
+            known = self._layouts[id(kind)] = kind, self._new_layout(kind)
             self.has_met_finalizers |= self._has_own_finalizer(kind)
         return known[1]
+
+    def _new_layout(self, kind: type) -> Layout:
+        """A worker reads each function's globals anew, and most are of a few classes that never change."""
+        is_fixed = kind is ObjectRef or (
+            module_of(kind) == "builtins" and not peek(kind, "__flags__") & HEAP_TYPE
+        )
+        if not is_fixed or id(kind) in self.exemptions.classes or id(kind) in self.exemptions.attributes:
+            return layout_of(kind, self.scope, self.exemptions)
+        return _layout_of_fixed(kind)
 
     def note_finalizer(self, value: object) -> None:
         is_file = issubclass(type(value), _io._IOBase) and value is not sys.stdout and value is not sys.stderr
@@ -346,6 +356,11 @@ class Contents:
         if layout.native_base in NATIVE_BASES and not layout.has_a_library_reducer:
             return self._parts(obj, hold_nothing, Content())
         return [kind, *(libraries.reader_for(kind) or libraries.reduced)(obj)]
+
+
+@functools.lru_cache(maxsize=256)
+def _layout_of_fixed(kind: type) -> Layout:
+    return layout_of(kind, Scope(lambda _: False), Exemptions({}, frozenset()))
 
 
 def hold_nothing(obj: object) -> None:

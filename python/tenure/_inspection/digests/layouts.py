@@ -23,7 +23,7 @@ _READ_BY_ATTRIBUTES = {
 
 _REDUCERS = ("__getstate__", "__reduce__", "__reduce_ex__")
 _CACHES_OF_AN_ENUM = frozenset({"_inverted_", "_value2member_map_"})
-_HEAP_TYPE = 1 << 9
+HEAP_TYPE = 1 << 9
 
 
 class Layout(NamedTuple):
@@ -98,7 +98,7 @@ def package_of(kind: type) -> str:
 
 def is_written_in_python(cls: type) -> bool:
     """A `class` statement adds only slots, a `__dict__` and a weak list to its base's memory."""
-    if not peek(cls, "__flags__") & _HEAP_TYPE or (base := peek(cls, "__base__")) is None:
+    if not peek(cls, "__flags__") & HEAP_TYPE or (base := peek(cls, "__base__")) is None:
         return False
     members = namespace_of(cls).values()
     if type(new := namespace_of(cls).get("__new__")) is types.BuiltinFunctionType and new.__self__ is cls:

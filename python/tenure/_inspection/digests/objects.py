@@ -10,7 +10,7 @@ import weakref
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from tenure._inspection.digests import footprints, libraries
+from tenure._inspection.digests import footprints, libraries, probes
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Content, Contents, hold_nothing
 from tenure._inspection.digests.definitions import home_of, is_definition
@@ -22,6 +22,7 @@ from tenure._native import Graph, Parts, Signs
 Node = int
 _Signature = tuple[int, frozenset[tuple[int, int]]]
 _HOLDER_NS, _READING_NS, _HASHED_BYTES_PER_NS = 5, 2000, 20
+_MOST_PROBES = 3
 _HAS_SCAN = sys.version_info < (3, 13)
 
 
@@ -45,6 +46,8 @@ class Objects:
         """The objects whose changes the collector cannot see."""
         self._with_footprints: set[Node] = set()
         """Those of them that `Parts` watches all the same."""
+        self._probes: dict[Node, tuple[probes.Probe | None, int]] = {}
+        """For the others, a quicker test if there is one, and how often each has been read in full."""
         self._watches = watches
         self._parts = Parts(())
         self._watched_volatile: list[tuple[Node, Any, _Signature]] = []
@@ -129,10 +132,24 @@ class Objects:
 
     def changed_volatile(self) -> list[Node]:
         try:
-            read = functools.partial(self.contents.of_node, hold=hold_nothing)
-            return [node for node, obj, known in self._watched_volatile if _signature_of(read(obj)) != known]
+            return [it[0] for it in self._watched_volatile if self._has_other_signature(*it)]
         finally:
             self.contents.forget_values()
+
+    def _has_other_signature(self, node: Node, obj: object, known: _Signature) -> bool:
+        probe, tries = self._probes.get(node, (None, 0))
+        if probe is not None and not probe():
+            return False
+        children = {key for _, key in known[1]}
+        # Most graphs are checked only once, and a probe that keeps failing is of no use.
+        is_due = 0 < tries <= _MOST_PROBES
+        probe = probes.probe_for(obj, children, self.contents) if is_due else None
+        differs = _signature_of(self.contents.of_node(obj, hold_nothing)) != known
+        self._probes[node] = (
+            None if differs else probe,
+            _MOST_PROBES + 1 if is_due and not probe else tries + 1,
+        )
+        return differs
 
     def changed_holders(self) -> list[tuple[Node, Any, int, list[Any]]]:
         """The objects whose parts differ, each with its node, and the length and the parts that it had."""
@@ -195,7 +212,7 @@ class Objects:
         self.contents.remember_values_in(others)
 
     def drop_notes(self, node: Node) -> None:
-        for notes in self.unreadable, self.caches, self.keys, self.volatile:
+        for notes in self.unreadable, self.caches, self.keys, self.volatile, self._probes:
             notes.pop(node, None)
         self._with_footprints.discard(node)
         self.of_the_script.discard(node)
