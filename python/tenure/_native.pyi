@@ -190,7 +190,7 @@ class Sharing:
         columns: Sequence[tuple[Iterator[object], bool]],
         values: list[Any],
         should_stop: Callable[[], bool] | None,
-        between: tuple[Callable[[], bool], Callable[[], None]] | None = None,
+        between: tuple[Callable[[], bool], Callable[[], bool]] | None = None,
     ) -> bool: ...
 
 @final

@@ -25,8 +25,6 @@ LONG_CALL_COUNT = 20_000
 OPEN_CASES = {
     f"{test}_agree_with_forks[{case}]": bug
     for case, bug in {
-        "batches-script": "known-25",
-        "batches-module": "known-25",
         "executors-script": "known-25",
     }.items()
     for test in ("test_calls", "test_many_calls")

@@ -740,6 +740,7 @@ PROGRAMS = {
     """,
     "one function keeps its globals and its classes": """
         CALLS = []
+        tenure.local("__main__.CALLS", "__main__.Cache.table")
         class Cache: table = None
         def load():
             CALLS.append(1)
@@ -906,6 +907,7 @@ PROGRAMS = {
         see([call(config.total), call(config.set_up), call(lambda: config.lock().locked())])
         see(len({call(config.draw) for _ in range(3)}))
         CALLS = []
+        tenure.local("__main__.CALLS")
         count = remote(lambda: CALLS.append(config.RATE) or len(CALLS))
         config.SUBMITTED.append(put(0))
         for _ in range(3):

@@ -1369,8 +1369,6 @@ REMEDIES = {
     ),
     "test_a_changed_array_keeps_the_attributes_that_it_shares_in_a_pool": send("case.CURVE"),
     "test_a_pool_sees_a_change_inside_an_array_of_the_jobs_class": send("case.BOOK", "case.CURVE"),
-    "test_a_task_writes_to_a_mapped_file_that_the_script_has_written_to": local("results.FILE"),
-    "test_a_task_writes_to_a_map_that_is_small_or_has_no_mode": local("results.FILE"),
     "test_a_task_sees_a_change_to_a_large_copy_of_a_mapped_file": send("data.TABLE"),
     **cases(
         test_a_large_table_that_only_seems_changed_need_not_fit_the_store,

@@ -17,6 +17,7 @@ from tenure import _per_worker
 from tenure._api import session
 from tenure._batches import copies, sizes, splitting
 from tenure._batches.fixed import FixedArguments
+from tenure._batches.isolation import Isolation
 from tenure._batches.loading import load_items
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, Part, Timing, errors_of_items, name_item
 from tenure._batches.plan import Fixed, Handles, Source, Submitter
@@ -80,6 +81,7 @@ class _Run:
         self._handles: Handles | None = None
         self._has_sets: dict[int, bool] = {}
         """By position, whether the items have a set whose copy would have another order."""
+        self._has_timed_out = False
         self._has_raised, self._directory = False, directory.path()
 
     def one_item(self) -> Part:
@@ -93,7 +95,7 @@ class _Run:
         return self._result(time.perf_counter() - began)
 
     def all_items(self, handles: Handles) -> Part:
-        began, self._handles = time.perf_counter(), handles
+        began, self._handles, self._isolation = time.perf_counter(), handles, Isolation()
         shared = [*filter(self._sharing.may_change, map(self._given.get, self._shared_keys()))]
         fixed = FixedArguments(shared) if shared else None
         has_moved = directory.has_task_moved
@@ -105,7 +107,7 @@ class _Run:
         self._run(self._call_with_copies, None)
         if loaded.attempt.is_rebuild:
             self._retry_failures()
-        seconds = time.perf_counter() - began
+        seconds = max(time.perf_counter() - began - self._isolation.spent_s, 0)
         for values, has_failures, timing in self._client.get(self._children, None) if self._children else ():
             self._values += values
             self._has_failures |= has_failures
@@ -126,9 +128,9 @@ class _Run:
                 self._start_again()
                 self._run(functools.partial(call, earlier), None)
 
-    def _start_again(self) -> None:
+    def _start_again(self, kept_count: int = 0) -> None:
         """Each call has been given its own item to keep, so the items are loaded again."""
-        self._values.clear()
+        del self._values[kept_count:]
         self._given |= {at: self._load(at) for at, it in enumerate(self._sources) if it != "one value"}
 
     def _load(self, at: int) -> Any:
@@ -150,45 +152,72 @@ class _Run:
         values, columns = self._values, self._columns()
         checked_at, done_by_then = time.perf_counter(), len(values)
         self._start_item(len(values))
-        while len(values) < self._own:
+        is_stopped = False
+        while len(values) < self._own and not is_stopped:
+            # A read that has timed out may have left a cache here half filled.
+            if self._has_timed_out or not self._isolation.may_go_on:
+                return self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
+            first = len(values)
             try:
-                between = draws.signs_of_use().have_changed, self._end_item
-                if self._sharing.run_for(
-                    splitting.CHECK_EVERY_S, call, columns, values, should_stop, between
-                ):
-                    return
+                is_stopped = self._run_slice(call, columns, should_stop)
             except errors_of_items() as error:
-                name_item(error, self._name, self._items[len(values)])
-                # A confined attempt's error may be the doing of the attempt that it overlaps.
-                is_timeout = isinstance(error, GetTimeoutError)
-                if (
-                    (isinstance(error, ERRORS_OF_THE_TASK) and not is_timeout)
-                    or is_disrupted()
-                    or loaded.attempt.is_confined
-                ):
-                    raise
-                self._end_item()
-                values.append(Failure.of(error))
-                if is_timeout and len(values) < self._own:  # It may have left a table here half filled.
-                    self._hand_over(sizes.pieces(self._items[len(values) : self._own], len(self._items)))
-                self._has_failures, self._has_raised, columns = True, True, self._columns()
-                if should_stop is not None and should_stop():
-                    return
+                self._note_failure(error)
+                columns, is_stopped = self._columns(), should_stop is not None and should_stop()
+            if not self._isolation.end_slice(len(values) - first):
+                self._start_again(first)
+                self._start_item(first)
+                columns, done_by_then = self._columns(), min(done_by_then, first)
             elapsed_s = time.perf_counter() - checked_at
-            if self._fixed.may_split and elapsed_s >= splitting.CHECK_EVERY_S:
+            if elapsed_s >= splitting.CHECK_EVERY_S and len(values) > done_by_then and not is_stopped:
                 left_s = (self._own - len(values)) * elapsed_s / (len(values) - done_by_then)
                 build_s = sum(it.seconds for it in self._built.values())
-                if splitting.is_worthwhile(self._client, left_s, elapsed_s, build_s):
+                if self._fixed.may_split and splitting.is_worthwhile(
+                    self._client, left_s, elapsed_s, build_s
+                ):
                     self._hand_over(sizes.pieces(self._items[len(values) : self._own], left_s)[1:])
                     columns = self._columns()
                 checked_at, done_by_then = time.perf_counter(), len(values)
 
-    def _end_item(self) -> None:
-        """What it has done to a random generator is checked as a task's doing is, and ends with it."""
+    def _run_slice(
+        self,
+        call: Callable[..., object],
+        columns: list[tuple[Iterator[object], bool]],
+        should_stop: Callable[[], bool] | None,
+    ) -> bool:
+        """Returns whether `should_stop` has ended it."""
+        (signs := draws.signs_of_use()).include(self._isolation.signs())
+        between = signs.have_changed, self._end_item
+        is_stopped = self._sharing.run_for(
+            self._isolation.slice_s(splitting.CHECK_EVERY_S),
+            call,
+            columns,
+            self._values,
+            should_stop,
+            between,
+        )
+        return is_stopped and self._isolation.may_go_on and should_stop is not None and should_stop()
+
+    def _note_failure(self, error: BaseException) -> None:
+        """It raises the error again if that is the whole task's."""
+        name_item(error, self._name, self._items[len(self._values)])
+        # A confined attempt's error may be the doing of the attempt that it overlaps.
+        is_timeout = isinstance(error, GetTimeoutError)
+        is_the_tasks = isinstance(error, ERRORS_OF_THE_TASK) and not is_timeout
+        if is_the_tasks or is_disrupted() or loaded.attempt.is_confined:
+            raise error
+        self._end_item()
+        self._values.append(Failure.of(error))
+        self._has_failures = self._has_raised = True
+        self._has_timed_out |= is_timeout
+
+    def _end_item(self) -> bool:
+        """What it has done is checked as a task's doing is, and ends with it. Returns whether to stop."""
         draws.confirm_so_far()
         if draws.has_seeded():
             draws.confirm(leftovers.changes_so_far(), leftovers.functions)
+        is_last = self._isolation.end_item()
         self._start_item(len(self._values) + 1)
+        return is_last
 
     def _start_item(self, offset: int) -> None:
         """Its streams depend on its index, so a rebuild repeats them however the part is split."""

@@ -61,7 +61,7 @@ impl Sharing {
     /// Appends `function`'s value for each row of the columns, until there are no more or the time is up.
     ///
     /// Each argument and each value is private, or is replaced by a copy. If `should_stop` returns true after a
-    /// call, so does this. `between` has a quick test, and what to call if that is true after a row's call.
+    /// call, so does this. `between` has a quick test, and what to call if that is true after a row's call. That may stop it too.
     #[pyo3(signature = (seconds, function, columns, values, should_stop, between=None))]
     fn run_for<'py>(
         &mut self,
@@ -81,13 +81,12 @@ impl Sharing {
             }
             let value = function.call1(PyTuple::new(py, row)?)?;
             let value = self.private(value)?;
-            if let Some((is_due, end_row)) = &between
-                && is_due.call0()?.is_truthy()?
-            {
-                end_row.call0()?;
-            }
+            let is_last = match &between {
+                Some((is_due, end_row)) => is_due.call0()?.is_truthy()? && end_row.call0()?.is_truthy()?,
+                None => false,
+            };
             values.append(value)?;
-            if should_stop.map_or(Ok(false), |it| it.call0()?.is_truthy())? {
+            if is_last || should_stop.map_or(Ok(false), |it| it.call0()?.is_truthy())? {
                 return Ok(true);
             }
             if Instant::now() >= due {

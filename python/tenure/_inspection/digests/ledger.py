@@ -112,6 +112,7 @@ class Ledger:
         self._local_ids = set[int]()
         self._tables: list[_Table] = []
         self._table_parts, self._table_signs = Parts(()), Signs()
+        self._signs = Signs()
         self._with_signs: dict[int, Signs] = {}
         self._assignments = Assignments(None, None)
         self._on_property: OnResult | None = None
@@ -137,6 +138,7 @@ class Ledger:
             self._watch_tables([])
             self._keep()
         self._digests = {name: digest for name, _, digest in self._read_digests()}
+        self._signs.spend()
 
     def add(self, name: str, values: Iterable[object], *, key: object = None, replaces: bool = False) -> None:
         """Takes objects that are no variables, as a group with this name and key. `accept` must follow."""
@@ -157,6 +159,10 @@ class Ledger:
     def has(self, value: object) -> bool:
         """Whether it watches this object, or has been told that it is each process's own."""
         return self._objects.node_of(value) is not None or id(value) in self._local_ids
+
+    def holds_results(self) -> bool:
+        """Whether it may keep a handle, or a view of the store, after the program has dropped it."""
+        return self._objects.contents.has_met_results
 
     def is_outdated(self) -> bool:
         """Whether a declared name now stands for another object, or a definition has another name."""
@@ -248,6 +254,7 @@ class Ledger:
         if self.scope.constant:
             self._objects.keep(roots, self._objects.constants({it[0]: at for at, it in self._names.items()}))
         self._assignments = Assignments(self._objects, self._on_property)
+        self._renew_signs()
 
     def _search_all(self, objects: Objects) -> dict[str, Root]:
         found, local_values = dict[str, Root](), set[tuple[str, int]]()
@@ -279,6 +286,19 @@ class Ledger:
             or self._digests is not None
         )
 
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, `may_have_changed` is false. They are spent when it takes anything new."""
+        signs.include(self._signs)
+
+    def _renew_signs(self) -> None:
+        self._signs.spend()
+        self._signs = Signs()
+        self._signs.include(self._table_signs)
+        if not self._objects.note_signs(self._signs):
+            self._signs.add_call([], self._objects.changed_volatile)
+        if self._digests is not None:
+            self._signs.spend()
+
     def changes(self) -> list[Change]:
         if not self.may_have_changed():
             return []
@@ -300,6 +320,7 @@ class Ledger:
             self._watch_tables(self._tables)
         if self._objects.has_changed() and self._objects.read_changed():
             self._keep()
+        self._renew_signs()
 
     def _changes_in_digests(self, before: dict[str, int]) -> list[Change]:
         now = {name: (value, digest) for name, value, digest in self._read_digests()}

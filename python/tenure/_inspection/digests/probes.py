@@ -31,7 +31,9 @@ def probe_for(obj: Any, children: Collection[int], contents: Contents) -> Probe 
     """`children` has the `id`s of the objects in its content, which are watched apart from it."""
     kind = type(obj)
     # Arrow's tables may lie in an array's memory, but a task can write there only through a watched variable.
-    if not contents.scope.is_for_calls and not _OF_ARROW.isdisjoint(map(name_of_class, peek(kind, "__mro__"))):
+    if not contents.scope.is_for_calls and not _OF_ARROW.isdisjoint(
+        map(name_of_class, peek(kind, "__mro__"))
+    ):
         return bool
     if package_of(kind) == "polars" and peek(kind, "__name__") == "DataFrame" and (probe := _of_polars(obj)):
         return probe
@@ -46,10 +48,12 @@ def probe_for(obj: Any, children: Collection[int], contents: Contents) -> Probe 
 
 
 def _of_polars(frame: Any) -> Probe | None:
-    """Polars copies a buffer that the clone shares before it writes to it. NumPy may write to one in place."""
+    """Polars copies a buffer that the clone shares before writing to it. NumPy may write in place."""
     clone, memory = frame.clone(), Parts(())
     views = [None if str(it.dtype) in _NEVER_SHARED else _view_of(it) for it in clone]
-    if any(view is None and str(it.dtype) not in _NEVER_SHARED for it, view in zip(clone, views, strict=True)):
+    if any(
+        view is None and str(it.dtype) not in _NEVER_SHARED for it, view in zip(clone, views, strict=True)
+    ):
         return None
     for view in (it for it in views if it is not None):
         memory.add_array(0, view)
@@ -59,13 +63,19 @@ def _of_polars(frame: Any) -> Probe | None:
             return bool(column.equals(original))
         return (now := _view_of(column)) is not None and now.__array_interface__ == view.__array_interface__
 
-    return lambda: frame.schema != clone.schema or memory.have_changed() or not all(map(is_same, frame, clone, views))
+    return lambda: (
+        frame.schema != clone.schema or memory.have_changed() or not all(map(is_same, frame, clone, views))
+    )
 
 
 def _view_of(column: Any) -> Any:
     try:
         return column.to_numpy(allow_copy=False)
-    except (ImportError, RuntimeError, TypeError):  # It has nulls or several chunks, or this is an old version.
+    except (
+        ImportError,
+        RuntimeError,
+        TypeError,
+    ):  # It has nulls or several chunks, or this is an old version.
         return None
 
 

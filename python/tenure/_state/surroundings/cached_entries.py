@@ -19,7 +19,7 @@ from tenure._inspection.digests.ledger import Change, Ledger
 from tenure._inspection.digests.objects import Objects
 from tenure._inspection.modules import ABSENT
 from tenure._inspection.reach import Cached
-from tenure._native import observe_misses
+from tenure._native import Signs, observe_misses
 
 _FREE_S = 0.05
 """Past this, checks may take half of a task's time. Results that are cheaper to compute again are dropped."""
@@ -109,6 +109,14 @@ class Entries:
     def changes_to_old(self) -> list[Change]:
         """The results that the running task has found in a cache, and changed."""
         return self.ledger.changes() if self._sizes else []
+
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, there is no change and no work."""
+        signs.add_length(self._fresh, 0)
+        signs.add_length(self._sizes, len(self._sizes))
+        self.ledger.note_signs(signs)
+        if self._sizes:
+            signs.add_call(False, self.has_work)
 
     def has_work(self) -> bool:
         """Whether any cache has gained or lost an entry."""
@@ -203,7 +211,8 @@ class Entries:
         `spoilt` names those with a change that is not undone. Without `trusts_new`, the task has changed a
         result of its own, from which it may have computed any other.
         """
-        fresh, self._fresh = self._fresh, {}
+        fresh = self._fresh.copy()
+        self._fresh.clear()
         stuck = [it.name for it in self._sizes if it.name in spoilt and not it.drop(None)]
         for store, stored in fresh.items():
             is_doubtful = stored.is_beside_a_change and (has_undone or store.is_strict)

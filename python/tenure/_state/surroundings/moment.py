@@ -53,11 +53,12 @@ def state() -> list[object]:
     return [variables.version, directory.state(), getattr(sys, "argv", []), options.state()]
 
 
-def note_signs(signs: Signs) -> None:
+def note_signs(signs: Signs, with_directory: bool = True) -> None:
     """While those hold, `state` stays as it is."""
     signs.add_variables(vars(variables), "version")
     signs.add_parts(Parts(tuple(signs.add_variables(vars(sys), "argv"))))
-    directory.note_signs(signs)
+    if with_directory:
+        directory.note_signs(signs)
     options.note_signs(signs, snapshot)
 
 

@@ -14,6 +14,7 @@ from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.digests.ledger import Change, Ledger
 from tenure._inspection.memos import Memo
 from tenure._inspection.modules import ABSENT
+from tenure._native import Signs
 from tenure._state.surroundings import cached_entries, lasting_memos
 from tenure._state.surroundings.cached_entries import Entries, Store
 
@@ -28,6 +29,7 @@ class Region:
         """`None` if it has no caches."""
         self.singletons: list[Memo] = []
         """The memos that are no dicts, and may last."""
+        self.check_count, self._signs = 0, Signs()
         self._tables: dict[str, lasting_memos.Table] = {}
         self._on_result = functools.partial(_pass_on, on_result, weakref.ref(self))
 
@@ -41,6 +43,7 @@ class Region:
     def observe_memos(self, mentioned: Container[str]) -> bool:
         """Returns false if one that has lasted must no longer, since more code now mentions it."""
         assert self.ledger is not None
+        self._signs.spend()
         found, had_tables = lasting_memos.find(self.ledger, mentioned), len(self._tables)
         lasting = [memo for memo, may_last in found.values() if may_last]
         before = {*self._tables, *(it.name for it in self.singletons if not it.is_empty())}
@@ -53,6 +56,22 @@ class Region:
         for table in self._tables.values():
             self._entries().take(table)
         return all(found[it][1] for it in before & found.keys())
+
+    def note_signs(self, signs: Signs) -> None:
+        """While those hold, nothing has changed, and no cache has been filled."""
+        self._signs.spend()
+        self._signs = Signs()
+        for part in (it for it in (self.ledger, self.entries) if it is not None):
+            part.note_signs(self._signs)
+        signs.include(self._signs)
+
+    def __del__(self) -> None:
+        """Whoever has its signs must not keep its objects alive."""
+        self._signs.spend()
+
+    def release(self) -> None:
+        self.ledger = None
+        self._signs.spend()
 
     def lasting_names(self) -> set[str]:
         """The last parts of the names of its memos."""
@@ -90,6 +109,7 @@ class Script(Region):
 
     def start(self, scope: digests.Scope, modules: Ledger | None) -> bool:
         """What a task's arguments have brought is no change of its own. Returns whether the ledger is new."""
+        self._signs.spend()
         has_inner_locals = any(it.startswith("__main__.") and it.count(".") > 1 for it in scope.local)
         if is_new := self.ledger is None or self._version != declarations.version or has_inner_locals:
             self._version, self.ledger = declarations.version, self._new_ledger(scope, modules)
@@ -109,13 +129,27 @@ class Script(Region):
 
     def let_go(self) -> None:
         """It follows the dropping of what a task's arguments have brought, whose handles must be freed."""
-        if self.ledger is not None and not self.is_spoilt and self.ledger.have_parts_changed():
+        if self.ledger is not None and self.ledger.holds_results() and self.ledger.have_parts_changed():
             self.ledger.accept()
 
     def is_brought(self, change: Change) -> bool:
         """Whether a value that the task has read has added that global."""
         name = change.name.removeprefix("__main__.")
         return change.old is ABSENT and name in self._namespace and name not in self._names
+
+    def brought(self) -> dict[str, object]:
+        """The globals that values have added since the task started."""
+        names = (
+            (it.name.removeprefix("__main__.") for it in self.ledger.changes() if self.is_brought(it))
+            if self.ledger
+            else ()
+        )
+        return {it: self._namespace[it] for it in names}
+
+    def keep(self, brought: dict[str, object]) -> None:
+        self._namespace.update(brought)
+        if self.ledger is not None:
+            self.ledger.accept()
 
     def borrowed_tables(self) -> set[str]:
         """The names of the modules' memos that it has among its globals."""

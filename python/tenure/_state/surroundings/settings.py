@@ -24,7 +24,7 @@ class Settings:
         self._check_count = 0
 
     def is_at_rest(self) -> bool:
-        return self._signs is not None and self._signs.hold()
+        return self._signs is not None and self._signs.hold() and not self.has_other_umask()
 
     def changes(self) -> list[str]:
         """By the names under which they can be declared local."""
@@ -34,17 +34,24 @@ class Settings:
         now, then = dict(_read()), self._values
         found = sorted(it for it in now.keys() | then.keys() if now.get(it, ...) != then.get(it, ...))
         found = [
-            it for it in (*found, *["os.umask"] * self._has_other_umask()) if not declarations.is_local(it)
+            it for it in (*found, *["os.umask"] * self.has_other_umask()) if not declarations.is_local(it)
         ]
         if not found and digests.are_signs_due(self._check_count):
-            moment.note_signs(signs := Signs())
-            signs.add_variables(vars(quantlib), "version")
-            signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
-            signs.add_call(False, self._has_other_umask)
-            self._signs = signs
+            self._renew_signs()
         return found
 
-    def _has_other_umask(self) -> bool:
+    def note_signs(self, signs: Signs) -> None:
+        """It follows a check that has found no change. They leave out the umask, which is slow to read."""
+        signs.include(self._signs if self._signs is not None and self._signs.hold() else self._renew_signs())
+
+    def _renew_signs(self) -> Signs:
+        moment.note_signs(signs := Signs(), with_directory=False)
+        signs.add_variables(vars(quantlib), "version")
+        signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
+        self._signs = signs
+        return signs
+
+    def has_other_umask(self) -> bool:
         """Only setting it is quick. To set the expected one changes nothing for another thread."""
         if self._umask is None or (now := os.umask(self._umask)) == self._umask:
             return False

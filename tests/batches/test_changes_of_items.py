@@ -1,0 +1,75 @@
+"""What an item of a batch changes ends with that item, however the batch is divided into parts."""
+
+import pytest
+
+MODEL = """
+import decimal, functools, time
+RATE, ROWS, SEEN = 0, [], set()
+
+@functools.cache
+def curve():
+    return [0]
+
+def shock(item):
+    global RATE
+    found = RATE, len(ROWS), curve()[0], decimal.getcontext().prec
+    RATE, curve()[0], decimal.getcontext().prec = 1, 1, 3
+    ROWS.append(item)
+    if item % 7 == 3:
+        raise KeyError(item)
+    return found
+
+def is_new(item):
+    if item % 2 in SEEN:
+        return False
+    SEEN.add(item % 2)
+    return True
+
+class Slow(decimal.Context):
+    def __reduce__(self):
+        time.sleep(0.001)
+        return Slow, ()
+
+SLOW = Slow()
+
+def rare(item):
+    global RATE
+    found = SLOW and RATE
+    RATE += SHIFTS.get(item, 0)
+    return found
+"""
+
+
+@pytest.fixture(params=["module", "script"])
+def run(request, script, tmp_path):
+    def run(program, shifts=None):
+        model = f"{MODEL}\nSHIFTS = {shifts}"
+        (tmp_path / "model.py").write_text(model)
+        head = "from model import *" if request.param == "module" else model
+        script(f"import os, tenure\n{head}\ntenure.init(num_cpus=1)\n{program}").succeed()
+
+    return run
+
+
+def test_no_item_finds_anothers_changes_even_if_that_one_has_raised(run):
+    run("""
+batch = tenure.remote(lambda item: (shock(item), os.getpid())).map(range(300))
+[(found, _)] = set(tenure.get([batch[it] for it in range(300) if it % 7 != 3]))
+assert found == (0, 0, 0, 28), found
+""")
+
+
+def test_items_whose_changes_cannot_be_undone_run_in_other_workers(run):
+    run("assert tenure.get(tenure.remote(is_new).map(range(12))) == [True] * 12")
+
+
+RARE = "assert not any(tenure.get(tenure.remote(rare).map(range(3000))))"
+
+
+def test_a_rare_change_is_found_where_a_check_costs_more_than_an_item(run):
+    run(RARE, {2900: 1})
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-1")
+def test_a_change_that_a_later_item_reverses_is_found_there_too(run):
+    run(RARE, {2900: 1, 2902: -1})
