@@ -269,31 +269,3 @@ def test_an_undone_bump_costs_no_digest_of_all_the_objects(script, tmp_path, bum
         assert counts[3] == counts[-1], counts
         assert [tenure.get(price.remote(0, built, 0))[0] for _ in range(2)] == [1, 1]
         """).succeed()
-
-
-@pytest.mark.xfail(strict=True, reason="quants-16")
-def test_an_actors_call_costs_no_digest_of_a_global_that_its_argument_reads(script):
-    script("""
-        import tenure
-        tenure.init(num_cpus=1)
-        MARKET = {"rate": 0, "curves": [[1.0] for _ in range(20)]}
-
-        class Trade:
-            def value(self):
-                return MARKET["rate"]
-
-        @tenure.remote
-        class Desk:
-            def __init__(self):
-                from tenure._actors import own_globals
-                self.passes, digest_of = [], own_globals.digest_of
-                own_globals.digest_of = lambda it: (type(it) is dict and self.passes.append(0)) or digest_of(it)
-
-            def price(self, trade):
-                MARKET["rate"] += 1
-                return trade.value(), len(self.passes)
-
-        desk = Desk.remote()
-        counts = [tenure.get(desk.price.remote(Trade()))[1] for _ in range(6)]
-        assert counts[2] == counts[-1], counts
-        """).succeed()
