@@ -131,6 +131,14 @@ CASES = {
             def __call__(self): return model()["vol"]
         report(1, lambda: call(run, made(lambda: model() and Priced())))
         report("StateError", lambda: call(run, made(lambda: model().update(vol=2) or Priced())))
+        class Editing:
+            def __call__(self):
+                model()["vol"] += 1
+                return model()["vol"]
+        def parent(handles): return [tenure.get(handles[0])(), call(run, handles[0])]
+        report([2, 3], lambda: call(parent, [tenure.put(Editing())]))
+        edited = tenure.remote(lambda handles: (it := tenure.get(handles[0]))() and it).remote([tenure.put(Editing())])
+        report("StateError", lambda: call(run, edited))
     """,
     "a pool's call has a result as at the call": """
         handles = [made(Trade), tenure.put(Holder())]

@@ -208,10 +208,10 @@ class Arrival:
         if not differing or not isinstance(variable, str):
             return False
         memo = script.memos_among(differing, variable).get(differing[0])
-        if memo is None or memo.shape.kind != "keyed" or not isinstance(table := memo.read(), dict):
+        if memo is None or memo.shape.kind != "keyed":
             return False
         is_idle = not scripts.running_calls - {self._call}  # Another may be between its test and its read.
-        return is_idle and not reach.mutable_among(reach.objects_in(table.values()))
+        return is_idle and scripts.has_only_constants(memo)
 
     def _taken_together(self, script: Script, taken: list[Variable]) -> list[Variable]:
         """A variable is being replaced. Those that came with it may share its objects, so they follow."""

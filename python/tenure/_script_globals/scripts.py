@@ -263,20 +263,25 @@ class Script:
             None if variables.is_exempt(name_of(variable)) else variables.digest_of(self.value_of(variable))
         )
 
-    def changes_in(self, variable: Variable) -> list[str]:
-        """The names of the global, or of the class's attributes, if this task has changed them."""
+    def differences_in(self, variable: Variable) -> list[str]:
+        """The names of the global, or of the class's attributes, that are no longer as they arrived."""
         state = self.state_of(variable)
         if state is None or state.digest is None or variables.is_exempt(name_of(variable)):
             return []
-        is_global = isinstance(variable, str)
-        now = state.present_digest(self.namespace, str(variable)) if is_global else self.digest_of(variable)
-        changed = differences(variable, state.digest, now)
-        if changed and self.kept_for_good is None and (filled := self.memos_among(changed, variable)):
-            caches = (
-                filled.keys() - changes_of_the_task()
-            )  # To fill one is no change, but to edit an entry is.
-            return [it for it in changed if it not in caches]
-        return changed
+        if isinstance(variable, str):
+            return differences(variable, state.digest, state.present_digest(self.namespace, variable))
+        return differences(variable, state.digest, self.digest_of(variable))
+
+    def changes_in(self, variable: Variable) -> list[str]:
+        """The same, but for the memos that the task has only filled. To edit an entry is a change."""
+        if not (changed := self.differences_in(variable)) or self.kept_for_good is not None:
+            return changed
+        filled = self.memos_among(changed, variable)
+        if filled and variable in self._own:
+            caches = filled.keys() - changes_of_the_task()
+        else:  # No ledger has what a value has brought.
+            caches = {name for name, it in filled.items() if has_only_constants(it)}
+        return [it for it in changed if it not in caches]
 
     def memos_among(self, names: list[str], variable: Variable) -> dict[str, memos.Memo]:
         """Those of these names that are memos. They belong to this variable."""
@@ -404,6 +409,13 @@ class Script:
         """As if the function had been loaded with these equal objects."""
         for name, value in values.items():
             self.namespace[name] = self._own[name].value = value
+
+
+def has_only_constants(memo: memos.Memo) -> bool:
+    """If so, none of its entries can have been edited."""
+    table = memo.read()
+    entries = table.values() if memo.shape.kind == "keyed" and isinstance(table, dict) else [table]
+    return not reach.mutable_among(reach.objects_in(entries))
 
 
 def differences(variable: Variable, one: Any, other: Any) -> list[str]:
