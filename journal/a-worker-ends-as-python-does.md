@@ -54,7 +54,7 @@ Such a file is now closed by the worker's end, and counts as the job's own exit 
 ### Daemons
 
 A worker that takes no more tasks stays while a daemon is in the job's code. A heartbeat would so keep a process for each replaced worker, which can be one for each task.
-So a node keeps 128 of them, and ends them first if it is short of memory.
+So a node keeps 128 of them, and ends them if it is short of memory and they use more together than its largest worker. At first it always ended them first, and seeds 2720 and 3231 then killed a small worker for a leaking one.
 
 A thread that is not a daemon, and that a builder or a daemon has started, may outlive its task on purpose. Its worker tells it of the exit, as Python does, and waits for it for 15 s.
 
