@@ -33,6 +33,8 @@ pub struct Notices {
     unread: UnreadFailures,
     /// Every node whose workers submit tasks may report the same one.
     excluded: FxHashSet<NodeId>,
+    /// The classes whose actors have been said to lack room.
+    crowded_actors: FxHashSet<String>,
     /// When each node's disk was last warned of. Every value that waits for it is reported.
     disks: FxHashMap<NodeId, Instant>,
     /// Every owner that has no room for its doubted results says so.
@@ -117,6 +119,14 @@ impl Notices {
             Warning::Unplaceable { task, needs } => format!(
                 "task {task} needs {:?}, and no live node can fit it. It waits for a node that can: start one, or \
                  ask for less.",
+                resources::to_amounts(&needs)
+            ),
+            Warning::NoRoomForActor { ref task, .. } if !self.crowded_actors.insert(task.clone()) => {
+                return String::new();
+            }
+            Warning::NoRoomForActor { task, needs } => format!(
+                "actor {task} is waiting to start, because it needs {:?} and that is in use. An actor holds what it asks \
+                 for until it ends. End some actors, ask for less, or start another node.",
                 resources::to_amounts(&needs)
             ),
             Warning::NoAnswer { task } => format!(

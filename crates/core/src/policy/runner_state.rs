@@ -198,7 +198,7 @@ impl RunnerState {
     /// A lane that is fetching leaves room in the window, but its CPU is spoken for.
     pub fn free_cpu(&self) -> u64 {
         // Lanes that need no CPU have a weight in the window, but must not hide a free CPU.
-        let cpuless = self.cpuless_lanes * Resources::default().weight();
+        let cpuless = (self.cpuless_lanes * Resources::default().weight()).saturating_sub(self.load.resident);
         let wanted = self.mine.cpu.saturating_sub(self.load.blocked + cpuless) + self.load.others;
         self.cpus().saturating_sub(wanted).max(self.backfill())
     }

@@ -28,6 +28,8 @@ pub(super) enum Activity {
     /// It has started, and waits in `get` or `wait`. Or it has ended, and its outcome is withheld. Or it has waited long
     /// for leave to begin, or is queued while its job's driver counts as dead.
     Blocked,
+    /// It is an actor that needs no CPU, and has its worker. It stays for long, so it must not keep a place in its submitter's window.
+    Resident,
 }
 
 /// Which submitters are told that others want every CPU, because an attempt is isolated.
@@ -62,6 +64,7 @@ struct Submitter {
     fetching: u64,
     active: u64,
     blocked: u64,
+    resident: u64,
     told: Load,
     view: Viewpoint,
 }
@@ -198,7 +201,8 @@ impl Demand {
             // Slow transfers widen a window only so far, or they would draw in the whole job.
             let load = Load {
                 others,
-                blocked: submitter.blocked,
+                blocked: submitter.blocked + submitter.resident,
+                resident: submitter.resident,
                 fetching: submitter.fetching.min(FETCHING_PER_CPU * self.cpus),
                 backfill: if is_full { 0 } else { self.backfill },
                 lacks_named: self.shortages.contains_key(&node),
@@ -256,6 +260,7 @@ impl Submitter {
             Activity::Fetching => Some(&mut self.fetching),
             Activity::Active => Some(&mut self.active),
             Activity::Blocked => Some(&mut self.blocked),
+            Activity::Resident => Some(&mut self.resident),
         }
     }
 }

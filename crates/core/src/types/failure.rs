@@ -167,6 +167,11 @@ pub enum Warning {
         task: String,
         needs: Resources,
     },
+    /// This actor has not started, because what it needs is in use on the nodes that fit it.
+    NoRoomForActor {
+        task: String,
+        needs: Resources,
+    },
     /// Every node that fits it is silent, and has had no verdict.
     NoAnswer {
         task: String,
@@ -268,6 +273,7 @@ impl Warning {
     pub fn heap_bytes(&self) -> usize {
         match self {
             Self::Unplaceable { task, .. }
+            | Self::NoRoomForActor { task, .. }
             | Self::NoAnswer { task }
             | Self::NoWorkers { task, .. }
             | Self::Hung { task, .. }

@@ -81,8 +81,10 @@ impl Message {
             Self::Orphan(crate::OrphanMessage::AskLease { ancestors, .. }) => ancestors.check_limits(),
             Self::TakeCopy(_, location) => location.check_limits(),
             Self::Irreplaceable(crate::IrreplaceableMessage::HandOver(handover)) => check_size(handover.size),
-            Self::Load(Load { others, blocked, fetching, backfill, .. }) => require(
-                [others, blocked, fetching, backfill].into_iter().all(|&amount| amount <= LOAD_LIMIT),
+            Self::Load(Load { others, blocked, fetching, backfill, resident, .. }) => require(
+                [others, blocked, fetching, backfill, resident]
+                    .into_iter()
+                    .all(|&amount| amount <= LOAD_LIMIT),
                 "a load out of range",
             ),
             _ => Ok(()),

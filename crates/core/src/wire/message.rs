@@ -329,6 +329,8 @@ pub struct Load {
     /// How much of its own is blocked in reads, and how much is waiting for inputs.
     pub blocked: u64,
     pub fetching: u64,
+    /// The part of `blocked` that is actors which need no CPU.
+    pub resident: u64,
     /// One of its attempts found too little of a named resource there, and that has not changed since.
     pub lacks_named: bool,
     /// How much is free only because the attempts that are queued need more than that.

@@ -245,6 +245,7 @@ impl Process {
                 thread.answer(reply, &mut self.client, scene)?;
                 self.run(id, scene)
             }
+            Reply::Warn(Warning::NoRoomForActor { .. }) => unreachable!("no plan has an actor"),
             Reply::Warn(Warning::NoAnswer { .. }) => {
                 scene.env.coverage.count("driver: warned that no node answers");
                 Ok(())

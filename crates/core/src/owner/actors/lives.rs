@@ -19,10 +19,10 @@ use crate::owner::state::OwnerState;
 use crate::owner::tasks::{Phase, starting};
 use crate::policy::lanes::Ended;
 use crate::services::Services;
-use crate::timing::SLACK;
+use crate::timing::{DORMANCY, SLACK, WARN_UNPLACEABLE_AFTER};
 use crate::{
     ActorAddress, ActorEnd, ActorId, ActorMessage, ActorStatus, AttemptId, Cause, Exit, Failure, Killing,
-    Message, NodeId, Outcome, OwnerId, Seq, Stop, TaskSeq, Template, Time,
+    Message, NodeId, Outcome, OwnerId, Resources, Seq, Stop, TaskSeq, Template, Time, Warning,
 };
 
 /// An actor with no handles has this long to finish its constructor and to clean up. With a dead holder's verdict and slack,
@@ -39,6 +39,8 @@ pub(super) struct Life {
     retire_by: Option<Time>,
     /// Set if its last holder may have been its job's silent driver: by when that driver is to have it again, once it is back.
     held_again_by: Option<Time>,
+    /// Since when it has had its inputs, and no node has had room for it.
+    unplaced_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +56,14 @@ pub(super) fn on_submitted(state: &mut OwnerState, seq: TaskSeq, is_named: bool)
     let stage = if is_named { Stage::Unnamed } else { Stage::Starting };
     state.actors.lives.insert(
         seq,
-        Life { stage, restarts: 0, watchers: BTreeSet::new(), retire_by: None, held_again_by: None },
+        Life {
+            stage,
+            restarts: 0,
+            watchers: BTreeSet::new(),
+            retire_by: None,
+            held_again_by: None,
+            unplaced_since: None,
+        },
     );
 }
 
@@ -213,8 +222,26 @@ fn await_holders(state: &mut OwnerState, services: &mut Services) {
     overdue.into_iter().for_each(|result| on_released(state, result, services));
 }
 
+/// One that a node has taken into its queue is warned of there. The job warns of only one of each class.
+fn warn_if_unplaced(state: &mut OwnerState, Services { cx, placement, .. }: &mut Services) {
+    for (&seq, life) in state.actors.lives.iter_mut().filter(|(_, life)| life.stage == Stage::Starting) {
+        let task = state.tasks.get(seq).expect("it has a run");
+        if task.phase() != Some(Phase::Ready) {
+            life.unplaced_since = None;
+        } else if cx.now - *life.unplaced_since.get_or_insert(cx.now) >= WARN_UNPLACEABLE_AFTER {
+            life.unplaced_since = Some(cx.now + DORMANCY);
+            let Template { name, needs, .. } = &*task.template;
+            if *needs != Resources::default() && placement.policy.could_place(&task.template) {
+                let warning = Warning::NoRoomForActor { task: name.clone(), needs: needs.clone() };
+                cx.send(state.results.job.driver(), Message::Warn(warning));
+            }
+        }
+    }
+}
+
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
     await_holders(state, services);
+    warn_if_unplaced(state, services);
     if state.actors.lives_end_at.is_some_and(|due| due <= services.cx.now) {
         while let Some(&seq) = state.actors.lives.keys().next() {
             end(state, seq, ActorEnd::OwnerLost, services);

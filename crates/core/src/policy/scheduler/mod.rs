@@ -552,8 +552,10 @@ impl Scheduler {
     /// The nodes on which every attempt should be watched from its start. One that has blocked attempts is left out,
     /// since only it knows which those are.
     pub fn lagging_nodes(&self) -> impl Iterator<Item = NodeId> {
-        let lagging =
-            self.fleet.with_findings().filter(|runner| runner.is_lagging() && runner.load.blocked == 0);
+        let lagging = self
+            .fleet
+            .with_findings()
+            .filter(|runner| runner.is_lagging() && runner.load.blocked == runner.load.resident);
         lagging.map(|runner| runner.node)
     }
 

@@ -26,6 +26,11 @@ impl Scheduler {
         }
     }
 
+    /// Whether some node that answers would fit the task, if it were empty.
+    pub fn could_place(&self, template: &Template) -> bool {
+        self.has_node_for(template, RunnerState::is_usable)
+    }
+
     /// Breaks with the task's node, or with `None` while it waits for that. Continues if any node will do.
     ///
     /// A required node is chosen even if it cannot run the task, whose owner then fails it.

@@ -17,12 +17,14 @@ use super::{Producer, Runner, outputs};
 use crate::context::Context;
 use crate::services::Services;
 use crate::signal::{Gate, SlotId, Unavailable};
-use crate::timing::SUSPECT_AFTER;
+use crate::timing::{SUSPECT_AFTER, WARN_UNPLACEABLE_AFTER};
 use crate::{
     ActorId, ActorMessage, AttemptId, CallEnd, CallOrigin, Ending, Extent, Generator, Life, Map, Message,
-    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, ResultId, Sealed, TaskId,
-    Time,
+    MethodCall, NodeId, Outcome, OwnerId, ProcessId, Rank, Reach, Reply, RequestId, Resources, ResultId,
+    Sealed, TaskId, Time, Warning,
 };
+
+const QUEUED_LOOKED_AT: usize = 1024;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Hosted {
@@ -30,6 +32,9 @@ pub(super) struct Hosted {
     inboxes: Map<SlotId, Inbox>,
     /// The outcomes that wait for this node to be listed. There is none if the caller's node has died meanwhile.
     withheld: BTreeMap<SlotId, Option<Withheld>>,
+    /// A queued actor for which the others leave no room, at how many looks in a row, and when to look again.
+    crowded_out: Option<(SlotId, u8)>,
+    warn_at: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -128,6 +133,32 @@ impl Runner {
         let inboxes = &self.actors.inboxes;
         self.attempts().saturating_sub(inboxes.len())
             + inboxes.values().map(Inbox::count_assigned).sum::<usize>()
+    }
+
+    /// Warns of a queued actor that cannot start until one of those here has ended.
+    pub(super) fn warn_of_crowded_actor(&mut self, cx: &mut Context) {
+        if self.actors.inboxes.is_empty() || cx.now < self.actors.warn_at {
+            return;
+        }
+        self.actors.warn_at = cx.now + WARN_UNPLACEABLE_AFTER;
+        let (held, offer) = (self.pool.held_by(|it| it.is_actor), &self.pool.offer);
+        let is_crowded_out = |needs: &Resources| {
+            needs.cpu > offer.cpu.saturating_sub(held.cpu) || !offer.has_named(needs, &held)
+        };
+        let queued =
+            self.slots.queue.backwards().filter_map(|(_, id, _)| Some((id, &self.slots.get(id)?.template)));
+        let first =
+            queued.take(QUEUED_LOOKED_AT).find(|(_, it)| it.role.is_actor() && is_crowded_out(&it.needs));
+        let looks = first.map(|(id, _)| {
+            (id, self.actors.crowded_out.filter(|it| it.0 == id).map_or(1, |it| it.1.saturating_add(1)))
+        });
+        self.actors.crowded_out = looks;
+        // Another node would have taken it between two looks, if any had room.
+        if let Some((_, template)) = first.filter(|_| matches!(looks, Some((_, 2)))) {
+            let warning =
+                Warning::NoRoomForActor { task: template.name.clone(), needs: template.needs.clone() };
+            cx.send(template.job.id.driver(), Message::Warn(warning));
+        }
     }
 
     /// Whether the process was started for an actor.
