@@ -32,6 +32,14 @@ JOB = """
             books = map(sqlite3.connect, written("book"))
             return sorted(it for book in books for it, in book.execute("select trade from book"))
 
+    class Journal:
+        def start(self):
+            import pyarrow
+            pyarrow.OSFile(own("journal"), "w").close()
+        def add(self, trade):
+            with open(own("journal"), "a") as file: print(trade, file=file)
+        def read(answers): return rows("journal")
+
     class Scratch:
         def start(self): self.folder = tempfile.TemporaryDirectory(dir=FOLDER)
         def add(self, trade): return tempfile.mkstemp(dir=self.folder.name)[1]
@@ -93,6 +101,7 @@ REBUILDS = [
     ("Writer", "keeps the config"),
     ("Writer", "fills a global"),
     ("Database", "tasks count"),
+    ("Journal", "keeps the config"),
     ("Scratch", "tasks count"),
     ("Audit", "keeps the config"),
     ("Audit", "tasks count"),

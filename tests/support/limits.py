@@ -21,6 +21,8 @@ class Limit(NamedTuple):
     script: str
     """It sets `seen`. `call` runs a function on the only worker, and `call_afresh` on a new one."""
     answer: object
+    of_a_fork: object = None
+    """If one process gives the same answer, the other one that a fork of the caller at each call gives."""
 
 
 LIMITS = {
@@ -96,6 +98,26 @@ LIMITS = {
         "model.curve('usd')[0] = 5; seen = call(model.read)",
         [1, 1],
     ),
+    "a memo's key omits a setting that a later task changes": Limit(
+        """
+        import decimal
+        THIRDS = {}
+        def third(n):
+            if n not in THIRDS: THIRDS[n] = str(decimal.Decimal(n) / 3)
+            return THIRDS[n]
+        def rounded():
+            with decimal.localcontext(prec=2): return third(1)[:6]
+        """,
+        "call(model.third, 1); seen = call(model.rounded)",
+        "0.3333",
+        of_a_fork="0.33",
+    ),
+    "a task changes what a library keeps inside itself": Limit(
+        "import calendar\ndef shift(): calendar.setfirstweekday(6)\ndef read(): return calendar.firstweekday()",
+        "call(model.shift); seen = call(model.read)",
+        6,
+        of_a_fork=0,
+    ),
     "a setting is declared local": Limit(
         "RATES = [1]\ndef read(): return RATES[0]",
         "local('model.RATES'); model.RATES[0] = 5; seen = call(model.read)",
@@ -105,6 +127,11 @@ LIMITS = {
 
 RUNTIMES = {
     "one process": "call = call_afresh = lambda function, *args: function(*args)",
+    "forks": """
+        import multiprocessing
+        def call(function, *args):
+            with multiprocessing.get_context("fork").Pool(1) as pool: return pool.apply(function, args)
+        """,
     "tenure": """
         import tenure
         from tenure import local
@@ -149,6 +176,7 @@ def answer_of(name: str, runtime: str) -> object:
 
 if __name__ == "__main__":
     for name, limit in LIMITS.items():
-        answers = {it: answer_of(name, it) for it in ("one process", "loky", "Ray")}
-        is_shown = answers["loky"] == answers["Ray"] == limit.answer != answers["one process"]
+        reference = "one process" if limit.of_a_fork is None else "forks"
+        answers = {it: answer_of(name, it) for it in (reference, "loky", "Ray")}
+        is_shown = answers["loky"] == answers["Ray"] == limit.answer != answers[reference]
         print("shown" if is_shown else "NOT SHOWN", name, answers, sep=" | ", flush=True)

@@ -141,6 +141,16 @@ def _guarding_native_code(module: str | None, callers: native_writes.Unguarded |
         _hand_over(module, _native_guards[-1] if _native_guards else (None, []))
 
 
+@contextlib.contextmanager
+def protecting_files() -> Iterator[list[str]]:
+    """Native code in the block cannot empty, remove or replace a file. The list gets any attempts."""
+    NativeFiles.protect_all_but([])
+    try:
+        yield (paths := list[str]())
+    finally:
+        paths += NativeFiles.protect_all_but(None)
+
+
 def _hand_over(module: str | None, following: tuple[str | None, list[str]]) -> None:
     for path in NativeFiles.protect_all_but(None if following[0] is None else following[1]):
         with contextlib.suppress(StateError):  # The verdict stands, and ends the task.
