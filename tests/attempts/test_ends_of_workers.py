@@ -119,6 +119,12 @@ ORDINARY = {
         POOL = concurrent.futures.ThreadPoolExecutor()
         def work(): POOL.submit(abs, 1).result()
         """,
+    "pool_of_processes": """
+        import multiprocessing
+        __tenure_local__ = ["POOLS"]
+        POOLS = []
+        def work(): POOLS.append(multiprocessing.get_context("fork").Pool(2)), POOLS[0].map(abs, [1])
+        """,
     "heartbeat": """
         import threading, time
         def beat():

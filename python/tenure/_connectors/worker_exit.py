@@ -71,12 +71,15 @@ def _is_an_executors(thread: threading.Thread) -> bool:
     return thread.name.startswith("tenure-") or any(thread in it for it in lists)
 
 
+def close_process_pools() -> None:
+    for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
+        getattr(module, "_python_exit", int)()
+
+
 def finish() -> None:
     """Ends a worker as a process pool's ends, after its finalizers, threads and executors."""
     if (util := sys.modules.get("multiprocessing.util")) is not None:
-        # The idle processes of a pool that a call has left open would be waited for next.
-        for module in filter(None, map(sys.modules.get, _PROCESS_POOLS)):
-            getattr(module, "_python_exit", int)()
+        close_process_pools()  # The idle processes of one that a call has left open would be waited for next.
         util._exit_function()
     threading._shutdown()  # type: ignore[attr-defined]
     session.finish_executors()

@@ -9,6 +9,7 @@ import contextlib
 import dataclasses
 import itertools
 import sys
+import threading
 import time
 import traceback
 import weakref
@@ -17,6 +18,7 @@ from types import FrameType, FunctionType, GeneratorType
 from typing import Any
 
 from tenure._api import session
+from tenure._connectors import worker_exit
 from tenure._inspection import declarations
 from tenure._inspection.digests.scope import peek
 from tenure._native import Client, Exiting, Worker
@@ -101,6 +103,7 @@ def watch(client: Client) -> None:
         module = str(caller.f_globals.get("__name__"))
         if module == "multiprocessing.util":  # Its handler would also wait for processes, such as a server.
             register(_Handler(caller.f_globals["_run_finalizers"], caller), 0)
+            register(_Handler(worker_exit.close_process_pools, caller))  # They use what those finalize.
         elif module == "weakref" or not callable(function):
             register(function, *args, **kwargs)
         elif not module.startswith("tenure."):
@@ -164,6 +167,8 @@ def run_all() -> None:
     """`Py_FinalizeEx` would miss the objects that the runtime refers to, and could report no failure."""
     with exit_guard.guarding(None, ending.is_early, report):
         atexit._run_exitfuncs()
+    # Python stops the other threads here. They run on in a worker, and may fail on what is finalized.
+    threading.excepthook = lambda _: None
     for (is_the_jobs, module), group in itertools.groupby(_finalizable(), key=lambda it: it[:2]):
         if is_the_jobs or not (ending.is_cutting_task_short or module.startswith("tenure.")):
             # Nothing shows whether an import made an object, or whether it is a copy of one of the driver's.
