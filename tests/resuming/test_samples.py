@@ -13,6 +13,10 @@ from support.processes import Program
 from support.scenes.nights import computed, documents_in
 from tenure._resume.index import Entry, OldCall
 
+OPEN_CASES = {
+    f"test_a_name_that_format_2_loaded_whatever_its_function_did_is_still_loaded[{case}]": "resume-3"
+    for case in ("unseeded", "waits", "command")
+}
 SAMPLES = Path(__file__).with_name("samples")
 COMPUTED = {
     "format-2-launches": ["base", "bump", "inner", "of a connection", "outer"],
@@ -29,6 +33,13 @@ def test_a_sample_gives_its_scripts_values_and_has_only_some_names_computed(tmp_
     launch = Program([sys.executable, copy / "script.txt"], tmp_path / "launch")
     launch.succeed()
     assert computed(copy / "run") == COMPUTED[sample], launch.stderr
+
+
+@pytest.mark.parametrize("case", ["unseeded", "waits", "command"])
+def test_a_name_that_format_2_loaded_whatever_its_function_did_is_still_loaded(tmp_path, case):
+    copy = shutil.copytree(SAMPLES / "format-2-effects", tmp_path / "sample")
+    Program([sys.executable, copy / "script.txt"], tmp_path / "launch", CASE=case).succeed()
+    assert computed(copy / case) == []
 
 
 def documents(*patterns):
