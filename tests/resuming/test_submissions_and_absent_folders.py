@@ -115,6 +115,46 @@ def test_a_script_saves_to_its_own_sound_run_while_the_jobs_storage_is_away(offi
     assert Index(storage, Run(storage).last_claim()).count == 5
 
 
+@pytest.mark.parametrize("ending", ["the machine dies", "the storage is back"])
+def test_a_run_that_is_opened_while_the_jobs_storage_is_away_has_no_values_after_a_success(office, ending):
+    office.head()
+    first, root = office.node(), office.root
+    source = f"""
+        import pathlib, time, tenure
+        root = pathlib.Path("{root}")
+        def wait_for(name):
+            while not (root / name).exists():
+                time.sleep(0.05)
+        if not (root / "started").exists():
+            (root / "started").touch()
+            wait_for("go")
+            tenure.init(resume=root / "own")
+            tenure.get(tenure.checkpoint("quote", tenure.put, "monday"))
+            (root / "priced").touch()
+            wait_for("end")
+        """
+    job = office.submit("desk/risk.py", source, f"--run={root}/filer/run")
+    eventually((root / "started").exists, "the script")
+    (root / "filer").rename(root / "away")
+    (root / "filer").touch()
+    office.go_on()
+    eventually((root / "priced").exists, "the price")
+    time.sleep(3)
+    if ending == "the machine dies":
+        first.kill()
+    (root / "filer").unlink()
+    (root / "away").rename(root / "filer")
+    storage = open_address(f"{root}/own")
+    if ending == "the machine dies":
+        office.node()
+    else:
+        eventually(lambda: Index(storage, Run(storage).last_claim()).count == 1, "the saved name")
+        (root / "end").touch()
+    assert command("wait", job, f"--run={root}/filer/run").returncode == 0
+    last = Run(storage).last_claim()
+    assert last.is_end or Index(storage, last).count == 0
+
+
 @pytest.mark.lengthy
 @pytest.mark.parametrize("count", [2000, pytest.param(1, id="control")])
 def test_a_leaving_script_keeps_its_names_though_it_has_written_many_files(office, count):

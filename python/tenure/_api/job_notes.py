@@ -27,9 +27,11 @@ was_killed = False
 _CLOSE, _LEAVE, _UNCONFIRMED, _CONFIRM = True, False, "unconfirmed", "confirmed"
 """What a note says that the script's success is to do with a run."""
 _WORD_OF_KILL, _SAVED = "killed", "saved"
-_POLL_S, _SAVING_S = 0.01, 5.0
+_POLL_S = 0.01
 _path = os.environ.get(VARIABLE)
 _launch: tuple[str, str] | None = None
+_bytes_to_save = 0
+"""The size of the notes once they had this process's launch."""
 
 
 def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
@@ -43,7 +45,7 @@ def lasting_address(address: str | os.PathLike[str]) -> str | os.PathLike[str]:
 
 def note_launch(address: str, folder: str) -> None:
     """This process has claimed the run, so the script's success closes it."""
-    global _launch
+    global _launch, _bytes_to_save
     is_a_subprocess = _path is not None and os.environ.get(SUPERVISOR) != str(os.getppid())
     _append(_launch := (address, folder), _UNCONFIRMED if is_a_subprocess else _CLOSE)
     if _path and is_a_subprocess:
@@ -51,8 +53,8 @@ def note_launch(address: str, folder: str) -> None:
         append_after_failure(_path, _line(_launch, _LEAVE))
         atexit.register(_note_exit, _launch, os.getpid())
         _note_a_direct_exit(_launch, os.getpid())
-    if _path:
-        _wait_until_saved(_path)
+    with contextlib.suppress(OSError):
+        _bytes_to_save = os.path.getsize(_path) if _path else 0
 
 
 def _note_a_direct_exit(launch: tuple[str, str], pid: int) -> None:
@@ -106,16 +108,15 @@ def note_saved(folder_of_notes: Path, size: int) -> None:
         file.truncate(size)
 
 
-def _wait_until_saved(path: str) -> None:
-    """If this machine died with a name saved and the note not, a later launch's success would miss the run.
-
-    The job's storage may be away, and that must not keep the script from saving to a run elsewhere.
-    """
-    deadline = time.monotonic() + _SAVING_S
-    with contextlib.suppress(OSError):
-        size, saved = os.path.getsize(path), os.path.join(os.path.dirname(path), _SAVED)
-        while os.path.getsize(saved) < size and time.monotonic() < deadline:
+def is_launch_saved(within_s: float) -> bool:
+    """If this machine died with a name saved but no note, a later launch's success would miss the run."""
+    deadline = time.monotonic() + within_s
+    with contextlib.suppress(OSError):  # A daemon has outlived the job and its folder.
+        while _path and os.path.getsize(os.path.join(os.path.dirname(_path), _SAVED)) < _bytes_to_save:
+            if time.monotonic() > deadline:
+                return False
             time.sleep(_POLL_S)
+    return True
 
 
 def runs_to_close(notes: bytes) -> tuple[dict[str, str], list[str]]:

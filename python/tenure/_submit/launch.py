@@ -110,7 +110,7 @@ class Launch:
                 self._output.save()
 
     def _keep_notes(self) -> None:
-        """A driver that has opened a run waits for this."""
+        """A driver that has opened a run saves no name until then."""
         with self._writing:
             self._save_notes()
 
