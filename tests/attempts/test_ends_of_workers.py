@@ -180,6 +180,23 @@ def test_an_installed_packages_handler_and_finalizer_run(script, tmp_path, monke
     assert (tmp_path / "log").read_text().split() == ["handler", "finalizer"]
 
 
+def test_an_object_is_finalized_before_the_younger_ones_that_it_uses(script, tmp_path):
+    module = """
+        import gc
+        __tenure_local__ = ["KEPT"]
+        KEPT = []
+        class Part:
+            def __init__(self, name): self.name = name
+            def __del__(self): print(self.name, file=open(FOLDER / "order", "a"))
+        def work():
+            KEPT.append(Part("report"))
+            gc.collect()
+            KEPT[0].file = Part("file")
+        """
+    run(script, tmp_path, module).succeed()
+    assert (tmp_path / "order").read_text().split() == ["report", "file"]
+
+
 def test_a_suspended_generator_is_closed(script, tmp_path):
     module = """
         __tenure_local__ = ["SINKS"]

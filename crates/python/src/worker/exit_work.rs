@@ -127,14 +127,20 @@ impl Exiting {
     }
 
     /// The objects that have a finalizer, or else the classes that give theirs one. See `Worker::objects_of`.
+    /// The oldest come first, as in a collection, since an object is usually older than those that its finalizer uses.
     #[staticmethod]
     fn with_finalizers(py: Python<'_>, are_classes: bool) -> PyResult<Vec<Bound<'_, PyAny>>> {
-        let all = py.import("gc")?.call_method0("get_objects")?.try_iter()?;
+        let (gc, mut found) = (py.import("gc")?, Vec::new());
         let is_wanted = |it: &Bound<'_, PyAny>| match are_classes {
             true => it.cast::<PyType>().is_ok_and(|class| process::has_finalizer(class.as_borrowed())),
             false => process::has_finalizer(it.get_type().as_borrowed()),
         };
-        Ok(all.flatten().filter(is_wanted).collect())
+        // The youngest are listed first, so that a collection meanwhile can repeat an object but cannot hide one.
+        for generation in 0..3 {
+            let objects = gc.call_method1("get_objects", (generation,))?.try_iter()?;
+            found.splice(..0, objects.flatten().filter(is_wanted));
+        }
+        Ok(found)
     }
 
     /// Calls the object's `__del__`, unless Python has done so. Python then never does.
