@@ -215,7 +215,9 @@ impl Demand {
             if std::mem::replace(&mut submitter.told, load) != load {
                 cx.send(node, Message::Load(load));
             }
-            if submitter.fetching + submitter.active + submitter.blocked == 0 && load == Load::default() {
+            if submitter.fetching + submitter.active + submitter.blocked + submitter.resident == 0
+                && load == Load::default()
+            {
                 self.submitters.remove(&node);
             }
             if load.others > 0 {
