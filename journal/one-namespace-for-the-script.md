@@ -34,6 +34,7 @@ one that another value brought. Every other disagreement raises. `_script_global
 - **Excusing the constructor of a class that is itself the argument gave a wrong answer.** It has not run yet. So the pickle lists the classes of which it has instances.
 - **Following a path without comparing could join the wrong object**, as when another task had appended its own trade at `ALL[0]`. A path is trusted only if no task has changed the variable, and the value is no later than the call. Otherwise the two parts must be equal.
 - **A call went round for ever if a variable had a lock in it.** Its watch always reports a change, so each try wanted a later time than the function's last pickle. The first call of a new pickle now accepts that pickle's times.
+- **Taking every filled memo for a cache gave wrong answers**, in 6 of 1,200 calls of the fork oracle. A parent filled and edited a singleton that a value had brought, and its child missed the edit. No ledger covers such a variable, so it is now a cache only if its entries are constants, and a child is always given it.
 - **Making a second read of a value a copy, as it was before, differs from a fork**, since `f(h, h)` has one object. Both reads now hold the task's own part. A program that bumps one of two reads would silently get 0, so that raises.
 
 ## What it costs
@@ -59,5 +60,6 @@ None was removed. Each keeps its program, unless this table says otherwise.
 | `a_put_value_is_still_in_the_scripts_tables_after` | The error names `DESKS`, and not `BY_NAME` | Both have changed. |
 | `test_globals_that_an_actor_moves.py`, `an_arguments_arrival_does_not_undo_an_actors_update` | Raise, and pass with `local` | The actor has changed the variable. |
 | `its_caller_has_set_back` (7 of 8), `where_the_actors_would_mislead_it` (3 of 4), `a_callers_reset_reaches_a_class`, `sees_a_reload_after_its_actors_shock`, `after_the_caller_has_changed_another_global`, `a_call_raises_only_if_it_reads_what_cannot_be_had` (all renamed but one) | Assert the refusal and its name | An actor has one of each variable. |
+| `an_argument_brings_its_classes_and_globals_as_they_are_at_the_call` | The actor's own code reads another global, and an argument that mentions a change to that one is refused | The same. |
 | `does_not_use_the_constructor_that_an_overlapping_call_has_brought` | A third call releases the barrier | The second now raises before its method starts. |
 | `a_thread_takes_back_during_a_pickle` | The threads run only during the first call | They also ran during the second call's own pickle, which therefore always had 2. The test passed only if a walk of the objects happened to leave 2 in the driver too. |

@@ -254,7 +254,7 @@ def test_a_call_runs_code_that_its_driver_loaded_after_the_actor_began(tmp_path,
 
 def test_an_argument_brings_its_classes_and_globals_as_they_are_at_the_call(cluster):
     script = """
-        BUMP = 1
+        BUMP = BASE = 1
         class Model:
             scale = 1
             def __call__(self):
@@ -266,18 +266,23 @@ def test_an_argument_brings_its_classes_and_globals_as_they_are_at_the_call(clus
                 type(self).count += 1
                 return function()
             def reset(self):
-                global BUMP
-                BUMP = 0
+                global BASE
+                BASE = 0
             def own(self):
-                return f"{BUMP},{self.count}"
+                return f"{BASE},{self.count}"
         pricer = Pricer.remote()
         for BUMP in 1, 2:
             Model.scale = BUMP
             for function in Model(), ray.put(Model()), lambda: BUMP:
                 say(ray.get(pricer.call.remote(function)))
+        BASE = 2
+        try:
+            say(ray.get(pricer.call.remote(lambda: BASE)))
+        except ray.exceptions.StateError:
+            say("refused")
         say(ray.get(pricer.own.remote()))
     """
-    assert other_driver(cluster, script) == ["11", "11", "1", "22", "22", "2", "1,6"]
+    assert other_driver(cluster, script) == ["11", "11", "1", "22", "22", "2", "refused", "1,6"]
 
 
 def test_a_module_that_differs_fails_every_call_even_if_that_is_caught(cluster, tmp_path):
