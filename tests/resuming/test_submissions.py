@@ -13,7 +13,8 @@ from cluster import kill_all, program
 
 from support.processes import Program, command, is_running
 from support.trace import eventually
-from tenure._resume.run import LEASE_S, Claim
+from tenure._resume.run import LEASE_S, Claim, Run
+from tenure._storage import open_address
 from tenure._submit.agents import Agents
 from tenure._submit.submission import Job, Outcome, Submission
 
@@ -318,6 +319,20 @@ def test_the_submissions_of_format_2_are_taken_up(desk, tmp_path):
     assert command("wait", "4abbf72bf0", f"--run={run}").returncode == 0
     outcome = Outcome.of(Submission(str(run), "4abbf72bf0").launches.last_claim())
     assert outcome == Outcome(0, "succeeded", {"/tmp/risk-sample/run": "1-daaa555692e246ca"})
+
+
+def test_the_submissions_of_format_3_keep_the_values_of_runs_that_nothing_has_confirmed(desk, tmp_path):
+    """One has died after its subprocesses, and the other has succeeded. Never make this sample again."""
+    run = shutil.copytree(Path(__file__).with_name("samples") / "submission-3", tmp_path / "sample")
+    desk.start(1)
+    assert command("wait", "57b53979de", f"--run={run}").returncode == 0
+    inner = {it.name.rpartition("%2F")[2]: it for it in run.glob("runs-of-the-script/*")}
+    assert all(Run(open_address(it)).last_claim().is_end for it in inner.values())
+    assert {name for name, it in inner.items() if list(it.glob("*/values/*"))} == {"killed", "killed-early"}
+    outcome = Outcome.of(Submission(str(run), "baa2a0c981").launches.last_claim())
+    assert outcome.status == 0 and list(outcome.unconfirmed) == list(outcome.runs) != []
+    [reopened] = json.loads(command("runs", "--reopen", "--json", str(inner["killed-early"])).stdout)["runs"]
+    assert reopened["checkpoints"] == 1
 
 
 def test_the_submissions_of_a_draft_of_format_2_are_taken_up(desk, tmp_path):
