@@ -8,7 +8,7 @@ import argparse
 import collections
 import functools
 import gc
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -286,16 +286,20 @@ class Ledger:
             or self._digests is not None
         )
 
-    def note_signs(self, signs: Signs) -> None:
-        """While those hold, `may_have_changed` is false. They are spent when it takes anything new."""
+    def note_signs(self, signs: Signs, slow_check: Callable[[], list[Any]] | None = None) -> None:
+        """While those hold, there is no change. They are spent when it takes anything new.
+
+        `slow_check` replaces the reading of the objects that only a reducer can read, if there are any.
+        """
         signs.include(self._signs)
+        if not self._objects.note_signs(Signs()):
+            signs.add_call([], slow_check or self._objects.changed_volatile)
 
     def _renew_signs(self) -> None:
         self._signs.spend()
         self._signs = Signs()
         self._signs.include(self._table_signs)
-        if not self._objects.note_signs(self._signs):
-            self._signs.add_call([], self._objects.changed_volatile)
+        self._objects.note_signs(self._signs)
         if self._digests is not None:
             self._signs.spend()
 

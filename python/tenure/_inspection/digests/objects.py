@@ -145,6 +145,7 @@ class Objects:
         is_due = 0 < tries <= _MOST_PROBES
         probe = probes.probe_for(obj, children, self.contents) if is_due else None
         differs = _signature_of(self.contents.of_node(obj, hold_nothing)) != known
+        differs = differs and (self.contents.scope.is_for_calls or self.differs(node))
         self._probes[node] = (
             None if differs else probe,
             _MOST_PROBES + 1 if is_due and not probe else tries + 1,
@@ -160,9 +161,17 @@ class Objects:
         content = self.contents.of_node(self.graph[node], hold_nothing)
         self.contents.forget_values()
         label, children = self.graph.content_of(node)
-        return content.label != label or {(at, self.node_of(it)) for at, it in content.children} != {
-            *children
-        }
+        known = {(at, self.node_of(it)) for at, it in content.children}
+        if content.label != label or known == {*children}:
+            return content.label != label
+        # A library may make some parts anew at each reading, as pandas does the cells of some columns.
+        new = {at: it for at, it in content.children if self.node_of(it) is None}
+        old = {at: it for at, it in children if (at, it) not in known}
+        if node not in self.volatile or new.keys() != old.keys() or len(content.children) != len(children):
+            return True
+        now = Objects(self.contents, watches=False).digests_of([new[it] for it in old], [])
+        self.contents.forget_values()
+        return [it.digest for it in now] != [it for it, _ in self.graph.digests([*old.values()], [])]
 
     def constants(self, variables: Mapping[str, Node]) -> list[Node]:
         """The arrays that NumPy keeps from changing. Any other part may change despite its declaration."""

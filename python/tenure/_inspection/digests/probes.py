@@ -37,12 +37,18 @@ def probe_for(obj: Any, children: Collection[int], contents: Contents) -> Probe 
         return bool
     if package_of(kind) == "polars" and peek(kind, "__name__") == "DataFrame" and (probe := _of_polars(obj)):
         return probe
+    if not contents.scope.is_for_calls and libraries.is_frame(kind):  # It has a column with no footprint.
+        return _of_pickle(obj)
     # The job's own reducer may read anything, such as a global.
     if module_of(kind) == "__main__" or contents.scope.is_job(module_of(kind)) or libraries.reader_for(kind):
         return None
     if (parts := _parts_under(obj, children, contents)) is not None:
         return parts.have_changed
-    if children or (first := _checksum_of_pickle(obj)) is None:
+    return None if children else _of_pickle(obj)
+
+
+def _of_pickle(obj: object) -> Probe | None:
+    if (first := _checksum_of_pickle(obj)) is None:
         return None
     return lambda: _checksum_of_pickle(obj) != first
 

@@ -32,6 +32,9 @@ class Store(Protocol):
 
     def size(self) -> int: ...
 
+    def use_count(self) -> int | None:
+        """How often it has handed out a result, if it knows."""
+
     def results(self, last: int | None = None) -> list[object]:
         """With `last`, at least that many of the newest."""
 
@@ -49,6 +52,9 @@ class _Function:
 
     def size(self) -> int:
         return 0 if (cached := self._cached()) is None else Cached.cache_info(cached).currsize
+
+    def use_count(self) -> int | None:
+        return 0 if (cached := self._cached()) is None else sum(Cached.cache_info(cached)[:2])
 
     def results(self, last: int | None = None) -> list[object]:
         return [] if (cached := self._cached()) is None else Cache(cached, frozenset()).results(last)
@@ -72,6 +78,9 @@ class _Property:
 
     def size(self) -> int:
         return len(self.results())
+
+    def use_count(self) -> int | None:
+        return None
 
     def results(self, last: int | None = None) -> list[object]:
         return [it for _, it in Cache(self._holder, frozenset([self._attribute])).entries()]
@@ -99,6 +108,8 @@ class Entries:
         self.ledger = Ledger(scope)
         self._sizes: dict[Store, int] = {}
         """For the caches that the ledger has results of."""
+        self._use_counts: list[int | None] = []
+        """Theirs at the last check. Results that no task has been given since need none."""
         self._fresh: dict[Store, _Fresh] = {}
         self._observed = weakref.WeakSet[Any]()
         self._functions: list[Store] = []
@@ -108,13 +119,18 @@ class Entries:
 
     def changes_to_old(self) -> list[Change]:
         """The results that the running task has found in a cache, and changed."""
-        return self.ledger.changes() if self._sizes else []
+        counts = [it.use_count() for it in self._sizes]
+        if not self._sizes or (None not in counts and counts == self._use_counts and not self._fresh):
+            return []
+        found = self.ledger.changes()
+        self._use_counts = [] if found else counts
+        return found
 
     def note_signs(self, signs: Signs) -> None:
         """While those hold, there is no change and no work."""
         signs.add_length(self._fresh, 0)
         signs.add_length(self._sizes, len(self._sizes))
-        self.ledger.note_signs(signs)
+        self.ledger.note_signs(signs, self.changes_to_old)
         if self._sizes:
             signs.add_call(False, self.has_work)
 

@@ -59,6 +59,9 @@ class Table:
     def size(self) -> int:
         return len(self._table() or ())
 
+    def use_count(self) -> int | None:
+        return None
+
     def results(self, last: int | None = None) -> list[object]:
         if (table := self._table()) is None:
             return []
