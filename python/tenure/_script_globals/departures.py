@@ -47,7 +47,7 @@ class Departure:
         return [*self._functions, *(it for it in self.mentioned if not isinstance(it, str))]
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return arrivals.arrive, (Uncompared(scripts.script_id),)
+        return arrivals.arrive, (self._uncompared(scripts.script_id),)
 
     def reduce_function(self, function: FunctionType, reduced: Any) -> Any:
         """`reduced` is cloudpickle's reduction."""
@@ -90,7 +90,10 @@ class Departure:
         dump(value)
         if self._is_in_pickle:
             stand_ins.write_last_step(
-                pickler, file, Loads(Arrival.finish, self, Uncompared(self._summary(pickler.reducers))), dump
+                pickler,
+                file,
+                Loads(Arrival.finish, self, self._uncompared(self._summary(pickler.reducers))),
+                dump,
             )
 
     def _step_for(self, part: Part) -> Loads:
@@ -118,6 +121,10 @@ class Departure:
     @functools.cached_property
     def _named(self) -> set[str]:
         return set[str]().union(*(names_in(it.__code__) for it in self._functions))
+
+    def _uncompared(self, value: object) -> object:
+        """Only a result has a digest."""
+        return Uncompared(value) if self._is_result else value
 
     def _now(self) -> int:
         return classes.now() if self._is_dated else 0
@@ -164,10 +171,10 @@ class Departure:
             )
             for name in omitted:
                 shared = {key: sent[key] for key in brought.parts[str(name)].intersection(sent)}
-                parts_of |= {name: parts} if (parts := shared_parts.with_identity(shared)) else {}
+                parts_of |= {name: shared} if shared else {}
         kept = self._kept_by_closures(value)
         # An actor's call brings no variable apart from its arguments.
-        if self._manifest is None and not self._is_result:
+        if self._manifest is None and not self._is_result and (manifest.of_actors or scripts.current):
             kept |= reach.mutable_among({key: it for parts in parts_of.values() for key, it in parts.items()})
         for name, ids in self._possible_holders() if kept else ():
             if name not in parts_of and (parts := {key: kept[key] for key in ids & kept.keys()}):
@@ -177,6 +184,8 @@ class Departure:
             self._parts = shared_parts.find(
                 value, parts_of, self.namespace, left_out, functools.cache(self._paths_in)
             )
+        if not self._parts:
+            return False
         sharers = {it.variable: None for group in self._parts for part in group for it in part.places}
         if scripts.current is not None:
             self._authors = scripts.current.authors_of(sharers)
@@ -186,8 +195,8 @@ class Departure:
             self._manifest.shared = {*self._manifest.shared, *shared}
             if scripts.current is None:
                 self._manifest.versions.update(versions.of(sharers, self.namespace))
-        self._time_of_parts = self._now() if self._parts else 0
-        return bool(self._parts)
+        self._time_of_parts = self._now()
+        return True
 
     def _paths_in(self, variable: Variable) -> shared_parts.Paths:
         if self._brought is not None and isinstance(variable, str) and variable in self._brought.names:
@@ -200,12 +209,12 @@ class Departure:
         if reach.ATOMS.issuperset(map(type, contents)):
             return {}
         is_left_out = self._is_result and variables.is_exempt(variables.name_of(variable))
-        return {} if is_left_out else shared_parts.with_identity(shared_parts.objects_of(contents))
+        return {} if is_left_out else shared_parts.objects_of(contents)
 
     def _kept_by_closures(self, value: object) -> reach.Objects:
         """The mutable objects that the value's own functions keep, and that its data has not got."""
-        keepers = [it for it in self._functions if reach.mutable_among(reach.objects_in(reach.kept_by(it)))]
-        if not keepers:
+        kept = [it for function in self._functions for it in reach.kept_by(function)]
+        if not kept or not reach.mutable_among(reach.objects_in(kept)):
             return {}
         data = shared_parts.data_in([value])
         return {

@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 
 from tenure._inspection import declarations, reach
 from tenure._inspection.reach import Objects, is_jobs, keys_of_tables_in
-from tenure._native import ObjectRef
+from tenure._native import ObjectRef, pickle_built_in
 from tenure._script_globals.scripts import Script
 from tenure._values import derived, pickling
 from tenure.exceptions import StateError
@@ -58,14 +58,15 @@ def _objects_in(values: Iterable[object]) -> Objects:
 
 def instances_in_cells(values: Iterable[object]) -> list[object]:
     """The instances of the job's classes that these values' frames and arrays have."""
-    tables = [it for it in reach.objects_in(values).values() if _may_have_cells(it)]
+    objects = reach.objects_in(values).values()
+    kinds = {it for it in set(map(type, objects)) if it.__name__ in ("DataFrame", "Series", "ndarray")}
+    tables = [it for it in objects if type(it) in kinds and _may_have_cells(it)] if kinds else []
     return [it for it in _objects_in(tables).values() if is_jobs(type(it))] if tables else []
 
 
 def _may_have_cells(value: Any) -> bool:
-    if (kind := type(value)).__name__ == "ndarray":
-        return bool(value.dtype.hasobject)
-    return kind.__name__ in ("DataFrame", "Series") and reach.package_of(kind) == "pandas"
+    package = reach.package_of(type(value))
+    return package == "pandas" or (package == "numpy" and bool(value.dtype.hasobject))
 
 
 def _may_hide_objects(kind: type) -> bool:
@@ -81,7 +82,8 @@ def is_found_only_by_identity(kind: type) -> bool:
 
 def among(variables: Mapping[str, object]) -> dict[int, str]:
     """By `id`, the keys that equal only themselves, each with the global that has the table."""
-    return {key: name for name, value in variables.items() for key in _keys_in(_objects_in([value]))}
+    tables = {name: it for name, it in variables.items() if pickle_built_in(it) is None}
+    return {key: name for name, value in tables.items() for key in _keys_in(_objects_in([value]))}
 
 
 def _keys_in(objects: Objects) -> set[int]:

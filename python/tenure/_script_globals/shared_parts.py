@@ -15,7 +15,7 @@ from typing import Any, Literal, NamedTuple
 from tenure._inspection import reach
 from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.modules import ABSENT
-from tenure._script_globals.variables import Variable
+from tenure._script_globals.variables import Variable, name_of
 
 Step = tuple[str, Any]
 """How to get from an object to one of its parts: a kind of step, and a key, a position or a name."""
@@ -109,7 +109,8 @@ def find(
     owners = collections.defaultdict[int, list[Variable]](list)
     for variable, parts in parts_of.items():
         others = (held, *(it for other, it in parts_of.items() if other != variable))
-        for key in set[int]().union(*(parts.keys() & it.keys() for it in others)):
+        shared = {key: parts[key] for it in others for key in parts.keys() & it.keys()}
+        for key in with_identity(shared) if shared else ():
             owners[key].append(variable)
     groups = collections.defaultdict[tuple[bool, tuple[Variable, ...]], set[int]](set)
     for key, variables in owners.items():
@@ -117,7 +118,10 @@ def find(
             groups[key in held, tuple(variables)].add(key)
     found = []
     # An object has all the owners of any that contains it, so the innermost have the most.
-    for (is_held, sharers), keys in sorted(groups.items(), key=lambda it: -it[0][0] - len(it[0][1])):
+    for is_held, sharers in sorted(
+        groups, key=lambda it: (-it[0] - len(it[1]), it[0], [*map(name_of, it[1])])
+    ):
+        keys = groups[is_held, sharers]
         roots = [value] * is_held
         roots += (it for each in sharers if each not in left_out for it in contents_of(each, namespace))
         outermost = [it for key, it in objects_of(roots, keys).items() if key in keys]

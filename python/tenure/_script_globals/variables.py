@@ -64,8 +64,8 @@ def _digest_of_kept(value: Any) -> object:
 
 
 def _digest_of_data(value: Any) -> object:
-    if _native.pickle_built_in(value) is not None:
-        return _native.digest(value)
+    if (data := _native.pickle_built_in(value)) is not None:
+        return _native.digest_pickle(data, []) or _native.digest(value)
     scope = declarations.scope(declarations.in_force, ())._replace(names_the_script=True)
     found = digests.digest_of(value, scope)
     # That digest has only the names of the script's functions, which the caller may have defined again.
