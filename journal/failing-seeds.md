@@ -18,7 +18,8 @@ Each correction has a case in `cases/found.rs` that failed before it.
 |---|---|
 | 49322, 98187, and 42270 with `--doubts` | [A `wait` on a stalled child](stalled-waits.md). |
 | 43000408 with `--small-drivers` | Values that had lost a copy shared one cursor over the nodes, so one of them never came to the only node with room. Each now goes round by itself. The new case was not seen to fail without the fix, but the seed did. |
-| 43000543, 43001054 with `--generators` | A task's outcome was not discarded after a failed `wait`. That came with the fix above it, and was never released. |
+| 43000543, 43001054 with `--generators` | A task's outcome was not discarded after a failed `wait`. That came with the fix for `wait`, and was never released. |
+| 2720, 3231 | A new rule ended leftover workers first when memory was short, and so killed a small one for a leaking one. They now go only if they outweigh the largest. |
 
 A task could also wait behind the tasks of another submitter that its node was holding back (known-68). It now passes them.
 
@@ -53,3 +54,8 @@ Two of those five waits also fail on b2aa64cc. The others, 43000366, 43000505 an
 
 The pins in `cases/release_seeds.rs` follow whichever seeds still show known-61. Those that stopped showing it must now pass.
 `idle_cluster_stops_writing` gives its `wait` a timeout, since the last results no longer become ready with one copy.
+
+## `crashes_spare_their_neighbours`
+
+It passed once, in 38 s on four busy cores. Nothing was changed for it, and the cause of its timeouts was not found.
+In a smaller stand-in, 100 crashes raised the time for 50,000 tasks from 4.4 s to 11.5 s. A guess is that each new worker imports the scenario's modules again.
