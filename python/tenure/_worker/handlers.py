@@ -123,7 +123,12 @@ def watch(client: Client) -> None:
 
 def may_read_the_jobs_variables() -> bool:
     """If so, undoing a task's changes to those might lose what a handler is to save."""
-    return has_any_of_the_jobs() or any(it.finalizer is None for it in _of_imports.values())
+    return has_any_of_the_jobs() or any(it.finalizer is None for it in _alive(_of_imports))
+
+
+def _alive(table: weakref.WeakValueDictionary[int, _Handler]) -> Iterator[_Handler]:
+    """Another thread may be adding to it."""
+    return (it for it in (reference() for reference in table.valuerefs()) if it is not None)
 
 
 def has_any_of_the_jobs() -> bool:
@@ -132,7 +137,7 @@ def has_any_of_the_jobs() -> bool:
         _find_own_classes()
         pause_s = max(_SEARCH_EVERY_S, (time.monotonic() - began) / _SHARE_OF_SEARCHES)
         _next_search, _modules_at_search = began + pause_s, len(sys.modules)
-    if _own and any(it.finalizer is None or it.finalizer.atexit for it in _own.values()):
+    if _own and any(it.finalizer is None or it.finalizer.atexit for it in _alive(_own)):
         return True
     return bool(_own_classes) and any(map(_has_instances, list(_own_classes.values())))
 
