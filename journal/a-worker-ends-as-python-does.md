@@ -46,6 +46,10 @@ The study proposed Landlock. It was rejected by reasoning, for two ordinary prog
 So removals are still skipped, as `early_removals` did, and that file became `exit_guard`. It decides nothing about which handlers run. Native code is covered by the
 guard of repeated imports. A command cannot be seen into, so an import's handler may run none.
 
+The second reading found the other direction. If a summary did not exist yet, a worker's handler made it with the tasks' rows, and the driver's then replaced it with none.
+Refusing every new file in a worker would refuse one for each process. So a worker tells the driver which files its handlers have made, and the driver's own exit may not replace them.
+The driver sees only Python's calls.
+
 ### Files of native code
 
 The prototype raised for any file that native code had open, other than a log or SQLite's. That refuses C's own files, which are flushed, and every other database.

@@ -60,6 +60,8 @@ half written. Only `O_TMPFILE` has no name, and NFS lacks it. A folder that cann
 A draft on the node's own disk, copied in under a name with no suffix, would narrow this to readers that take every file. It writes each
 output twice, and fails for one that the node's disk cannot hold.
 
+The second reading agreed only for file systems that lack `O_TMPFILE`. On others, such a copy could have no name until it was whole.
+
 **Way round:** skip hidden folders.
 
 ## Tests that changed

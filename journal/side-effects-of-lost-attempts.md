@@ -20,11 +20,14 @@ Only the storage could refuse that write, and a plain file takes no fencing toke
 
 **Way round:** `tenure.output`, with a path for each task. A late attempt then renames a whole file, or finds its draft gone. `an_attempt_that_wakes_after_its_task_has_finished_leaves_the_file_whole` tests that.
 
-## A shell hides that a subprocess was terminated (known-36)
+## A shell hides that a subprocess was terminated (known-36): refuted
 
 A task runs `solver | cat`. In one history a shutdown sends the solver SIGTERM, and reaches the node much later. In the other, the task's own `timeout` or an operator sends the same signal, and no shutdown follows.
 The task sees status 0 and the same bytes in both. The second must deliver its result, which one process returns too. Any wait before that is too short for some shutdown.
 Even a runtime that saw each descendant's death and its sender could not tell an operator's `kill` from the first step of a shutdown's script.
+
+**The second reading refuted this.** The second history need not deliver its result, since a retry is always allowed. A runtime that traced every descendant could retry whenever a signal from outside the task
+had killed one. That is hard but possible, so the row stays a bug.
 
 **Way round:** check each status, as with `set -o pipefail`.
 

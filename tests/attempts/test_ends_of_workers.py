@@ -321,6 +321,29 @@ def test_a_workers_handler_spoils_no_finished_file(script, tmp_path, harm):
     assert program.stdout == "whole\n"
 
 
+DUMPS = {
+    "handler": "atexit.register(lambda: PART.write_text(str(ROWS)))",
+    "rename": "atexit.register(lambda: (NEW.write_text(str(ROWS)), NEW.replace(PART)))",
+    "finalizer": """class Report:
+            def __del__(self, open=open, path=str(PART), rows=ROWS):
+                with open(path, "w") as file: file.write(str(rows))
+        REPORT = Report()""",
+}
+
+
+@pytest.mark.parametrize("way", DUMPS)
+def test_the_drivers_handler_does_not_replace_what_a_workers_has_saved(script, tmp_path, way):
+    module = f"""
+        __tenure_local__ = ["ROWS"]
+        ROWS, PART, NEW = [], FOLDER / "part", FOLDER / "new"
+        {DUMPS[way]}
+        def work(): ROWS.append(7)
+        """
+    program = run(script, tmp_path, module, "tenure.shutdown()")
+    assert program.exit_code() == 1 and "the driver's would replace" in program.stderr
+    assert (tmp_path / "part").read_text() == "[7]"
+
+
 def test_a_declaration_lets_each_process_replace_a_file(script, tmp_path):
     module = (
         "atexit.register(lambda: (FOLDER / 'part').write_text('last'))\n__tenure_local__ = ['__import__']\n"

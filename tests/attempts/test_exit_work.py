@@ -216,8 +216,6 @@ def test_what_a_task_has_left_is_finished(local, trace, tmp_path, left, ending):
         (tmp_path / "rows").write_text("whole")
 
     def leave():
-        if left != "handler":  # The task waits for these.
-            trace.open("ending")
         if left == "thread":
             threading.Thread(target=write).start()
         else:
@@ -229,7 +227,8 @@ def test_what_a_task_has_left_is_finished(local, trace, tmp_path, left, ending):
             trace.open("ending")
             time.sleep(600)
 
-    worker = get(tenure.remote(leave).remote())
+    # A task would wait for its own threads, so a builder starts them.
+    worker = get(tenure.remote(lambda it: it).remote(tenure.per_worker(leave)))
     if ending == "job_ends":
         trace.open("ending")
         tenure.shutdown()

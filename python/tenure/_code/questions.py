@@ -30,6 +30,7 @@ _SAFE_SUBJECTS = {
     "is_only_advanced",
     "is_unseeded",
     "left_changed",
+    "saved_at_exit",
     "value_of_import",
 }
 """Any other answer, such as a listing or a checksum, changes with the driver's files, so it causes doubt."""

@@ -45,6 +45,9 @@ class _Guard(threading.local):
 
 _guard = _Guard()
 
+written_anew: set[str] = set()
+"""The new files of handlers that the driver runs too. Its copies must not replace them."""
+
 
 @contextlib.contextmanager
 def guarding(
@@ -90,6 +93,8 @@ def _check_change(path: str, event: str) -> None:
         return
     if not os.path.lexists(path):
         _guard.made.add(path)
+        if _guard.repeat is not None and event in ("open", "os.rename"):
+            written_anew.add(path)
     if _is_among(path, _guard.made):
         return
     is_the_drivers = _guard.repeat is not None and not _is_among(path, _guard.repeat.made)
