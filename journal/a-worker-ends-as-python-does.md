@@ -110,9 +110,10 @@ For the same reason a task cannot wait for a daemon, which may be endless. So it
 | `a_worker_puts_its_stream_into_no_other`, `two_long_streams_in_one_file_can_be_read` | They are one test. The task raises, and the driver's stream must be whole. No file is made beside it. |
 | `an_imports_exit_handler_runs_where_it_has_rows_to_save`, `a_jobs_last_line_is_written_once`, `what_holds_no_rows_does_not_repeat_a_handler`, `a_finalizer_writes_its_last_line_once` | Renamed. Each process writes its line once, by rule 3. |
 | `an_imports_exit_handler_does_not_replace_the_drivers_file`, `a_handler_that_removes_in_a_loop_is_stopped_with_a_warning` | The file is still kept, and the job now fails. |
-| `what_a_task_has_left_is_finished`, `a_worker_waits_for_what_a_pools_call_leads_to` | The thread is let go without waiting for the task's end, which now waits for it. |
+| `what_a_task_has_left_is_finished`, `a_worker_waits_for_what_a_pools_call_leads_to` | A task now waits for its thread. So in the first a builder starts it, and in the second the rows must be there when the task returns. |
 | `a_thread_outlasts_the_crash_of_a_later_task` | It asked for a crashed process to live on. Now the thread's file must be whole after that crash. |
 | `an_endless_daemon_does_not_keep_a_retired_worker` | Reversed, and the worker must go once the daemon has ended. Its control had no thread, and its worker is no longer replaced. |
 | `a_modules_compressed_log_is_whole_after_the_job` | Renamed. The task raises, by rule 2. |
 | Six in which a thread outlives its task, to call the API or to keep a worker | The thread is a daemon. |
 | Six in which a drain or a fault meets a thread that waits for the exit | A per-worker object's builder starts the thread, since a task would wait for it. |
+| `naming_each_call_does_not_reset_the_scripts_globals`, `a_disrupted_worker_keeps_what_only_it_holds_behind_a_name` | A task's changes to the script's variables now end with it. The first declares its cache `local`, and the second keeps its handle in a library's module. |

@@ -184,14 +184,12 @@ def test_an_error_that_the_program_asked_for_keeps_the_worker_unless_timing_has_
 
 
 def test_a_disrupted_worker_keeps_what_only_it_holds_behind_a_name(trace):
-    held = []
-
     @tenure.remote
     def share(is_first):
         if not is_first:
             trace.stop_at("gate")
-        held.append(tenure.put(noise(1)))
-        return os.getpid(), pickle.dumps(held[0])
+        os.held = tenure.put(noise(1))  # A change to the task's own variables would end with it.
+        return os.getpid(), pickle.dumps(os.held)
 
     worker, name = get(share.remote(True))
     handle = share.remote(False)

@@ -157,10 +157,11 @@ def test_task_can_import_a_sent_module_while_its_thread_imports_another(site):
         assert site.start(script, folder=f"home/job{attempt}").read() == attempt
 
 
-def test_naming_each_call_does_not_reset_the_scripts_globals(site):
+def test_naming_each_call_does_not_reset_the_scripts_local_variables(site):
     site.add_nodes(cpus=2)
     driver = site.start("""
         CACHE = {}
+        tenure.local("__main__.CACHE")
         @tenure.remote
         def price():
             built, CACHE["model"] = not CACHE, "model"
