@@ -20,7 +20,7 @@ A task that drew from an unseeded global generator could not be rebuilt.
 A batch checks natively after each item whether a generator has moved, and only then starts new streams. They depend on the item's index, so a rebuild repeats them if a part is split
 differently. That fails if only some items draw: the first of those has the stream of an earlier index. Such a rebuild raises, as it always did.
 
-Two kinds of call get the system's entropy instead. A restarted actor would repeat numbers that it had handed out. A task with `retry_exceptions` would meet the same random error at each attempt.
+Two kinds of call get the system's entropy instead. A restarted actor would repeat numbers that it had handed out, and so would the tasks that it submits, which therefore get no lineage from it. A task with `retry_exceptions` would meet the same random error at each attempt.
 A task whose worker dies at random does meet it again. Seeding from the count of attempts would mend that, but the recipe would have to keep the count.
 
 **The first task that draws from a shared, seeded generator raises.** A worker may hold a module that this task does not use. A refusal in a used worker is always tried again in a
@@ -49,6 +49,8 @@ So the source did not shrink: 1,561 lines were added and 1,426 deleted.
 
 - The worker's own program is called `__main__` too. Its frames were taken for the script's, so no seed seemed to come from an argument.
 - Generators were first set back before the result was pickled. A task that returned a generator which it had seeded would have returned the import's.
+- A generator counted as unseeded if its seed sequence came from the system. But `jumped` returns such a one, and two copies of one generator each got a stream of their own, which silently
+  ended their common random numbers. The state must now match the seed sequence, copies get one stream, and a generator whose seed sequence the program holds is left alone.
 - An import that a worker repeats after a set-up may have come before it in the caller. Its seed then replaced the set-up's. Seeds now carry the caller's times.
 
 ## quants-3 cannot be mended
@@ -66,5 +68,6 @@ No test was removed, and each keeps its program.
 | `one_workers_tasks_may_draw`, `one_task_may_draw_from_a_seeded_generator`, `programs_that_have_the_numbers_of_one_process_are_not_refused`, `only_a_set_up_that_seeds`, `one_generator_or_actor_may_go_on`, `a_task_draws_from_the_drivers_new_seed` | They pinned the one worker that could draw. The first draw now raises, and `send` gives the fork's value. Most have new names. |
 | Five sound cases of `may_start_a_sequence_again`, and `common_random_numbers[one for each scenario]` | They must raise, name the variable, and give the old values after `send`. |
 | Five desk programs, five programs of `test_one_process.py`, three of the pools, two tests in `test_libraries.py`, and one each in `test_closures_and_classes.py`, `test_python_versions.py`, `test_checks_of_built_objects.py` and `test_what_actors_keep.py` | They draw from a shared generator or counter, so they have its remedy. |
+| `graphs_that_would_repeat_each_others_draws_are_refused`, `generator_of_a_fitted_model` | The first has the new message. The second repeated its draws silently, and now does so only after `send`. |
 | The remedies of the tests with an unseeded generator in a module | They need none now. |
 | `a_second_copy_of_the_scripts_generator_is_not_drawn_from` | Stricter: the first call must raise. |

@@ -427,5 +427,5 @@ def test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers(site, 
 REMEDIES = {
     "test_a_preloaded_modules_generators_of_one_seed_draw_the_same_numbers": local(
         "book.SEED", "book.BASE", "book.BUMPED"
-    ),
+    ).naming("book.SEED"),
 }

@@ -260,7 +260,7 @@ def test_several_processes_differ_from_one_about(site, name):
 
 def test_graphs_that_would_repeat_each_others_draws_are_refused(site):
     _, driver = run_alone_and_on_a_cluster(site, "loop_of_graphs_that_draw")
-    refusal = "StateError: This task and another have drawn from model.DICE"
+    refusal = "StateError: This task has drawn from model.DICE"
     eventually(lambda: refusal in driver.output(), "the refusal")
 
 
@@ -453,5 +453,8 @@ REMEDIES = cases(
     },
 ) | cases(
     test_several_processes_differ_from_one_about,
-    {"generator_of_a_fitted_model": setup("model.MODEL.fit([[0], [1]], [0, 1])", "model.MODEL")},
+    {
+        "generator_of_a_fitted_model": setup("model.MODEL.fit([[0], [1]], [0, 1])", "model.MODEL")
+        + send("model.MODEL")
+    },
 )

@@ -101,11 +101,11 @@ def test_a_retry_and_a_restarted_actor_have_new_numbers(run):
 
         @tenure.remote(max_restarts=1, max_task_retries=1)
         class Dice:
-            def roll(self): return random.random(), os.getpid()
+            def roll(self): return [random.random(), outcome(lambda: random.random())], os.getpid()
         dice = Dice.remote()
         first, pid = tenure.get(dice.roll.remote())
         os.kill(pid, 9)
-        assert tenure.get(dice.roll.remote())[0] != first
+        assert len({*first, *tenure.get(dice.roll.remote())[0]}) == 4
         """
     run(source)
 
@@ -313,6 +313,39 @@ def test_the_first_task_that_takes_its_seed_from_a_counter_raises(run, counter, 
 def test_a_cached_function_does_not_seed_every_worker_alike(run):
     model = "@functools.cache\ndef prepare(): random.seed(1)\ndef draw(): return prepare() or random.random()"
     run("import model; assert outcome(model.draw) == outcome(model.draw) == ['random']", model=model)
+
+
+def test_copies_of_an_unseeded_generator_keep_their_common_numbers(run):
+    copies = """
+        import copy, numpy as np
+        BASE = np.random.default_rng()
+        BUMPED = copy.deepcopy(BASE)
+        def draw(): return BASE.random(), BUMPED.random()
+        """
+    of_a_sequence = """
+        import numpy as np
+        SEED = np.random.SeedSequence()
+        BASE = np.random.default_rng(SEED)
+        def draw(): return BASE.random(), np.random.default_rng(SEED).random()
+        """
+    source = """
+        import copies, of_a_sequence
+        tenure.local("of_a_sequence.SEED")
+        pairs = [outcome(it.draw) for it in (copies, copies, of_a_sequence)]
+        assert all(base == bumped for base, bumped in pairs) and len(set(pairs)) == 3, pairs
+        """
+    run(source, copies=copies, of_a_sequence=of_a_sequence)
+
+
+def test_a_jumped_generator_is_not_taken_for_one_with_no_seed(run):
+    source = """
+        import numpy as np
+        model = tenure.per_worker(lambda: np.random.Generator(np.random.PCG64(1).jumped(2)))
+        assert outcome(lambda rng: rng.random(), model) == ["__main__.lambda"]
+        unseeded = tenure.per_worker(lambda: [rng := np.random.default_rng(), rng.random()])
+        assert len({outcome(lambda built: built[0].random(), unseeded) for _ in range(3)}) == 3
+        """
+    run(source)
 
 
 def test_the_drivers_seed_for_an_unseeded_generator_is_not_ignored(run):

@@ -201,7 +201,7 @@ def test_the_remainder_of_a_bug_is_gone(site, bug):
 
 REMEDIES = cases(
     test_the_remainder_of_a_bug_is_gone,
-    {"W24": local("book.RUN"), "W83": send("book.NAMED"), "W88": local("book.MEMO")},
+    {"W24": local("book.RUN"), "W83": send("book.NAMED")},
 )
 
 

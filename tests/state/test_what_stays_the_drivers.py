@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import local, send
+from support.remedies import send
 
 pytestmark = REPRODUCTION
 
@@ -149,8 +149,9 @@ def test_a_put_keeps_its_object_after_the_global_has_been_given_another(run, rat
 
 
 REMEDIES = {
-    "test_a_decorated_task_has_the_drivers_id_of_the_run": send("batch.RUN").naming()
-    + local("batch.GENERATOR"),
-    "test_a_decorated_task_raises_after_a_reload_until_its_code_is_sent_again": local("batch.GENERATOR"),
+    **{
+        f"test_a_decorated_task_has_the_drivers_id_of_the_run[{it}]": send("batch.RUN")
+        for it in ("plain", "wrapped", "with_a_default", "with_a_generator")
+    },
     "test_a_decorated_task_draws_from_what_the_driver_has_seeded": send("batch.GENERATOR"),
 }

@@ -11,6 +11,7 @@ from types import CodeType, FunctionType
 from tenure._inspection.digests.ledger import Change
 from tenure._inspection.memo_shapes import shapes_in
 from tenure._interpreter import bytecode
+from tenure._interpreter.data_flow import name_in_calls
 
 
 class Guards:
@@ -40,9 +41,9 @@ class Guards:
             memos = {code for code, it in shapes if it.name == word and it.kind in trusted}
             # The test and the fill may each be in a function of its own.
             users = [it for it in self._users_of({word}) if it not in memos]
-            readers = {word, *map(_name_of, users)}
-            fillers = {_name_of(it) for it in users if word in bytecode.conditions_in(it)[0].filled}
-            fillers |= set(map(_name_of, self._users_of(fillers)))
+            readers = {word, *map(name_in_calls, users)}
+            fillers = {name_in_calls(it) for it in users if word in bytecode.conditions_in(it)[0].filled}
+            fillers |= set(map(name_in_calls, self._users_of(fillers)))
             self._answers[word, trusted] = any(
                 not readers.isdisjoint(it.tested)
                 and (word in it.filled or not fillers.isdisjoint(it.mentioned))
@@ -65,9 +66,3 @@ def _words_of(code: CodeType) -> frozenset[str]:
     parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
     strings = (it for it in code.co_consts if type(it) is str)
     return frozenset((*code.co_names, *code.co_freevars, *code.co_cellvars, *parameters, *strings))
-
-
-def _name_of(code: CodeType) -> str:
-    """That by which other code calls it. A constructor is called by the name of its class."""
-    *owners, name = code.co_qualname.split(".")
-    return owners[-1] if owners and name in ("__init__", "__new__") else name

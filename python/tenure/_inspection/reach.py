@@ -56,9 +56,9 @@ _CONSTANTS = {
 
 _TABLES: tuple[Any, ...] = dict, frozenset, set
 _CONTAINERS: dict[type, bool] = dict.fromkeys((dict, list, set, tuple), True) | {_native.ObjectRef: False}
-_CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
+CLOSED_PACKAGES = {"logging", "pandas", "tenure"}
 """Loggers and remote functions lead to much of the process, and unrelated frames share inner parts."""
-_CLOSED = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
+CLOSED_CLASSES = enum.Enum, types.FrameType, types.GeneratorType, types.TracebackType
 
 
 def package_of(kind: type) -> str:
@@ -109,7 +109,7 @@ class OpenClasses(dict[type, bool]):
     """Which classes' instances a walk enters. Many small walks are quicker if they share one."""
 
     def __missing__(self, kind: type) -> bool:
-        is_closed = is_code(kind) or issubclass(kind, _CLOSED) or package_of(kind) in _CLOSED_PACKAGES
+        is_closed = is_code(kind) or issubclass(kind, CLOSED_CLASSES) or package_of(kind) in CLOSED_PACKAGES
         return self.setdefault(kind, not is_closed)
 
 

@@ -177,7 +177,7 @@ def _excuse_counter(name: str) -> bool:
 
 def _excuse_generator(name: str) -> bool:
     generator = modules.read(place := modules.split(name))
-    is_unseeded = id(generator) in watched.unseeded or (
+    is_unseeded = id(generator) in watched.unseeded.keys() | watched.own.keys() or (
         streams.among([generator]) and streams.is_unseeded(generator)
     )
     return bool(

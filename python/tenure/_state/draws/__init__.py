@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from tenure._code import questions
 from tenure._code.unsent import places
-from tenure._inspection import declarations, refusal
+from tenure._inspection import declarations, reach, refusal
 from tenure._inspection.digests.ledger import Change
 from tenure._native import Signs, checksum
 from tenure._state.draws import seed_sites, watched
@@ -207,10 +207,15 @@ def building(recipe: int) -> Iterator[None]:
         seed_sites.sites.clear()
 
 
-def note_built(builder: str, values: Iterable[object]) -> None:
+def note_built(builder: str, values: list[object]) -> None:
     """`values` are the object, and the script's variables that the builder has changed."""
     _watch_modules()
-    _watch(watched.generators_in(values, {}), builder)
+    closures = [
+        part
+        for it in reach.functions_among(reach.with_closures(values))
+        for part in reach.parts_of_function(it)
+    ]
+    _watch(watched.generators_in([*values, *closures], {}), builder)
 
 
 def note_cached(name: str, result: object) -> None:
@@ -295,6 +300,8 @@ def confirm_so_far() -> None:
     """Raises if the running task has drawn from a shared generator."""
     if watched.shared or _globals[0].shared is not None or _globals[-1].shared is not None:
         _confirm(classes.running.lineage if is_actor and classes.running is not None else None)
+        if is_actor:  # It never ends, and each call may bring a copy of the script's generator.
+            watched.sweep()
 
 
 def _confirm(drawer: int | None) -> None:
@@ -367,9 +374,10 @@ def end_task() -> None:
     if watched.shared:
         _set_back()
         watched.sweep()
-    elif watched.unseeded:
+    elif watched.unseeded or watched.own:
         watched.sweep()
     for table in seed_sites.sites, shared_generators.arrived, _made_by_task, _touched_by_task:
         table.clear()
     if not _are_modules_due:
         streams.forget_entropies()
+        watched.first_copies.clear()

@@ -13,7 +13,8 @@ from typing import Any
 
 from tenure._inspection import declarations, modules, reach
 from tenure._inspection.digests.caches import Cache
-from tenure._inspection.digests.scope import module_of
+from tenure._inspection.digests.definitions import is_definition
+from tenure._inspection.digests.scope import module_of, namespace_of
 from tenure._script_globals import namespaces
 from tenure._values import classes, streams
 
@@ -40,8 +41,10 @@ shared: dict[int, Shared] = {}
 """By the `id` of the generator."""
 unseeded: dict[int, tuple[bytes, object]] = {}
 """Each with a text that tells its streams from those of the others, and that is the same in every worker."""
-_own = reach.Objects()
+own = reach.Objects()
 """Those that go on from call to call, and are left alone."""
+first_copies: dict[object, tuple[str, object]] = {}
+"""By their seeds, the texts and first states of the unseeded ones that the running task has found."""
 
 _candidates: tuple[list[Shared], list[object], list[int]] | None = None
 _count_to_sweep = _FEWEST_TO_SWEEP
@@ -49,22 +52,34 @@ _count_spawned = operator.attrgetter("n_children_spawned")
 
 
 def is_known(generator: object) -> bool:
-    return id(generator) in shared or id(generator) in unseeded or id(generator) in _own
+    return id(generator) in shared or id(generator) in unseeded or id(generator) in own
 
 
 def add(generators: Iterable[Any], name: str | None, *, may_be_drawn: bool = False) -> list[int]:
     """Returns the keys of those that are new in `unseeded`."""
     global _candidates
-    new, texts = list[int](), dict[object, bytes]()
-    for generator in _outermost([it for it in generators if not is_known(it)]):
-        if name is not None and streams.is_unseeded(generator) and not is_sent(name):
-            # Two with one state are meant to give the same numbers.
-            state = streams.Stream(generator).start
-            unseeded[id(generator)] = texts.setdefault(state, f"{name} {len(texts)}".encode()), generator
+    new, generators = list[int](), [it for it in generators if not is_known(it)]
+    held = set(map(id, generators))
+    for generator in _outermost(generators):
+        is_unseeded = name is not None and streams.is_unseeded(generator) and not is_sent(name)
+        sequence = getattr(streams.bits_of(generator), "_seed_seq", None)
+        if is_unseeded and sequence is not None and (id(sequence) in held or is_known(sequence)):
+            keep([generator])  # A task may make another from that seed sequence, and expect the same numbers.
+        elif is_unseeded and (text := _text_for(generator, sequence, f"{name} {len(new)}")) is not None:
+            unseeded[id(generator)] = text, generator
             new.append(id(generator))
         else:
             shared[id(generator)], _candidates = Shared(generator, name, may_be_drawn), None
     return new
+
+
+def _text_for(generator: object, sequence: Any, text: str) -> bytes | None:
+    """Copies of one generator are meant to give the same numbers. `None` for one at another place."""
+    if sequence is None:
+        return text.encode()
+    state = streams.Stream(generator).start
+    first_text, first_state = first_copies.setdefault((sequence.entropy, sequence.spawn_key), (text, state))
+    return first_text.encode() if state == first_state else None
 
 
 def _outermost(generators: list[Any]) -> Iterator[Any]:
@@ -80,7 +95,7 @@ def keep(generators: Iterable[object]) -> None:
     """From now on they are this worker's own."""
     global _candidates
     for generator in generators:
-        _own[id(generator)], _candidates = generator, None
+        own[id(generator)], _candidates = generator, None
         shared.pop(id(generator), None)
         unseeded.pop(id(generator), None)
 
@@ -116,35 +131,39 @@ def watch_anew(watched: Shared) -> None:
 def sweep() -> None:
     """Forgets those that nothing else holds. NumPy's generators can have no weak references."""
     global _candidates, _count_to_sweep
-    if _FEWEST_TO_SWEEP <= len(shared) + len(unseeded) < _count_to_sweep:
+    if _FEWEST_TO_SWEEP <= len(shared) + len(unseeded) + len(own) < _count_to_sweep:
         return
     _candidates = None
     for key in [key for key, it in shared.items() if sys.getrefcount(it.stream.generator) <= 2]:
         del shared[key]
     for key in [key for key, it in unseeded.items() if sys.getrefcount(it[1]) <= 2]:
         del unseeded[key]
-    _count_to_sweep = 2 * (len(shared) + len(unseeded))
+    for key in [key for key in own if sys.getrefcount(own[key]) <= 2]:
+        del own[key]
+    _count_to_sweep = 2 * (len(shared) + len(unseeded) + len(own))
 
 
 # Finding them
 
 
 class _Holders(reach.OpenClasses):
-    def __missing__(self, kind: type) -> bool:
-        return self.setdefault(kind, False) if streams.is_generator(kind) else super().__missing__(kind)
+    def __getitem__(self, kind: type) -> bool:
+        """It neither hashes the class nor calls a hook of its metaclass, since a module may hold anything."""
+        is_closed = (
+            is_definition(kind) or issubclass(kind, reach.CLOSED_CLASSES) or streams.is_generator(kind)
+        )
+        return not is_closed and module_of(kind).partition(".")[0] not in reach.CLOSED_PACKAGES
 
 
-def generators_in(
-    values: Iterable[object], seen: reach.Objects, is_open: _Holders | None = None
-) -> list[Any]:
+def generators_in(values: Iterable[object], seen: reach.Objects) -> list[Any]:
     """It enters the job's functions, classes and caches, but no globals. `seen` gains what it has met."""
-    found, is_open = list[Any](), _Holders() if is_open is None else is_open
+    found, is_open = list[Any](), _Holders()
     while new := {key: it for key, it in reach.objects_in(values, seen, is_open).items() if key not in seen}:
         seen |= new
         found += streams.among(new.values())
         classes_met = {id(type(it)): type(it) for it in new.values()}
         closed = {
-            key for key, it in classes_met.items() if reach.is_code(it) or issubclass(it, threading.local)
+            key for key, it in classes_met.items() if is_definition(it) or issubclass(it, threading.local)
         }
         values = [part for it in new.values() if id(type(it)) in closed for part in _hidden_parts_of(it)]
     return found
@@ -155,23 +174,26 @@ def _hidden_parts_of(value: Any) -> Iterable[object]:
         return [vars(value), *(result for _, result in Cache(value, frozenset()).entries())]
     if issubclass(kind, threading.local):
         return [value.__dict__]
-    home = value.__module__ if kind is FunctionType else module_of(value) if issubclass(kind, type) else None
-    return reach.kept_by(value) if home is not None and modules.is_job(str(home)) else ()
+    if kind is FunctionType:
+        return reach.kept_by(value) if modules.is_job(str(value.__module__)) else ()
+    is_jobs_class = issubclass(kind, type) and modules.is_job(module_of(value))
+    return [*namespace_of(value).values()] if is_jobs_class else ()
 
 
 def in_modules() -> Iterator[tuple[str, list[Any]]]:
     """By the first variable that leads to them. A declaration covers a generator under all its names."""
     job = modules.job_modules().items()
     variables = [(f"{name}.{path}", it) for name, module in job for path, it in modules.variables_of(module)]
-    seen, is_open = reach.Objects(), _Holders()
+    seen = reach.Objects()
 
-    def rank(variable: tuple[str, object]) -> tuple[bool, bool]:
+    def rank(variable: tuple[str, object]) -> tuple[bool, bool, bool]:
         is_declared = declarations.is_local(variable[0]) or is_sent(variable[0])
-        return not is_declared, reach.is_code(type(variable[1]))
+        is_sequence = issubclass(type(variable[1]), streams.kinds()[-1])
+        return not is_declared, not is_sequence, is_definition(type(variable[1]))
 
-    if generators_in([it for _, it in variables], reach.Objects(), is_open):
+    if generators_in([it for _, it in variables], reach.Objects()):
         for name, value in sorted(variables, key=rank):
-            if generators := generators_in([value], seen, is_open):
+            if generators := generators_in([value], seen):
                 yield name, generators
 
 
