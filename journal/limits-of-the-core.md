@@ -32,6 +32,7 @@ The only other course is never to call such a result ready. That fails the same 
 So the proof holds for any number of copies. A third would make the loss rarer, at half as much room again.
 
 Until now such a result became ready with one copy if no node had room for a second. That was no limit. It now waits for room, and fails with `ObjectStoreFullError` after 270 s.
+In a cluster of one node it is still ready with one copy, which is the proof's case of n = 1. At first it waited there too, and three tests of ordinary programs on one node then hung.
 Its owner's store is asked last, even beyond its share. Without that, 11 of 400 seeds with `--small-drivers` failed. The test is `a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes`.
 
 ## One disk has the only bytes

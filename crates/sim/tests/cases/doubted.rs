@@ -220,23 +220,23 @@ fn a_result_that_no_other_node_takes_waits_for_its_owners_failing_disk() {
     script.at(1.0, fail_disk(0, 30)).at(20.0, crash(1, Manner::Plain)).check(is_read);
 }
 
-/// The driver has room for fewer than the eight values, and slot 1 is the only other node.
+/// The driver has room for fewer than the eight values that slot 1 makes, and slot 2 for none.
 fn with_no_room_for_second_copies(then: impl IntoIterator<Item = Step>) -> Script {
     let made = (0..8).map(|_| submit(doubted(leaf(1)), &[], &[]));
     let all = Step::Wait { picks: (0..8).map(Pick::At).collect(), enough: 8, fetch: false, timeout: None };
     let mut script =
-        Script::new(2, made.chain([all]).chain(then).chain((0..8).map(release)).collect::<Vec<_>>());
+        Script::new(3, made.chain([all]).chain(then).chain((0..8).map(release)).collect::<Vec<_>>());
+    (script.0.nodes[2].store_bytes, script.0.nodes[2].disk_bytes) = (LARGE / 2, LARGE / 2);
     (script.0.nodes[0].store_bytes, script.0.nodes[0].disk_bytes) = (5 * LARGE / 2, 5 * LARGE / 2);
     script
 }
 
 #[test]
 fn a_result_waits_until_some_node_has_room_for_its_second_copy() {
-    let read = |place| {
-        [submit(Task::new([], vec![value(SMALL, &[])]), &[place], &[]), Step::Get(vec![Pick::Recent(0)])]
-    };
+    let read =
+        |place| [submit(task_on(3, [], value(SMALL, &[])), &[place], &[]), Step::Get(vec![Pick::Recent(0)])];
     let mut script = with_no_room_for_second_copies([sleep(30.0)].into_iter().chain((0..8).flat_map(read)));
-    script.0.nodes[2].starts_after = Duration::from_secs(20);
+    script.0.nodes[3].starts_after = Duration::from_secs(20);
     script.at(25.0, crash(1, Manner::Plain)).check(|report| {
         assert!(report.took > Duration::from_secs(50), "{:?}", report.took);
         saw(report, "task: run again", ..1);
@@ -254,6 +254,16 @@ fn it_fails_if_no_node_has_room_for_minutes() {
     script.at(300.0, Fault::Reconnect(1)).check(|report| {
         saw(report, "error: store full", 1..);
         saw(report, "task: run again", ..1);
+    });
+}
+
+#[test]
+fn it_does_not_wait_if_there_is_no_other_node() {
+    let mut script = with_no_room_for_second_copies([]);
+    script.0.nodes.truncate(2);
+    script.at(300.0, Fault::Reconnect(1)).check(|report| {
+        assert!(report.took < Duration::from_secs(10), "{:?}", report.took);
+        saw(report, "error", ..1);
     });
 }
 

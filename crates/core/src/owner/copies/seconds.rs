@@ -11,7 +11,8 @@
 //! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
 //! and never for a fault of the disk that may pass.
 //!
-//! **New outputs for whose second copy no node has room never become ready.** They wait for room, and their task then fails.
+//! **New outputs wait for room for their second copy**, and their task fails if none comes. They do not wait for a machine:
+//! in a cluster of one node, they are ready with one copy.
 //!
 //! What becomes of it after the last hold is in `results/doubted.rs` and `dropped.rs`.
 
@@ -247,7 +248,7 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     let effort = state.seconds.efforts.get_mut(&seq).expect("it has begun");
     effort.is_resting = true;
     match effort.goal {
-        Goal::Secure(..) => stop_waiting_if_reproduced(state, seq, services),
+        Goal::Secure(..) => stop_waiting_if_in_vain(state, seq, services),
         Goal::Replace => draining::resume(state, seq, services),
         Goal::Vacate(_) => {
             let first = state.results.get(seq).and_then(Entry::stored).expect("it is stored").copies[0];
@@ -263,11 +264,14 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
 }
 
 /// A rebuild's outputs have been ready before, and have just come out the same. Refusing them would lose them, so they
-/// wait only for a fault of the owner's disk, which may pass.
-fn stop_waiting_if_reproduced(state: &mut OwnerState, seq: Seq, services: &mut Services) {
+/// wait only for a fault of the owner's disk, which may pass. So do outputs that have no other node to wait for.
+fn stop_waiting_if_in_vain(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     let Goal::Secure(task, attempt) = state.seconds.efforts[&seq].goal else { return };
+    let first = state.results.get(seq).and_then(Entry::stored).expect("it is stored").copies[0];
+    let is_alone =
+        services.placement.policy.fleet_after(first).all(|it| it == first || it == services.cx.me.node);
     let must_wait = state.tasks.phase(task).is_some()
-        && if state.tasks.run(task).is_rebuild {
+        && if is_alone || state.tasks.run(task).is_rebuild {
             services.store.may_fault_pass(&services.cx) && !has_waited_for_room(state, task, services.cx.now)
         } else {
             state.results.needs_precaution(seq)

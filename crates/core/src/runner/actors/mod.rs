@@ -217,7 +217,7 @@ impl Runner {
     /// The attempt before which none of the caller's calls, up to the `last`, is waiting here.
     pub fn started_before(&self, life: Life, caller: OwnerId, last: AttemptId) -> AttemptId {
         let first = self.actors.inboxes.get(&life.into()).and_then(|inbox| inbox.first_waiting(caller));
-        first.unwrap_or(AttemptId(last.0 + 1))
+        first.unwrap_or(AttemptId(last.0.saturating_add(1)))
     }
 
     /// What the calls that a running attempt makes say of it.
