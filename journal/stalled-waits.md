@@ -25,4 +25,5 @@ Treating it as unready was tried first, and undone, because the acceptance test 
 |---|---|
 | The chain in `test_lost_work.py` | It waited for a stalled task to be returned. It now asserts that a poll does not return it. |
 | `reader_ends_once` in `test_fallbacks_around_calls.py` | Its `wait` may now raise `OwnerLostError`. |
+| `…kept_input_is_back_from_a_pause_of_a_minute` | It spent the pause in a `wait`, which now raises. It sleeps for the whole minute, and then requires that a poll does not return the task. |
 | tally-9's case there | It is no longer expected to fail. |

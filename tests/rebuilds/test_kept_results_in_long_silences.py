@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 import zlib
 
 from cluster import pause_all
@@ -52,7 +53,8 @@ def submit_during_a_pause(seconds: int):
     fleet, _refs, nodes, [ref, *_] = results_on_two_machines()
     pause_all(nodes)
     reader = tenure.remote(lambda value: zlib.crc32(value)).remote(ref)
-    tenure.wait([reader], timeout=seconds)
+    time.sleep(seconds)
+    assert not tenure.wait([reader], timeout=0)[0]
     for node in nodes:
         node.resume()
     eventually(lambda: fleet.places([ref])[0], "the copies to be reported")
