@@ -208,6 +208,107 @@ print(*tenure.get([tenure.checkpoint(it, read.remote) for it in env("DESKS")]))
     assert night.succeed(DAY="Tuesday", DESKS="abc") == "Tuesday Tuesday Tuesday"
 
 
+PREPARATIONS = {
+    "clears_the_folder": "shutil.rmtree(path.parent); path.parent.mkdir()",
+    "unlinks": "path.unlink(missing_ok=True)",
+    "writes_a_header": "path.write_text('head ')",
+    "maps_the_file": "import numpy; numpy.memmap(path, 'u1', 'w+', shape=1).flush()",
+    "native_header": "import polars; polars.DataFrame({'head': []}).write_csv(path)",
+}
+
+
+@pytest.mark.parametrize("writer", ["its own task", "a later name"])
+@pytest.mark.parametrize("way", PREPARATIONS)
+def test_a_file_that_a_repeated_call_destroys_is_written_again(night, way, writer):
+    if way == "native_header":
+        pytest.importorskip("polars")
+    night.write(f"""{START}
+import shutil
+@tenure.remote
+def fill(path):
+    with open(path, "a") as file:
+        file.write("rows")
+def prepare(path):
+    {PREPARATIONS[way]}
+    if env("STOP"):
+        os._exit(0)
+    return {"fill.remote(path)" if writer == "its own task" else "tenure.put(0)"}
+init()
+(path := pathlib.Path(RUN + "-parts/part")).parent.mkdir(exist_ok=True)
+tenure.get(tenure.checkpoint("prepare", prepare, path))
+if {writer == "a later name"}:
+    tenure.get(tenure.checkpoint("fill", fill.remote, path))
+print(path.read_bytes())
+""")
+    unbroken = night.succeed()
+    assert "rows" in unbroken and night.succeed() == unbroken
+    night.succeed(STOP="1")
+    assert night.succeed() == unbroken
+
+
+def test_functions_that_share_a_scratch_file_keep_their_values(night):
+    night.write(f"""{START}
+SCRATCH, DOWNLOAD = pathlib.Path(RUN + ".csv"), pathlib.Path(RUN + ".zip")
+def price(desk):
+    SCRATCH.write_text(desk)
+    DOWNLOAD.unlink(missing_ok=True)
+    return draw.remote()
+DOWNLOAD.write_text("quotes")
+init()
+print([tenure.get(tenure.checkpoint(it, price, it)) for it in "abc"])
+""")
+    assert night.succeed() == night.succeed()
+
+
+OPEN_CASES = {
+    "test_a_function_that_moves_the_file_of_a_task_can_be_called_again[another name's]": "resume-44",
+    "test_a_change_that_only_a_library_or_the_kernel_holds_is_made_in_every_launch[offset]": "resume-42",
+    "test_a_change_that_only_a_library_or_the_kernel_holds_is_made_in_every_launch[handler]": "resume-42",
+}
+
+
+@pytest.mark.parametrize("task", ["its own", "another name's"])
+def test_a_function_that_moves_the_file_of_a_task_can_be_called_again(night, task):
+    night.write(f"""{START}
+write = tenure.remote(lambda: pathlib.Path(RUN + ".new").write_text("rows"))
+def publish():
+    {"tenure.get(write.remote())" if task == "its own" else "pass"}
+    os.replace(RUN + ".new", RUN + ".csv")
+    return tenure.put("published")
+init()
+if {task != "its own"}:
+    tenure.get(tenure.checkpoint("write", write.remote))
+try:
+    print(tenure.get(tenure.checkpoint("publish", publish)))
+except FileNotFoundError:
+    print("no such file")
+""")
+    assert [night.succeed(), night.succeed()] == ["published"] * 2
+
+
+UNSEEN = {
+    "offset": "os.read(DESCRIPTOR, 1)",
+    "handler": "logging.getLogger('audit').warning('priced')",
+    "exit_handler": "atexit.register(print, 'closed')",
+}
+
+
+@pytest.mark.parametrize("change", UNSEEN)
+def test_a_change_that_only_a_library_or_the_kernel_holds_is_made_in_every_launch(night, change):
+    night.write(f"""{START}
+import atexit, logging.handlers
+DESCRIPTOR = os.open(__file__, os.O_RDONLY)
+logging.getLogger("audit").addHandler(handler := logging.handlers.BufferingHandler(10))
+def price():
+    {UNSEEN[change]}
+    return add.remote(1)
+init()
+tenure.get(tenure.checkpoint("price", price))
+print(os.lseek(DESCRIPTOR, 0, os.SEEK_CUR), len(handler.buffer))
+""")
+    assert night.succeed() == night.succeed()
+
+
 def test_a_file_that_is_downloaded_only_if_it_is_missing_is_not_mixed(night, tmp_path):
     night.write(f"""{START}
 PATH = pathlib.Path(RUN + ".csv")

@@ -27,6 +27,8 @@ COMMAND, SOCKET = "run a command", "sent on a socket"
 
 _TARGETS = {"os.rename": 1, "os.symlink": 1, "os.link": 1, "os.truncate": 0}
 """The events that give a path new contents, each with the position of that path."""
+_REMOVALS = {"os.remove": 1, "os.rename": 2}
+"""The events that take their first path away, each with the position of its folder's descriptor."""
 _OTHER_WRITES = "os.mkdir", "os.remove", "os.rmdir"
 _COMMANDS = "os.system", "subprocess.Popen", "os.posix_spawn", "os.fork", "os.forkpty"
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
@@ -46,8 +48,13 @@ class _Stamp(NamedTuple):
 class Effects:
     """Those of one call, with the calls inside it."""
 
-    def __init__(self, resources: Iterable[object], reads_old_contents: bool) -> None:
-        """`resources` are the files, connections and the like that the call can reach."""
+    def __init__(
+        self, resources: Iterable[object], reads_old_contents: bool, on_loss: Callable[[str, bool], None]
+    ) -> None:
+        """`resources` are the files, connections and the like that the call can reach. Just before it
+        replaces or removes a file that it has not written, `on_loss` gets the path, and whether it goes.
+        """
+        self._on_loss = on_loss
         self.has_any = self.has_used_an_actor = False
         self.has_sent = False
         """A request by itself is no change, so that a download which was saved is not repeated."""
@@ -99,7 +106,7 @@ class Effects:
         self._has_run_a_command, self._opened_natively, self._replaced = False, set(), set()
         self._taken |= written
         for path in self._taken if is_last else written:
-            if (contents := _checksum_of(path)) is not None:
+            if (contents := checksum_of(path)) is not None:
                 found[path], self.has_any = contents, True
         for descriptor, (stream, size) in self._streams.items():
             self._add_rest_of_stream(found, descriptor, stream, size)
@@ -156,11 +163,21 @@ class Effects:
             return
         self.has_any = True
         self._has_run_a_command |= event in _COMMANDS
+        if event in _REMOVALS:
+            folder = args[_REMOVALS[event]]
+            start = _path_of(folder) if isinstance(folder, int) and folder >= 0 else ""
+            self._note_loss(os.path.abspath(os.path.join(start, os.fsdecode(args[0]))), is_removed=True)
         is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
         if is_replacing and not isinstance(target := args[_TARGETS.get(event, 0)], int):
-            self._replaced.add(path := os.path.abspath(os.fsdecode(target)))
+            self._note_loss(path := os.path.abspath(os.fsdecode(target)), is_removed=False)
+            self._replaced.add(path)
             if self._reads_old_contents and path not in self.old_checksums:
-                self.old_checksums[path] = _checksum_of(path)
+                self.old_checksums[path] = checksum_of(path)
+
+    def _note_loss(self, path: str, is_removed: bool) -> None:
+        is_its_own = path in self._replaced or path in self._taken
+        if not is_its_own and (os.path.isfile(path) or os.path.isdir(path)):
+            self._on_loss(path, is_removed)
 
 
 def call(function: Callable[[], T]) -> T:
@@ -248,11 +265,11 @@ def _was_written_since(path: str, began_ns: int) -> bool:
     return False
 
 
-def _checksum_of(path: str) -> str | None:
+def checksum_of(path: str) -> str | None:
     """`None` if it is gone, as a temporary file is, or is a device."""
     if os.path.islink(path) and not os.path.isfile(path):
         return checksum(os.fsencode(os.readlink(path)))
     if os.path.isdir(path):
-        members = [(it, _checksum_of(f"{path}/{it}")) for it in sorted(os.listdir(path))]
+        members = [(it, checksum_of(f"{path}/{it}")) for it in sorted(os.listdir(path))]
         return checksum(ascii(members).encode())
     return file_checksum(path) if os.path.isfile(path) else None

@@ -18,7 +18,7 @@ from tenure._resume.readings import Reading
 
 ABSENT, SETTINGS, UNIMPORTED = "absent", "the settings", ""
 
-_HIDDEN_CHANGES = {"add_done_callback", "seed", "set_state", "setstate"}
+_HIDDEN_CHANGES = {"add_done_callback", "atexit", "seed", "set_state", "setstate"}
 """A callback runs after the call, and a seed may bring a generator to the state that it happened to have."""
 
 

@@ -3,21 +3,44 @@
 Nothing shows which tasks read a file. So **once a checkpoint's function has written other contents than it
 did before, no later name uses a value that an earlier launch saved.** The index has what each function
 wrote, whether or not its own result was ever ready, and in which launch that last differed.
+
+Nothing shows which tasks wrote a file, either. So **the same holds once a function replaces or removes a file
+that is older than its launch, and whose contents no function has written.**
 """
 
-from collections.abc import Callable, Mapping
+import contextlib
+import functools
+import os
+import time
+from collections.abc import Mapping
 
-from tenure._resume.digests import without_root
-from tenure._resume.effects import COMMAND, SOCKET
+from tenure._resume import processes
+from tenure._resume.digests import with_root, without_root
+from tenure._resume.effects import COMMAND, SOCKET, checksum_of
 from tenure._resume.index import Index, Segment, Stamp, Written
+from tenure._resume.lease import LeaseKeeper
 
 DESPITE = "files"
 
+_LOST = "destroyed "
+"""It stands before the path of a file that a saved task may have written."""
+
+_has_had_a_launch = False
+
+
+def _start_of_launch() -> float:
+    """That of its process, unless this has had another launch: a script may write files before `init`."""
+    global _has_had_a_launch
+    process = None if _has_had_a_launch else processes.find(os.getpid())
+    _has_had_a_launch = True
+    return process.started if process else time.time()
+
 
 class Rewrites:
-    def __init__(self, index: Index, launch: int, root: str, append: Callable[[Segment], None]) -> None:
-        self._index, self._launch, self._root, self._append = index, launch, root, append
+    def __init__(self, index: Index, launch: int, root: str, lease: LeaseKeeper) -> None:
+        self._index, self._launch, self._root, self._lease = index, launch, root, lease
         self._first_good_launch, self._cause = 0, ""
+        self._began, self._destroyers = _start_of_launch(), set[str]()
 
     def __bool__(self) -> bool:
         return self._first_good_launch > 0
@@ -41,7 +64,36 @@ class Rewrites:
         for path, (_, launch) in new.items():
             self._bar(name, path, launch)
         if new:
-            self._append(Segment(writes={name: new}))
+            self._lease.append(Segment(writes={name: new}))
+
+    def note_call(self, name: str) -> None:
+        """It will write its files again, and a native library gives no notice of that."""
+        for key in self._index.writes.get(name, {}):
+            if os.path.isabs(path := with_root(key, self._root)) and os.path.isfile(path):
+                self.note_loss(name, path, is_removed=False)
+
+    def note_loss(self, name: str, path: str, is_removed: bool) -> None:
+        """The function is about to replace or remove this file."""
+        if not self._index.entries or name in self._destroyers:
+            return
+        known = self._contents_by_functions.get(key := without_root(path, self._root), ())
+        if not (known or is_removed) and self._index.has_old_formats:
+            return  # These have no record, so `note_contents` compares the file before and after.
+        with contextlib.suppress(OSError):
+            if os.stat(path).st_mtime < self._began and not (known and checksum_of(path) in known):
+                self._bar(name, _LOST + key, self._launch)
+                self._lease.append(Segment(writes={name: {_LOST + key: ("", self._launch)}}))
+                if not self._destroyers:  # If this launch died first, the next would find nothing amiss.
+                    self._lease.wait_until_written()
+                self._destroyers.add(name)
+
+    @functools.cached_property
+    def _contents_by_functions(self) -> dict[str, set[str]]:
+        contents = dict[str, set[str]]()
+        for paths in self._index.writes.values():
+            for key, (checksum, _) in paths.items():
+                contents.setdefault(key, set()).add(checksum)
+        return contents
 
     def cause_for(self, stamp: Stamp) -> str | None:
         """Why a value that was saved there may be outdated."""
@@ -50,8 +102,11 @@ class Rewrites:
     def _bar(self, name: str, path: str, launch: int) -> None:
         if launch > self._first_good_launch:
             shown = path.replace("\0/", "").replace("\1/", "")
-            deed = (
-                f"has {path} again" if path in (COMMAND, SOCKET) else f"has written other contents to {shown}"
-            )
+            if path in (COMMAND, SOCKET):
+                deed = f"has {path} again"
+            elif path.startswith(_LOST):
+                deed = f"has {shown}, which a task may have written"
+            else:
+                deed = f"has written other contents to {shown}"
             self._first_good_launch = launch
             self._cause = f"the function of {name.partition(chr(0))[0]!r} {deed}"

@@ -154,6 +154,10 @@ class Stages:
                 completing.complete(kept.handle, parts)
         return loaded
 
+    def drop_earlier_values(self) -> None:
+        """A later launch is to run their tasks again."""
+        self._unsaved.clear()
+
     def save_earlier_values(self) -> None:
         """A later launch will call the function, and needs them then."""
         unsaved, self._unsaved = self._unsaved, []
