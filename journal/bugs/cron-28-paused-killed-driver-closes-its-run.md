@@ -18,3 +18,5 @@ It is a race, which the driver won in most tries.
 **Why the rest is left.** Only the head has the record of the kill. A driver that wakes and finds no head sees the same whether or not it was killed. If it waited or raised, so would every sound job that is paused while there is no head. If it left the run open, the next job would get its values. The script has also done all its work by then, so the checkpoints that go are those of a finished computation. Closing the run but keeping its values until a head has answered was not tried, nor was recording the kill in the run.
 
 **The test.** Run `pytest tests/resuming/test_deliveries_of_scripts.py -k killed_while_it_is_paused`. Its case with no head is marked as a race: on a machine with five times more work than cores, the driver once exited with 1 and kept its run.
+
+**Since then.** With no head the run is now closed with its values kept, and `tenure runs --reopen` resumes it. See [calling functions again](../calling-functions-again.md).

@@ -28,3 +28,5 @@ word, by a function such as SciPy's `hb_write`, is missed. Counting every use of
 The case `scipy` of `shows_no_path_and_no_write` is expected to fail.
 
 **The test.** Run `pytest tests/resuming/test_hidden_sources.py -k "count or failed_to_write or shows_no_path"`.
+
+**Since then.** Writes are now watched as they happen, and no code is analysed for them. See [calling functions again](../calling-functions-again.md).

@@ -20,3 +20,5 @@ have to replace `random.seed`, which was not tried.
 
 **The test.** Run `pytest tests/resuming/test_seeds_and_lookups.py -k "no_seed_is_kept or many_draws"`. The tests `after_an_empty_seed` and
 `long_text_counts_as_a_seed` are expected to fail.
+
+**Since then.** Nothing now guesses whether a generator has a seed. Names that draw from another state are computed again. See [calling functions again](../calling-functions-again.md).

@@ -12,3 +12,5 @@ that leaves while its names wait puts their segment in its folder of notes, and 
 **What is left.** If the driver or its machine dies during the outage, the names that waited are computed again.
 
 **The test.** Run `pytest tests -k saves_to_its_own_sound_run`. The case `dies` is expected to fail.
+
+**Since then.** Names no longer wait for a script's files. See [calling functions again](../calling-functions-again.md).

@@ -17,3 +17,5 @@ nothing that its frames can reach has or assigns a variable that the call change
 callbacks of futures.
 
 **The test.** Run `pytest tests/resuming/test_tallies.py -k "another_thread or adds_nothing"`. The case `idle` is expected to fail.
+
+**Since then.** No addition is replayed any more. See [calling functions again](../calling-functions-again.md).

@@ -13,3 +13,5 @@ It was among the known issues, and is what [the first fix](operator-25-a-scripts
 **Why large files are left.** A ready result must be saved within seconds, and a large file cannot be copied in that time. Nothing tells a report from a scratch file that changes all night, or that would fill the run's storage. Waiting for such a file, or copying it, would lose the job's checkpoints in place of that file. So files beyond the smallest 100 MiB are still saved only at the end. That is an argument, and no proof: the undone fix of [nightshift-2](nightshift-2-files-of-skipped-calls.md) computed such a name again, and passed the large case. Failing a job whose file the storage will not take was not tried.
 
 **The test.** `test_a_name_is_saved_only_after_the_files_that_its_function_wrote` failed without the fix. Its large case is expected to fail.
+
+**Since then.** Names no longer wait for files. The function is called again, and a file that the storage refuses fails the job. See [calling functions again](../calling-functions-again.md).

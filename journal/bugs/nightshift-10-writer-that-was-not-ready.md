@@ -14,3 +14,5 @@ as the call runs, a bucket and a database. The index could record each call that
 lose nearly all its saved names after any unfinished one.
 
 **The test.** Run `pytest tests/resuming/test_sources_that_were_never_saved.py`. The case `after_another_launch` is expected to fail.
+
+**Since then.** The index now has what a function has written, whether or not its result was ever ready. See [calling functions again](../calling-functions-again.md).

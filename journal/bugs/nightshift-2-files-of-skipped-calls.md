@@ -15,3 +15,5 @@ A tester of the operator's tools found it at 0b8efb89. Its kind is "wrong answer
 A comparison of folders cannot tell whose write it sees. Restoring every file at the start would break a script that appends to a report, or calls `os.mkdir`.
 
 **The test.** Run `pytest --runxfail tests -k finds_the_files_of_the_calls`.
+
+**Since then.** The function is now called in every launch, so it writes its files again. See [calling functions again](../calling-functions-again.md).

@@ -10,3 +10,5 @@ A tester of the operator's tools found it at 0b8efb89. Its kind is "wrong answer
 takes many values at once, and has one version of each class. A cache or a counter that a method fills would also keep every such name from being saved.
 
 **The test.** Run `pytest tests/resuming -k parameters_that_it_was_built_with`.
+
+**Since then.** A task that changes such a global now raises in the first launch, and a change that it undoes gives the right answer. See [calling functions again](../calling-functions-again.md).

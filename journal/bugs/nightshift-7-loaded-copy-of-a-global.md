@@ -12,3 +12,5 @@ A tester of the operator's tools found it at 0b8efb89. Its kind is "wrong answer
 test `a_helpers_shock_to_a_global` is expected to fail.
 
 **The test.** Run `pytest tests/resuming -k trade_that_holds_it`.
+
+**Since then.** A loaded value now gets the global's own part. See [calling functions again](../calling-functions-again.md).

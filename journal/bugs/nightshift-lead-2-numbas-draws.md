@@ -9,3 +9,5 @@ A tester of the operator's tools suspected it, and a developer showed it. Its ki
 **A fix.** There was no time to try one. Numba's `_helperlib` can read and set those states.
 
 **The test.** Run `pytest tests/resuming/test_draws_inside_libraries.py`. The case `numba` is expected to fail.
+
+**Since then.** Numba's generators are now read like the others, so a function that draws is called in every launch. See [calling functions again](../calling-functions-again.md).

@@ -15,3 +15,5 @@ it. The later name is computed again, as one that stems from it must be. The ear
 be computed again too. A refusal would stop, in every launch, the sound scripts whose argument does come from that value.
 
 **The test.** Run `pytest tests/resuming/test_restarts_after_midnight.py -k another_date`. The case `read_and_different` is expected to fail.
+
+**Since then.** A date that the script had before it read the new value is now refused. The rest is resume-41. See [calling functions again](../calling-functions-again.md).

@@ -19,3 +19,5 @@ exception.
 **Why a signal has no fix.** A signal does not mean a failure: `with multiprocessing.Pool()` ends its workers with SIGTERM after they have succeeded. Only the script knows which it was, and its status says that all went well. Leaving such a run open would give its values to the next night's job, which is worse.
 
 **The test.** Run `pytest tests/operations/test_aftermath_of_jobs.py -k subprocess_that_failed`.
+
+**Since then.** The run is now closed with its values kept, and `tenure runs --reopen` resumes it. See [calling functions again](../calling-functions-again.md).

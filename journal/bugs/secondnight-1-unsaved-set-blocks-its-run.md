@@ -11,3 +11,5 @@ A tester of the fixes to saved runs found it at 4f6e0a71. Its kind is "lost data
 **The test.** Run `pytest tests -k with_the_market_that_it_saved`. One case is expected to fail, and its control passes.
 
 **Why the check stays.** Without it [nightshift-4](nightshift-4-order-of-a-loaded-set.md) returns, which gives a wrong number with no error. This bug warns in the first launch, and raises in the next.
+
+**Since then.** A value is now saved with the order of its sets. See [calling functions again](../calling-functions-again.md).
