@@ -23,6 +23,7 @@ _MOST_NAMES = 1000
 
 _SAFE_SUBJECTS = {
     "first_draw",
+    "handed_back",
     "has_data",
     "has_imported",
     "import_variables",

@@ -345,6 +345,7 @@ class Script:
             call.refusal = text, name
         if self.kept_for_good is not None or self.is_for_a_pool:  # Its worker must go on.
             raise StateError._about(text, name)
+        refusal.report_here()  # It does not depend on what this worker has run before.
         refusal.refuse(text, [name])
 
     def of_job(self, other_id: int) -> "Script":
