@@ -50,7 +50,7 @@ def test_a_change_that_a_thread_takes_back_during_a_pickle_reaches_no_later_call
                 self.rate = rate
 
             def __reduce__(self):
-                if not is_first_call:  # Otherwise the later call would itself overlap the change.
+                if threading.current_thread().name == "later":  # That call must not overlap a change itself.
                     return int, ()
                 (thread := threading.Thread(target=RATES.__setitem__, args=(0, self.rate))).start()
                 thread.join()
@@ -58,9 +58,8 @@ def test_a_change_that_a_thread_takes_back_during_a_pickle_reaches_no_later_call
 
         BOOK = [Moment(2), RATES := [1], Moment(1)]
         read = tenure.remote(lambda: BOOK[1][0])
-        is_first_call = True
         read.remote()
-        is_first_call = False
+        threading.current_thread().name = "later"  # No watch sees this.
         report(RATES[0], lambda: tenure.get(read.remote()))
     """)
 

@@ -153,6 +153,21 @@ CASES = {
         array, handle, trade = queue.get()
         report([99_999, 5, 1], lambda: [int(array[-1]), tenure.get(handle), trade()])
     """,
+    "a parent is refused after its child has run": """
+        import random
+        rng = random.Random(1)
+        def reads_twice(handles): return [it() for it in tenure.get(handles * 2)] + [call(int)]
+        outcome(lambda: call(int))
+        for parent in lambda: call(reads_twice, [tenure.put(Holder())]), lambda: call(lambda: call(int) + rng.random()):
+            report("StateError", parent)
+    """,
+    "a result's code must not draw from a shared generator": """
+        import random
+        rng = random.Random(1)
+        class Sampled:
+            def __call__(self): return rng.random()
+        report("StateError", lambda: call(run, made(Sampled)))
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})

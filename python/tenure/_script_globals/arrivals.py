@@ -19,7 +19,7 @@ from tenure._script_globals.namespaces import Namespace
 from tenure._script_globals.scripts import Change, Script, State, differences
 from tenure._script_globals.shared_parts import Place, Tie
 from tenure._script_globals.variables import Variable, name_of
-from tenure._values import classes
+from tenure._values import classes, shared_generators
 
 _KEEP_IT = "Keep the value in the object, or pass it as an argument."
 _PUT_AGAIN = "Pass the value itself as the argument, or put it after the last change."
@@ -269,6 +269,9 @@ class Arrival:
             script.namespace[variable] = self._copies[variable]
         else:
             self._copies[variable].apply()
+        contents = shared_parts.contents_of(variable, script.namespace)
+        if not reach.ATOMS.issuperset(map(type, contents)):
+            shared_generators.note_variable(contents)
         digest = script.digest_of(variable)
         script.set_state(variable, State(script.value_of(variable), digest, self._time, author, is_own=False))
 

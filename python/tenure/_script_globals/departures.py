@@ -55,7 +55,10 @@ class Departure:
         if function.__globals__ is not self.namespace:
             return classes.function_of_a_result, arguments, (attributes, slots), *rest
         names = cloudpickle._extract_code_globals(function.__code__)
-        self.mentioned |= {it: None for it in names if it in self.namespace or it not in _BUILT_INS}
+        self._note([it for it in names if it in self.namespace or it not in _BUILT_INS])
+        slots["__globals__"] = {
+            name: self.namespace.get(name, it) for name, it in slots["__globals__"].items()
+        }
         self._functions.append(function)
         self._is_in_pickle = True
         if scripts.current is not None:
@@ -78,9 +81,19 @@ class Departure:
         """`reduced` is that of `classes` or `packed_classes`."""
         if type(reduced) is tuple and reduced[-1] is classes.set_state and not classes.is_of_a_module(cls):
             reduced[2][-1][classes.ARRIVAL] = self
-            self.mentioned[cls], self._is_in_pickle = None, True
+            self._note([cls])
+            self._is_in_pickle = True
             self._unpacked += () if is_packed else (cls,)
         return reduced
+
+    def _note(self, mentioned: list[Variable]) -> None:
+        """It comes before their values are pickled, since a reducer or a thread may change one meanwhile."""
+        new = [it for it in mentioned if it not in self.mentioned]
+        self.mentioned |= dict.fromkeys(new)
+        if new and scripts.current is None:
+            found = versions.of(new, self.namespace)
+            if self._manifest is not None:
+                self._manifest.versions.update(found)
 
     def write(self, pickler: Any, file: io.BytesIO, dump: Callable[[object], None], value: object) -> None:
         """Writes the whole pickle. `dump` is the pickler's plain method."""
@@ -135,9 +148,6 @@ class Departure:
         if scripts.current is not None:
             authors = scripts.current.authors_of(self.mentioned)
         else:
-            found = versions.of(self.mentioned, self.namespace)  # They are to be older than the value.
-            if self._manifest is not None:
-                self._manifest.versions.update(found)
             for name in (it for it in self.mentioned if isinstance(it, str)):
                 if type(cached := self.namespace.get(name)) is reach.Cached:
                     clearings[name] = caches.count_clearings(cached)

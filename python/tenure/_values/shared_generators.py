@@ -17,20 +17,16 @@ on_arrival = list[Any]()
 
 
 def marking_globals(slots: Any, make: Any, arguments: Any, state: Any, set_state: Any) -> Any:
-    """Completes a function's pickle. An argument is a copy, but its code's globals are the script's."""
+    """Completes the pickle of a function in a pool's call, whose globals are the script's."""
     if generators := _generators_in(slots["__globals__"].values()):
         state, set_state = (set_state, state, generators), _set_state
     return make, arguments, state, None, None, set_state
 
 
-def marking_attributes(reduced: Any) -> Any:
-    """Completes the pickle of an argument's class, whose attributes all its instances share."""
-    if type(reduced) is not tuple or reduced[-1] is not classes.set_state:
-        return reduced
-    make, arguments, state, *_, set_state = reduced
-    if generators := _generators_in(state[1].values()):
-        return make, arguments, (set_state, state, generators), None, None, _set_state
-    return reduced
+def note_variable(values: Iterable[object]) -> None:
+    """A value has brought a variable of the script with these contents, and they are whole."""
+    if generators := _generators_in(values):
+        _note_whole(generators)
 
 
 def marking(generator: Any, reduced: Any) -> Any:
@@ -46,6 +42,10 @@ def _generators_in(values: Iterable[object]) -> list[Any]:
 def _set_state(definition: object, parts: Any) -> None:
     set_state, state, generators = parts
     set_state(definition, state)
+    _note_whole(generators)
+
+
+def _note_whole(generators: list[Any]) -> None:
     if classes.running is not None:
         arrived.extend(generators)
         for listener in on_arrival:
