@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import signal
 import socket
 import time
 from pathlib import Path
@@ -57,9 +59,28 @@ def is_joining(node: acceptance.Machine) -> bool:
     return is_logging and b"joined the cluster" not in node.log.read_bytes()
 
 
+def kill_groups(machines: list[acceptance.Machine]) -> None:
+    """Each machine leads a process group. A node's workers have their own, but die with it."""
+    running = [machine for machine in machines if machine.process.poll() is None]
+    for machine in running:
+        os.killpg(machine.process.pid, signal.SIGKILL)
+    for machine in running:
+        machine.process.wait()
+
+
 class Cluster(acceptance.Cluster):
     def __init__(self, host: str | None = None):
         super().__init__("tenure", host or own_loopback())
+
+    def __exit__(self, *_):
+        """The base class reads the table of processes three times. What this misses, conftest.py ends."""
+        try:
+            if self.rt:
+                self.rt.shutdown()
+        finally:
+            kill_groups([*self.nodes, self.head])
+            if not os.environ.get("ACCEPTANCE_KEEP"):
+                shutil.rmtree(self.folder, ignore_errors=True)
 
     def wait_for_nodes(self) -> None:
         """Each `tenure status` starts Python, so it is first asked once the nodes' logs say that they joined."""

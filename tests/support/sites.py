@@ -8,10 +8,10 @@ import sys
 import textwrap
 import time
 
-from cluster import MIB, Machine, kill_all, program, wait_until
+from cluster import MIB, Machine, program, wait_until
 
 from support import remedies
-from support.clusters import Cluster
+from support.clusters import Cluster, kill_groups
 
 UNSHARE = ["unshare", *([] if os.geteuid() == 0 else ["--map-root-user"])]
 
@@ -144,4 +144,4 @@ def running_site(root, host=None):
         try:
             yield site
         finally:
-            kill_all(site.drivers)
+            kill_groups(site.drivers)
