@@ -115,6 +115,7 @@ def may_refuse(place, interface):
 
 @pytest.mark.parametrize("interface", INTERFACES)
 @pytest.mark.parametrize("place", PLACES)
+@pytest.mark.matrix
 def test_a_call_has_the_number_of_its_time(script, place, interface):
     (define, read, change), (make, call) = PLACES[place], INTERFACES[interface]
     extra = "curve = tenure.put(0)" if place == "class with a handle" else ""

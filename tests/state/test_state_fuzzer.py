@@ -28,6 +28,7 @@ def fuzz(python, *arguments, hash_seed=0):
 
 @pytest.mark.parametrize("first_seed", [0, 150])
 @pytest.mark.parametrize("watches_pages", ["0", "1"])
+@pytest.mark.matrix
 def test_every_change_and_only_a_change_makes_a_difference(python, first_seed, watches_pages, monkeypatch):
     monkeypatch.setenv("TENURE_WATCH_PAGES", watches_pages)
     [real_changes] = fuzz(python, "changes", first_seed, 150)

@@ -174,6 +174,7 @@ def run(way, modules, script):
 
 
 @pytest.mark.parametrize(("name", "modules", "script"), programs(), ids=[it[0] for it in programs()])
+@pytest.mark.matrix
 def test_a_program_is_never_silently_wrong(name, modules, script):
     expected = run("one", modules, script)
     assert expected.startswith("OUT"), expected
