@@ -22,7 +22,7 @@ HOSTILE_SEEDS ?= 20000
 # One worker for every $(1) cores, and at least one.
 workers = $(shell n=$$(( $$(nproc) / $(1) )); echo $$(( n < 1 ? 1 : n )))
 # Most cases sleep for half their time, so there are more workers than cores. tests/runner/admission.py says which may run.
-QUEUE_WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 16 ? n : n * 5 / 2 )))
+QUEUE_WORKERS ?= $(shell n=$$(nproc); echo $$(( n < 16 ? n : n * 2 )))
 # A fault scenario takes up to three cores, and its time limits assume that it has them.
 JOBS ?= $(call workers,4)
 
@@ -102,7 +102,7 @@ test-versions: ## The tests marked `by_version`, on each of OTHER_PYTHONS that i
 test-python-%: build tools-%
 	$(VENV)/python$*/bin/$(PIP_COMMAND) install --force-reinstall --no-deps $(VENV)/wheel/*.whl
 	$(VENV)/python$*/bin/pytest $(QUEUE) $(REPORT) $(call sample,all) -m "$(SHARED) and by_version" \
-		--numprocesses=$(call workers,4) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
+		--numprocesses=$(call workers,8) $$(grep -rlE --include='test_*.py' 'mark\.by_version' tests | sort)
 
 test-acceptance: test-scenarios test-chaos-once ## The 34 fault scenarios, and one short chaos run (needs root)
 
@@ -242,6 +242,13 @@ $(1)/bin/$(PIP_COMMAND) install --no-deps --no-compile --requirement $(LOCK)
 $(1)/bin/python -W ignore -m compileall -qq -j $(call workers,8) -x '/tests/' $(1)/lib || true
 endef
 
+# Where PYTHONDONTWRITEBYTECODE is set, each process would compile these again. pytest saves its own form of a file
+# before it imports the file, so that need not succeed.
+define compile_tests
+$(BIN)/python -m compileall -q tests acceptance
+env -u PYTHONDONTWRITEBYTECODE $(BIN)/pytest --collect-only --noconftest -p no:cacheprovider >/dev/null || true
+endef
+
 build-tools: $(VENV)/.build-tools
 tools: $(VENV)/.tools
 build: $(VENV)/.wheel
@@ -258,6 +265,7 @@ $(VENV)/.build-tools: $(LOCK)
 
 $(VENV)/.tools: $(VENV)/.build-tools
 	$(call install_lock,$(VENV))
+	@$(compile_tests)
 	@touch $@
 
 # The stamp dates from the start of the build, so that an edit made meanwhile is not missed.

@@ -129,7 +129,7 @@ def test_the_samples_of_three_pythons_have_every_case_and_each_has_the_expected_
     assert len(whole) == 92 and set.union(*samples) == whole
     for sample in samples:
         assert len(sample) < len(whole) / 2
-        assert {"test_matrix[60]", "test_single"} <= sample
+        assert "test_matrix[60]" in sample
     left_out = whole - cases_run(folder, "--sample=matrices")
     assert {durations.function_of(case) for case in left_out} == {"test_matrix"}
 

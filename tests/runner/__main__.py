@@ -38,8 +38,8 @@ def everything(versions: list[str], cores: list[int]) -> list[Stage]:
     # them. A compiler would take those cores.
     compilers = [it.target for it in first]
     faults = [
-        Stage("test-scenarios", needs=installed, after=compilers, reserved=len(cores) // 4),
-        Stage("test-chaos-once", needs=installed, after=[*compilers, "test-scenarios"], reserved=4),
+        Stage("test-scenarios", needs=installed, after=compilers, reserved=len(cores) // 8),
+        Stage("test-chaos-once", needs=installed, after=[*compilers, "test-scenarios"], reserved=2),
     ]
     others = [*first, *queue, *faults]
     return [*others, Stage("test-alone", needs=installed, after=[it.target for it in others])]

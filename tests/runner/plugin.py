@@ -12,7 +12,7 @@ from runner import LOCK_FILE
 from runner.admission import pinned_to_cores, sharing_cores
 from runner.cpu_time import counting_cpu
 from runner.durations import CPU_PROPERTY, function_of, read_record
-from runner.selection import in_order, left_out_of_sample
+from runner.selection import in_order, is_in_sample
 
 QUICK_S = 3
 UNRECORDED_S = 30
@@ -78,8 +78,9 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
     if (listed := listed_cases(config)) is not None:
         left_out |= {case for case in items if listed.isdisjoint([case.nodeid, case.location[0]])}
     elif (sample := config.getoption("sample")) != "none":
+        part = sys.version_info.minor % SAMPLE_PARTS
         sampled = [case for case in items if sample == "all" or case.get_closest_marker("matrix")]
-        left_out |= left_out_of_sample(sampled, SAMPLE_PARTS, sys.version_info.minor % SAMPLE_PARTS)
+        left_out |= {case for case in sampled if not is_in_sample(case, SAMPLE_PARTS, part)}
     if config.getoption("quick"):
         left_out |= {case for case in items if longest_s.get(function_of(case.name), 0) >= QUICK_S}
     config.hook.pytest_deselected(items=list(left_out))

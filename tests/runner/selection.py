@@ -1,7 +1,6 @@
 """Which cases a run has, and in what order. Both depend only on the cases' names and on the record of durations."""
 
 import zlib
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 import pytest
@@ -15,22 +14,9 @@ def draw(case: pytest.Item, seed: str = "") -> float:
     return zlib.crc32(f"{seed} {case.name}".encode()) / 2**32
 
 
-def left_out_of_sample(cases: Sequence[pytest.Item], one_in: int, part: int) -> set[pytest.Item]:
-    """Divides each test's cases into `one_in` parts, and keeps that one, or one case if that part is empty.
-
-    A case that is expected to fail is always kept.
-    """
-    by_test: dict[str, list[pytest.Item]] = defaultdict(list)
-    for case in cases:
-        if not case.get_closest_marker("xfail"):
-            by_test[case.nodeid.partition("[")[0]].append(case)
-    left_out = set()
-    for siblings in by_test.values():
-        # The part's own cases come first.
-        siblings.sort(key=lambda case: (draw(case) - part / one_in) % 1)
-        in_part = sum(int(draw(case) * one_in) == part for case in siblings)
-        left_out.update(siblings[max(1, in_part) :])
-    return left_out
+def is_in_sample(case: pytest.Item, parts: int, part: int) -> bool:
+    """Each case is in one of the parts, but one that is expected to fail is in all."""
+    return int(draw(case) * parts) == part or case.get_closest_marker("xfail") is not None
 
 
 def in_order(
