@@ -35,12 +35,41 @@ one that another value brought. Every other disagreement raises. `_script_global
 - **Following a path without comparing could join the wrong object**, as when another task had appended its own trade at `ALL[0]`. A path is trusted only if no task has changed the variable, and the value is no later than the call. Otherwise the two parts must be equal.
 - **A call went round for ever if a variable had a lock in it.** Its watch always reports a change, so each try wanted a later time than the function's last pickle. The first call of a new pickle now accepts that pickle's times.
 - **Taking every filled memo for a cache gave wrong answers**, in 6 of 1,200 calls of the fork oracle. A parent filled and edited a singleton that a value had brought, and its child missed the edit. No ledger covers such a variable, so it is now a cache only if its entries are constants, and a child is always given it.
+- **Taking a variable's version after its pickle missed a change that a reducer made meanwhile.** The full suite showed it. The version is now taken first.
+- **A parent that was refused after its child had run was handed back for ever**, on one CPU. Each attempt's child left a used worker, which got the next attempt. b2aa64cc has that too, but these refusals made it common.
+  They are now reported at once, and any other refusal of a parent is reported after 16 hand-backs.
 - **Making a second read of a value a copy, as it was before, differs from a fork**, since `f(h, h)` has one object. Both reads now hold the task's own part. A program that bumps one of two reads would silently get 0, so that raises.
 
 ## What it costs
 
 Programs that were right only through the merging now raise, each with the variable's name. The commonest is an actor that changes a global which its arguments' code reads. `tenure.local` mends that.
 An actor cannot do better: `RATE = 1` in a driver whose `RATE` is 1 already leaves no trace, so two programs that need different answers send the same bytes.
+
+An async or threaded actor also refuses a function whose global differs from that of a call which is still running. Each such function had its own copy before.
+
+The code did not shrink as planned. `_script_globals` grew from 2,306 lines to about 2,750, where the target was 1,100, and about 700 lines went from `_actors` and `_values`. The prototype left out most of what is long here: paths, other jobs, actors' inputs, and the excuses.
+
+Calls that carry the script's code cost more. The figures are microseconds of CPU for each call, summed over the driver and its workers, with two CPUs on a busy machine. Each is the range of two runs.
+They include the undoing of a task's changes and its random streams, which came at the same time, and were not measured apart.
+
+| Call | b2aa64cc | Now |
+|---|---|---|
+| An empty task | 42 to 44 | 45 to 48 |
+| A task with a dataclass as its argument | 208 to 242 | 384 to 448 |
+| A task with an argument whose method reads two globals | 510 to 555 | 910 to 1,130 |
+| The same in a `put` value | 217 to 277 | 433 to 483 |
+| A task that makes such an object, and one that reads it | 490 to 590 | 1,100 to 1,180 |
+| An actor's call with a number | 25 to 26 | 32 to 34 |
+| An actor's call with a dataclass | 146 to 156 | 276 to 294 |
+
+Of 400 random calls, b2aa64cc differed silently from a fork in 88, and raised in 5. With the undoing of changes, none of 1,600 differs, and 13 raise.
+
+## What is left
+
+- A value that holds a view of a global array is not joined with that array (names-1).
+- An `Executor`'s worker keeps its own rules for a global that both it and its caller have changed (`_connectors/script`). Only the values that its calls read go through `arrivals`.
+  Rule 9 would refuse every pool whose calls fill a table of the script, which the guide allows, so that needs a design of its own.
+- A class that is only code is packed in a result with the other classes that it names. If the driver defines one of those again, a reader has the old one.
 
 ## Tests that changed
 
@@ -56,6 +85,7 @@ None was removed. Each keeps its program, unless this table says otherwise.
 | `a_lock_with_its_flag_and_its_count`, `a_parent_may_fill_a_global...` | Raise, and pass with `local` | A variable that cannot be pickled cannot be shown to be unchanged. |
 | `two_reads_of_a_holder_are_two_copies` | Raises, and passes with a deep copy | Both reads hold the task's own part. |
 | `an_object_that_the_script_has_only_moved` (2), `only_while_the_script_has_it_in_that_place` | Raise, and pass after a new `put` | A path cannot follow an object that has moved. |
+| `a_put_keeps_its_object_after_the_global_has_been_given_another[equal]` | Raises, and passes with `local` | A path cannot tell an equal new object from the old one. |
 | `the entries of a table are put after the value` | `TypeError`, as in the driver, and passes with `local` | A guess about handles is gone. |
 | `a_put_value_is_still_in_the_scripts_tables_after` | The error names `DESKS`, and not `BY_NAME` | Both have changed. |
 | `test_globals_that_an_actor_moves.py`, `an_arguments_arrival_does_not_undo_an_actors_update` | Raise, and pass with `local` | The actor has changed the variable. |

@@ -5,7 +5,7 @@ import textwrap
 import pytest
 
 from support.marks import REPRODUCTION
-from support.remedies import send
+from support.remedies import local, send
 
 pytestmark = REPRODUCTION
 
@@ -149,6 +149,7 @@ def test_a_put_keeps_its_object_after_the_global_has_been_given_another(run, rat
 
 
 REMEDIES = {
+    "test_a_put_keeps_its_object_after_the_global_has_been_given_another[equal]": local("__main__.CURVE"),
     **{
         f"test_a_decorated_task_has_the_drivers_id_of_the_run[{it}]": send("batch.RUN")
         for it in ("plain", "wrapped", "with_a_default", "with_a_generator")

@@ -168,6 +168,15 @@ CASES = {
             def __call__(self): return rng.random()
         report("StateError", lambda: call(run, made(Sampled)))
     """,
+    "a value may hold a view of a global array": """
+        import numpy
+        GRID = numpy.zeros((2, 2), int)
+        class Row:
+            def __init__(self): self.row = GRID[0]
+            def __call__(self): return [int(self.row[0]), int(GRID[0, 0])]
+        assert call(lambda it: GRID.any() or it(), Row()) == [0, 0]
+        report([1, 1], lambda: call(lambda it: GRID.fill(1) or it(), Row()))
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})
@@ -226,3 +235,6 @@ def test_another_jobs_code_has_a_namespace_of_its_own(cluster, pair):
         cluster, OWNER.replace("ADDRESS", repr(cluster.address)).replace("GUEST", repr(GUEST))
     )
     assert said == ["1,7,1,8,", "2"]
+
+
+OPEN_CASES = {"test_code_has_the_variables_of_its_call[a value may hold a view of a global array]": "names-1"}
