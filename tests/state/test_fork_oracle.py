@@ -28,7 +28,7 @@ OPEN_CASES = {
         "executors-script": "known-25",
     }.items()
     for test in ("test_calls", "test_many_calls")
-} | {"test_an_argument_shares_an_object_with_a_module_as_in_a_fork": "known-26"}
+} | {"test_an_argument_shares_an_object_with_a_module_as_in_a_fork": "draws-1"}
 
 LEFT_OUT = {"script": [], "module": ["Holder"]}
 """By where the variables are. A module's `Holder` has a test of its own, so that it hides no other bug."""
