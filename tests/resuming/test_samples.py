@@ -1,4 +1,4 @@
-"""Version 2 is frozen. Never make these samples again: a new format gets new ones beside them.
+"""Versions 2 and 3 are frozen. Never make these samples again: a new format gets new ones beside them.
 
 A `draft` was saved by e592424b, before the last amendments of version 2.
 """
@@ -11,10 +11,10 @@ import pytest
 
 from support.processes import Program
 from support.scenes.nights import computed, documents_in
-from tenure._resume.index import Entry, OldCall
+from tenure._resume.index import Entry, OldCall, Segment
 
 OPEN_CASES = {
-    f"test_a_name_that_format_2_loaded_whatever_its_function_did_is_still_loaded[{case}]": "resume-3"
+    f"test_a_name_that_format_2_loaded_whatever_its_function_did_is_still_loaded[{case}]": "resume-43"
     for case in ("unseeded", "waits", "command")
 }
 SAMPLES = Path(__file__).with_name("samples")
@@ -22,6 +22,7 @@ COMPUTED = {
     "format-2-launches": ["base", "bump", "inner", "of a connection", "outer"],
     "format-2-draft": ["error", "half batch"],
     "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer"],
+    "format-3": ["error", "half batch"],
 }
 
 
@@ -52,6 +53,19 @@ def test_each_field_of_format_2_that_is_still_read_is_used_in_a_sample():
     used = {name for it in entries for name, value in (it._asdict() | it.old._asdict()).items() if value}
     assert used == {*Entry._fields, *OldCall._fields} - {"computation", "has_ordered_sets", "is_skippable"}
     assert {it.kind for it in entries} == {"", "put", "record"}
+
+
+def test_each_field_of_format_3_is_used_in_its_sample():
+    segments = documents("format-3/run/*/index/*")
+    entries = [Entry(*row) for it in segments for _, _, rows in it["files"] for row in rows]
+    assert {name for it in entries for name, value in it._asdict().items() if value} == {*Entry._fields} - {
+        "old"
+    }
+    assert {it.kind for it in entries} == {"", "put", "record"}
+    assert {name for it in segments for name, value in it.items() if value} == set(vars(Segment()))
+    assert any("\0" in it.name for it in entries)
+    pickles = b"".join(it.read_bytes() for it in SAMPLES.glob("format-3/run/*/values/*"))
+    assert b"\x03set" in pickles and b"\x06global" in pickles
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():
