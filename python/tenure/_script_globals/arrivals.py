@@ -318,8 +318,8 @@ class Arrival:
         )
         part = ABSENT if path is None else shared_parts.follow(root, path)
         part = part if type(part) is type(copy) else ABSENT
-        if is_exempt:
-            return ABSENT if is_outdated else part
+        if is_exempt:  # No call says whether it has changed since a value was stored.
+            return part if self._is_argument else ABSENT
         if is_outdated or self._is_foreign(script, name, authors):
             if tie == "closure" and not _are_equal(part, copy):
                 return ABSENT
