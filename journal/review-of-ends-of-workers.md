@@ -21,8 +21,11 @@ Twelve modules were each called three times: in one process, in tasks, and in ta
 
 | The module | Outcome |
 |---|---|
-| Writes its rows to one file in an exit handler, by a rename there, or in `__del__` | The job fails and names the remedy. At b2aa64cc it lost the rows, printed an error and exited with 0. The reviewer had expected a silent loss with a single task, and that fails too. |
+| Writes its rows to one file in an exit handler, by a rename there, or in `__del__` | The job fails and names the remedy. At b2aa64cc it lost the rows, printed an error and exited with 0. |
 | Uses joblib, a kept process pool, `asyncio.to_thread`, a `QueueListener`, a `MemoryHandler`, a zip file in memory, or a gzip file that it drops | Right |
 | Opens SQLite or a temporary folder as it is imported | It raises and asks for a declaration, as at b2aa64cc. |
+
+One loss was found by reading. With a single task, its worker could create that file, and the driver's own handler then replaced it, with status 0. The author mended that in 83416298, and such a job now fails too.
+The reviewer ran that program only after the mend.
 
 Drafts and the head's own records were only read. No node or worker was killed.
