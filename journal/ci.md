@@ -114,7 +114,7 @@ Seven tenths of the CPU was in the interpreter, 18% in the kernel, and 3% in ten
 | 16 code units, still with thin LTO. `make install` on a busy machine. | 9:46 for `make demo` | 1:33 | Up to a tenth of empty tasks a second, by [an earlier measurement](task-cost.md). `make wheel` keeps one unit. |
 | The command skips `tenure/__init__.py`. | 200 ms a command | 49 ms | A second top-level package of 17 lines |
 | conda-forge's Python, which is built with profile-guided optimization, in place of pyenv's | 199 CPU seconds | 160 | CI no longer runs on a Python with a shared `libpython`. |
-| A third of the `by_version` cases on each later Python | 1,886 cases each | see below | A case that fails on one version only is missed two times in three, until `make test-whole`. |
+| A third of the `by_version` cases on each later Python | 1,886 cases each | about 650 | A case that fails on one version only is missed two times in three, until `make test-whole`. |
 
 ## Tried or considered, and not kept
 
@@ -126,7 +126,28 @@ Seven tenths of the CPU was in the interpreter, 18% in the kernel, and 3% in ten
   and a run under load records lower shares, which would admit more the next time. Measuring idle time needs no record. CPU is still recorded, to find the costly tests.
 - **Sharing clusters between cases.** A head and a node now cost 0.1 s. The fork server's 0.35 s could be saved, but each case has its own home,
   secret and environment, which its nodes inherit, and many check what a fresh node does. It was not built.
-- **Reading the process table less often.** Ending a cluster reads it three times, at 12 ms for 540 processes. That code is in a frozen file of `acceptance/`.
+
+## The first whole run: 20:43
+
+It used 503 CPU minutes, so 32 full cores would need 15.7 minutes. **The run is now bound by CPU, and no longer by waiting.** The machine was 87% to 90% busy while
+no cores were reserved. It ran on redesigns that had just landed, and 56 checks failed. Their owners traced them.
+
+| Stage | From, to | CPU minutes |
+|---|---|---|
+| The wheel | 0:07 to 1:30 | 12 |
+| The Rust tests, the simulator and the linters | 0:00 to 9:11 | 58 |
+| 9,804 cases on Python 3.11, with 80 workers | 1:31 to 20:00 | 361, of which 23 outside any case |
+| About 950 cases on each later Python | 1:30 to 14:13 | 56 |
+| The scenarios and the chaos run, beside the queue | 9:11 to 11:58 | 5 |
+| The `alone` cases | 20:00 to 20:32 | 3 |
+
+- **The guess of 14 to 16 minutes was wrong.** A case costs 2.0 CPU seconds on a full machine, where the sample said 1.4, and the Rust tests cost 45 minutes by themselves.
+- **There is no hot spot.** The costliest test, a fault test, has 3.7% of the main stage. Starting Python and importing is spread over all cases.
+- **About 55 of the 104 workers were always waiting for their turn,** and collecting took the first 70 s. So there are now 76, and the tests are compiled once beforehand.
+- **Eight reserved cores left a third of the machine idle** for scenarios that use two. They now reserve four, and the chaos run two.
+- **Ending a cluster read the table of processes three or six times,** at 12 ms for 540 processes. It now kills process groups.
+- **The last minute was idle,** waiting for a few long cases. The record of durations was old, and was refreshed.
+- Three generated matrices now run a third of their cases, and a later Python no longer runs at least one case of every test.
 
 ## A loss that the other build of Python showed
 
