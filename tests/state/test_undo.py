@@ -276,3 +276,20 @@ def test_a_per_worker_object_is_undone_and_not_built_again(script):
         [(rate, _)] = {tenure.get(bump.remote(market)) for _ in range(4)}
         assert rate == 2
         """).succeed()
+
+
+@pytest.mark.parametrize("call", ["hooks.run", "lambda it: hooks.run(it) + (hooks.NOTE is not note)"])
+def test_a_function_of_the_script_that_a_module_holds_keeps_no_change(script, tmp_path, call):
+    (tmp_path / "hooks.py").write_text("NOTE = None\ndef run(row): return NOTE(row)")
+    script(f"""
+        import tenure, hooks
+        ROWS = []
+        def note(row):
+            ROWS.append(row)
+            return len(ROWS)
+        hooks.NOTE = note
+        tenure.init(num_cpus=1)
+        task = tenure.remote({call})
+        assert [tenure.get(task.remote(it)) for it in range(4)] == [1] * 4
+        assert set(tenure.get(task.map(range(1000)))) == {{1}}
+        """).succeed()

@@ -71,15 +71,21 @@ class _Borrowing(dict[str, Any]):
     def __init__(self) -> None:
         super().__init__(__name__="__main__")
         self._before = dict(self)
+        self._found: dict[Later, object] = {}
+        """To put those in the dict would look like a task's change."""
 
     def update(self, sent: Namespace) -> None:  # type: ignore[override]
         super().update(sent)
         self._before.update(sent)
+        self._found.clear()
 
     def __getitem__(self, name: str) -> Any:
-        if type(own := super().__getitem__(name)) is Later:
-            self.update({name: (own := references.value_at(*own))})
-        is_data = own is self._before.get(name) and not is_code(own)
+        is_as_sent = (own := super().__getitem__(name)) is self._before.get(name)
+        if type(own) is Later:
+            if own not in self._found:
+                self._found[own] = references.value_at(*own)
+            own = self._found[own]
+        is_data = is_as_sent and not is_code(own)
         return of_the_running_task.get(name, own) if is_data else own
 
     def __reduce__(self) -> str:
