@@ -12,4 +12,4 @@ Found by a tester of the clients and connectors. Its kind is wrong answer (model
 
 **Test.** `test_what_a_builder_appends_is_there_once`.
 
-**What is left.** A builder's change to a result that `functools` has cached is not taken back, which is the kind of [known-25](known-25-change-reaches-later-tasks.md). In an actor, the builder of a method's argument changes its own copy of a global. No fix for either has been tried, and nothing shows that none exists.
+**What is left.** Nothing for cached results, which are [checked and undone](../undoing-a-tasks-changes.md). An actor now has [one namespace](../one-namespace-for-the-script.md).

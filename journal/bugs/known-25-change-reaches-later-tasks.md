@@ -10,4 +10,4 @@ Found by an earlier review.
 
 **Test.** `the_driver_can_take_back_a_tasks_change_to_a_module` and `test_what_tasks_leave.py`.
 
-**What is left.** Python cannot see a change inside native code. No fix was tried for a change to an installed library, to a cached result, or to a function's copy of the script's globals.
+**What is left.** A change inside native code or an installed library, which is a limit, and the script's globals in an `Executor`. The rest is [undone in place](../undoing-a-tasks-changes.md).

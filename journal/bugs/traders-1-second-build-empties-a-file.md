@@ -10,6 +10,6 @@ A tester of the clients found it. It is a regression since 0.2.0, and its kind i
 
 **The cost.** Each task that changes a per-worker object now costs a worker as well as a build. So does each switch between functions that need their own builds of an object with such effects.
 
-**What is left.** A changed object is still dropped, so its `TemporaryDirectory` goes with the files that finished tasks wrote there. A build for a second function still repeats an effect that is not listed above, such as a file that native code begins and closes. Nothing was tried for these. To replace the worker for every second build would make two functions that share one object start a worker at each switch.
+**What is left.** Nothing that is known. A changed object is [undone, and a second build is guarded](../undoing-a-tasks-changes.md).
 
 **The test.** Run `pytest tests -k a_second_build`.

@@ -37,7 +37,7 @@ class Recipe:
 def per_worker(builder: Callable[..., T], /, *args: Any, **kwargs: Any) -> ObjectRef[T]:
     """Returns a handle that arrives in a task as `builder(*args, **kwargs)`, which each worker calls once.
 
-    The object is never pickled, and a task must leave it unchanged. Handles among the arguments arrive as
+    The object is never pickled, and a task's changes to it are undone. Handles among the arguments arrive as
     their values. Workers drop the object once the handle is freed.
     """
     if isinstance(builder, TaskFunction) or not callable(builder) or inspect.iscoroutinefunction(builder):
