@@ -110,6 +110,7 @@ def test_a_function_that_mentions_a_view_keeps_its_state_after(site, name):
         import ctypes, numpy
         VIEW, other = (tenure.get(tenure.put(numpy.full(500_000, it))) for it in (0.0, 1.0))
         CALLS = []
+        tenure.local("__main__.CALLS")
         task = tenure.remote(lambda: CALLS.append(VIEW[0]) or len(CALLS))
         first = tenure.get(task.remote(), timeout=60)
         {WRITES[name]}
