@@ -105,7 +105,8 @@ A plain loop gives the stale curve too. For a *visible* setting, this is a choic
 |---|---|
 | `test_the_driver_names_a_variable_that_keeps_costing_workers` | Its `setdefault` is now undone, so it uses a list that is tested and then filled. |
 | `test_a_task_that_only_uses_an_object_costs_no_worker[defaults]` | Its change is now undone, so the step that must cost a worker sets the umask. |
-| `test_a_function_keeps_its_state_beside`, `test_cancel_does_not_fail_the_next_task_of_the_same_worker`, and four cases of `test_one_process.py` | They count calls, or keep a query, in a global of the script. That is now declared `local`. |
-| Two programs of `test_state_programs.py`, three tests of `test_own_state.py`, one case of `test_module_state.py` and two tests of mapped files in `test_sent_state.py` | A memo that the driver has filled needs no remedy now. |
+| `test_a_function_keeps_its_state_beside`, `test_cancel_does_not_fail_the_next_task_of_the_same_worker`, `test_a_function_keeps_its_state_while_the_driver_collects_its_handles`, `test_a_function_that_mentions_a_view_keeps_its_state_after`, and several cases of `test_one_process.py` | They count calls, or keep a query, in a global of the script. That is now declared `local`. |
+| Two programs of `test_state_programs.py`, three tests of `test_own_state.py`, one case of `test_module_state.py` and three tests of large tables in `test_sent_state.py` | A memo that the driver has filled needs no remedy now. |
 | `test_a_table_is_not_read_again_after_a_task` | It uses the ledger, and allows two readings before the quick check. |
+| `test_a_table_that_is_slow_to_check_is_local_unless_the_driver_has_changed_it` | Its frames are now quick to check, so it gives them a null, which makes them slow again. |
 | `test_an_actors_call_costs_no_digest_of_a_global_that_its_argument_reads` | Removed. It patched a module that no longer exists. |

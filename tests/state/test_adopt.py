@@ -82,7 +82,7 @@ def test_a_script_that_fails_without_the_drivers_value_is_run_again(folder):
 def test_a_table_that_is_slow_to_check_is_local_unless_the_driver_has_changed_it(folder):
     tables = """
         import numpy as np, polars as pl
-        KEPT, EDITED = (pl.DataFrame({"price": np.arange(2_000_000) + it}) for it in range(2))
+        KEPT, EDITED = (pl.DataFrame({"price": np.arange(2_000_000) + it}).shift() for it in range(2))
         """
     job = """
         import tenure, tables

@@ -1201,6 +1201,7 @@ PROGRAMS = {
     "a function keeps its process id, its lock or a setting in an attribute": """
         import os, threading
         CALLS = [0]
+        tenure.local("__main__.CALLS")
         def pid():
             if not hasattr(pid, "kept"): pid.kept = os.getpid()
             return pid.kept
@@ -1302,6 +1303,7 @@ PROGRAMS = {
     """,
     "a new text or annotation of a helper does not restart a worker's count": """
         CALLS = [0]
+        tenure.local("__main__.CALLS")
         def note(): pass
         def count():
             note()

@@ -53,6 +53,7 @@ def test_a_function_keeps_its_state_while_the_driver_collects_its_handles(site, 
     program = f"""
         import config
         CALLS, handles = [], {handles}
+        tenure.local("__main__.CALLS")
         count = tenure.remote(lambda: CALLS.append(config.RATE) or len(CALLS))
         for _ in range(3):
             handles.append(count.remote())

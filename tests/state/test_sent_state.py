@@ -1373,7 +1373,6 @@ REMEDIES = {
     **cases(
         test_a_large_table_that_only_seems_changed_need_not_fit_the_store,
         {
-            "loaded": setup("data.table()", "data.TABLE"),
             "copied": as_set_up("data.BOOK['base'] = data.BASE.copy()", "data", "data.BASE data.BOOK"),
         },
     ),

@@ -104,7 +104,9 @@ def _text_of(name: str, value: Any) -> str:
     if (type(kind) is type and kind in _PRINTED) or (
         module_of(kind) == "numpy" and peek(kind, "__name__").startswith(("float", "int", "bool"))
     ):
-        return str(value)
+        zone = getattr(value, "tzinfo", None)  # One of the job's own classes may raise.
+        is_plain = zone is None or module_of(type(zone)).partition(".")[0] in ("datetime", "zoneinfo")
+        return str(value) if is_plain else f"{value.replace(tzinfo=None)} in a {peek(type(zone), '__name__')}"
     if issubclass(kind, enum.Enum):
         return f"{peek(kind, '__name__')}.{namespace_of(value).get('_name_')}"
     if definitions.is_remote(kind):
