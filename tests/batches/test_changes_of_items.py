@@ -73,3 +73,22 @@ def test_a_rare_change_is_found_where_a_check_costs_more_than_an_item(run):
 @pytest.mark.xfail(strict=True, reason="ledger-1")
 def test_a_change_that_a_later_item_reverses_is_found_there_too(run):
     run(RARE, {2900: 1, 2902: -1})
+
+
+@pytest.mark.parametrize("count", ["COUNTS[0]", "Trade.count"])
+def test_no_item_finds_a_change_to_what_a_value_that_it_reads_has_brought(script, count):
+    script(f"""
+        import tenure
+        tenure.init(num_cpus=1)
+        COUNTS = [0]
+
+        class Trade:
+            count = 0
+
+            def bump(self):
+                {count} += 1
+                return {count}
+
+        bump = tenure.remote(lambda _, trades: tenure.get(trades[0]).bump())
+        assert set(tenure.get(bump.map(range(1000), trades=[tenure.put(Trade())]))) == {{1}}
+        """).succeed()

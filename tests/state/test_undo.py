@@ -293,3 +293,20 @@ def test_a_function_of_the_script_that_a_module_holds_keeps_no_change(script, tm
         assert [tenure.get(task.remote(it)) for it in range(4)] == [1] * 4
         assert set(tenure.get(task.map(range(1000)))) == {{1}}
         """).succeed()
+
+
+def test_a_flag_in_the_class_of_an_argument_guards_its_set_up(script):
+    script("""
+        import calendar, tenure
+        class Trade:
+            is_ready = False
+            def first_day(self):
+                if not Trade.is_ready:
+                    calendar.setfirstweekday(calendar.firstweekday() + 1)
+                    Trade.is_ready = True
+                return calendar.firstweekday()
+
+        tenure.init(num_cpus=1)
+        task = tenure.remote(lambda it: it.first_day())
+        assert [tenure.get(task.remote(Trade())) for _ in range(3)] == [1, 1, 1]
+        """).succeed()

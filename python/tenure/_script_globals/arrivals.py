@@ -135,6 +135,8 @@ class Arrival:
                 self._note_in_actor(script, taken)
         if script is scripts.current:
             classes.running.time = max(classes.running.time, self._time)
+            if taken and classes.has_started():
+                scripts.note_arrival(taken)
         self._copies, self._functions = {}, []  # A traceback may keep this object.
 
     def _set_time(self, time: int) -> None:

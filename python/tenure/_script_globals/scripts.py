@@ -441,6 +441,9 @@ script_id = int.from_bytes(os.urandom(8))
 changes_of_the_task: Callable[[], Iterable[str]] = tuple
 """Names what the running task has changed, apart from filling caches. `_functions.loaded` sets it."""
 
+note_arrival: Callable[[list[Variable]], object] = len
+"""It is told what a value has brought to a task that has started. `_functions.loaded` sets it."""
+
 loading: Briefing | None = None
 """That of the function that is being loaded."""
 

@@ -137,20 +137,6 @@ class Script(Region):
         name = change.name.removeprefix("__main__.")
         return change.old is ABSENT and name in self._namespace and name not in self._names
 
-    def brought(self) -> dict[str, object]:
-        """The globals that values have added since the task started."""
-        names = (
-            (it.name.removeprefix("__main__.") for it in self.ledger.changes() if self.is_brought(it))
-            if self.ledger
-            else ()
-        )
-        return {it: self._namespace[it] for it in names}
-
-    def keep(self, brought: dict[str, object]) -> None:
-        self._namespace.update(brought)
-        if self.ledger is not None:
-            self.ledger.accept()
-
     def borrowed_tables(self) -> set[str]:
         """The names of the modules' memos that it has among its globals."""
         return {
