@@ -31,6 +31,9 @@ An entry must be noted before its task can change it, and while any other change
 
 So a worker uses `sys.settrace` while a singleton is empty, for at most 500,000 events. When the fill is all that the task has changed, the ledger accepts it at once. A fill that is missed, as on another thread, costs the worker.
 
+A singleton that only an argument's code mentions comes anew with each task, so it cannot last. It first cost a worker for every second task. It is now undone like a keyed memo, which departs from the design:
+its constructor runs again in the same process, as it did before this change. The items of one part share it.
+
 ## Results
 
 Of the study's 31 counter-examples, 11 are right and 20 raise. The prototype was wrong on 3. Ten ordinary programs that each cost a worker for every task, or raised, now run in one worker (`test_programs_with_caches_and_settings.py`).

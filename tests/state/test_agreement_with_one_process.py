@@ -150,6 +150,7 @@ PROGRAMS = {
         def step(): global COUNT; COUNT += 1; return COUNT
         task = lambda: step()
         if "tenure" in globals():
+            tenure.local("__main__.COUNT")
             task = tenure.remote(task)
             call = lambda task: tenure.get(task.remote(), timeout=60)
         seen = [call(task), call(task)]

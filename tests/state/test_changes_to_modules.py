@@ -222,7 +222,6 @@ def test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map(run):
 
 REMEDIES = {
     "test_a_mock_with_a_spec_replaces_a_method_and_a_spy_does_no_harm": send("rates.Curve.rate"),
-    "test_a_tasks_write_to_a_small_mapped_file_arrives_or_raises": local("results.FILE"),
     "test_a_recursive_task_keeps_no_note_of_its_parents_set_up": local("formats.kinds"),
     "test_a_driver_goes_on_after_it_has_emptied_the_file_of_a_modules_map": local("data.TABLE"),
 }

@@ -198,3 +198,25 @@ def test_a_caller_may_fill_a_memo_between_its_calls(script, tmp_path):
 def test_a_child_has_the_entries_of_its_parent(run):
     child = "tenure.get(tenure.remote(lambda: get(1)).remote()) if tenure.is_initialized() else get(1)"
     run("import tenure\n" + MEMOS["a dict"], f"return get(number), {child}")
+
+
+def test_a_singleton_that_only_an_argument_mentions_costs_no_worker(script):
+    script("""
+        import os, tenure
+        MODEL = None
+        def model():
+            global MODEL
+            if MODEL is None:
+                MODEL = [os.getpid(), os.urandom(8)]
+            return MODEL
+
+        class Trade:
+            def value(self): return tuple(model())
+
+        tenure.init(num_cpus=1)
+        task = tenure.remote(lambda it: it.value())
+        of_tasks = {tenure.get(task.remote(Trade())) for _ in range(6)}
+        of_items = set(tenure.get(task.map([Trade() for _ in range(2000)])))
+        assert len({pid for pid, _ in of_tasks | of_items}) == 1
+        assert len(of_items) < 500, "A part's items share one."
+        """).succeed()

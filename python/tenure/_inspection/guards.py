@@ -19,14 +19,14 @@ class Guards:
         self._codes = {it for each in functions for it in bytecode.with_inner(each.__code__)}
         self._answers: dict[tuple[str, tuple[str, ...]], bool] = {}
 
-    def covers(self, change: Change) -> bool:
+    def covers(self, change: Change, is_sent_anew: bool = False) -> bool:
         """Whether the change is to a guard, or inside one.
 
-        A memo is trusted to guard nothing, except that a singleton's constructor must not run twice.
+        A memo is trusted to guard nothing, except that a singleton's constructor must not run twice. One
+        that `is_sent_anew` with each task's arguments could never last, so it is trusted too.
         """
-        trusted = (
-            ("flag", "keyed") if change.old is None or not change.can_undo else ("flag", "keyed", "singleton")
-        )
+        would_run_again = (change.old is None or not change.can_undo) and not is_sent_anew
+        trusted = ("flag", "keyed") if would_run_again else ("flag", "keyed", "singleton")
         return any(self._is_guard(it, trusted) for it in change.words)
 
     def has_any(self, words: Iterable[str]) -> bool:

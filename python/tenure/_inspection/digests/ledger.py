@@ -152,8 +152,12 @@ class Ledger:
         """Takes these new variables as they are now. Changes to any others are still to be found."""
         if (listing := self._listings.get(module)) is not None:
             table = listing.tables[0]
-            values = {it: table.namespace[it] for it in names if it in table.namespace and it not in table.saved}
-            roots = dict(Search(self._objects, hold_nothing, set(), self._is_anothers).roots_in(module, values))
+            values = {
+                it: table.namespace[it] for it in names if it in table.namespace and it not in table.saved
+            }
+            roots = dict(
+                Search(self._objects, hold_nothing, set(), self._is_anothers).roots_in(module, values)
+            )
             listing.roots.update(roots)
             table.saved.update((it, values[it]) for it in values.keys() & roots.keys())
             self._keep()

@@ -85,6 +85,9 @@ class Region:
     def is_brought(self, change: Change) -> bool:
         return False
 
+    def is_sent_anew(self, change: Change) -> bool:
+        return False
+
 
 def _pass_on(on_result: OnResult, region: weakref.ref[Region], store: Store, result: object) -> bool:
     return (alive := region()) is not None and on_result(alive, store, result)
@@ -136,6 +139,14 @@ class Script(Region):
         """Whether a value that the task has read has added that global."""
         name = change.name.removeprefix("__main__.")
         return change.old is ABSENT and name in self._namespace and name not in self._names
+
+    def is_sent_anew(self, change: Change) -> bool:
+        """Whether only values bring that global, so that each task has a new copy of it."""
+        name = change.name.removeprefix("__main__.")
+        return bool(self._definitions) and name in self._namespace and name not in self._names
+
+    def has_brought_globals(self) -> bool:
+        return any(it[:2] != "__" for it in self._namespace.keys() - self._names)
 
     def borrowed_tables(self) -> set[str]:
         """The names of the modules' memos that it has among its globals."""
