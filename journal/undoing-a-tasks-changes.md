@@ -97,7 +97,10 @@ so a runtime that checked it would refuse the programs that it exists for. The n
 
 **A cache whose key omits something.** Task 1 stores `CURVES["EUR"]`. Task 2 sets a date, reads that entry, and puts the date back. In program A, `build` reads the date inside a native library, and in program B it does not.
 The runtime sees the same calls. A fork gives A's second task a new curve. To recompute an entry whenever anything may differ from its first task is to have no cache, since the date may as well be a file or a clock.
-A plain loop gives the stale curve too. For a *visible* setting, this is a choice and not a necessity: the runtime could hide all entries while a task has any change. It would then have to see each hit, and `functools` shows none.
+A plain loop gives the stale curve too.
+
+**The second reading** accepted known-37, and the others only in part. Those of known-25 and known-26 stand for native state, and not for a library written in Python. The last stands for native settings and files.
+It was refuted for a change that the runtime can see, since such a task could be run again with the cache emptied. That part stays open as ledger-2.
 
 ## Tests that changed
 

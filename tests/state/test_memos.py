@@ -220,3 +220,8 @@ def test_a_singleton_that_only_an_argument_mentions_costs_no_worker(script):
         assert len({pid for pid, _ in of_tasks | of_items}) == 1
         assert len(of_items) < 500, "A part's items share one."
         """).succeed()
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-2")
+def test_a_task_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
+    run(MEMOS["a dict"], "RATE += number; return get()[0]")

@@ -86,6 +86,6 @@ UNSEEN = "test_a_change_that_no_digest_shows_ends_with_its_task"
 OPEN_CASES = {
     f"{test}[{place}-{case}]": bug
     for test, cases, bug in [(REPEATED, SET_UPS, "draws-2"), (UNSEEN, CHANGES, "draws-3")]
-    for case in cases.keys() - {"control"}
+    for case in cases.keys() - {"control", "a registration"}
     for place in ("module", "script")
 }

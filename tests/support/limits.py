@@ -98,19 +98,18 @@ LIMITS = {
         "model.curve('usd')[0] = 5; seen = call(model.read)",
         [1, 1],
     ),
-    "a memo's key omits a setting that a later task changes": Limit(
+    "a memo's key omits a file that is rewritten": Limit(
         """
-        import decimal
-        THIRDS = {}
-        def third(n):
-            if n not in THIRDS: THIRDS[n] = str(decimal.Decimal(n) / 3)
-            return THIRDS[n]
-        def rounded():
-            with decimal.localcontext(prec=2): return third(1)[:6]
+        import os, pathlib
+        TEXTS, PATH = {}, os.environ["REPORT"] + ".rate"
+        def load(path):
+            if path not in TEXTS: TEXTS[path] = pathlib.Path(path).read_text()
+            return TEXTS[path]
+        def rate(): return load(PATH)
         """,
-        "call(model.third, 1); seen = call(model.rounded)",
-        "0.3333",
-        of_a_fork="0.33",
+        "seen = [model.pathlib.Path(model.PATH).write_text(it) and call(model.rate) for it in '12']",
+        ["1", "1"],
+        of_a_fork=["1", "2"],
     ),
     "a task changes what a library keeps inside itself": Limit(
         "import calendar\ndef shift(): calendar.setfirstweekday(6)\ndef read(): return calendar.firstweekday()",

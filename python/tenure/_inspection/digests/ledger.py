@@ -430,6 +430,8 @@ class Ledger:
     def _is_plain(self, obj: object) -> bool:
         """A library's attributes may mirror state outside Python, and a `__del__` may have rows to save."""
         kind, contents = type(obj), self._objects.contents
+        if type(obj) is FunctionType and definitions.is_dispatcher(obj):  # It has a cache of its registry.
+            return False
         if type(kind) is type and (kind in NATIVE_BASES or kind in IMMUTABLE or kind in _PLAIN_CLASSES):
             return True
         if definitions.is_definition(kind) or definitions.is_remote(kind) or libraries.is_array(kind):

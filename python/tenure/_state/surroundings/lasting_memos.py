@@ -121,7 +121,7 @@ class Tracer:
         waiting = self._waiting.get(id(frame.f_code), [])
         for memo in [it for it in waiting if not it.is_empty()]:
             waiting.remove(memo)
-            self._events_left += _EVENTS_OF_A_TASK  # The limit is for tracing that finds nothing.
+            self._events_left = _MOST_EVENTS  # The limit is for tracing that finds nothing.
             self._on_fill(memo)
         self._depth -= event == "return"
         if not any(self._waiting.values()):
