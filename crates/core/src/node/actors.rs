@@ -122,6 +122,16 @@ impl Node {
                     owner.on_calls_started(actor, before);
                 }
             }
+            ActorMessage::AskIfUp { actor, caller, epoch } => {
+                if !self.runner.is_up(Life { owner: actor.owner.node, epoch }) {
+                    services.cx.send(from, Message::Actor(ActorMessage::EpochOver { actor, caller, epoch }));
+                }
+            }
+            ActorMessage::EpochOver { actor, caller, epoch } => {
+                if let Some(owner) = self.owners.of(caller) {
+                    owner.on_epoch_over(actor, epoch, &mut services.cx);
+                }
+            }
             ActorMessage::HasUnstartedCalls(attempt) => {
                 let task = services.placement.on_has_unstarted_calls(from, attempt, services.cx.now);
                 if let Some((parent, _)) = task.and_then(|task| services.leases.parent_of(task)) {

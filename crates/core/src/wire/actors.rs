@@ -79,6 +79,17 @@ pub enum ActorMessage {
         caller: ProcessId,
         before: AttemptId,
     },
+    /// From a caller whose calls are all unsent, in case the actor's owner is silent. Answered by `EpochOver`, but only if so.
+    AskIfUp {
+        actor: ActorId,
+        caller: ProcessId,
+        epoch: AttemptId,
+    },
+    EpochOver {
+        actor: ActorId,
+        caller: ProcessId,
+        epoch: AttemptId,
+    },
 
     /// From a runner to a submitter, again and again: this attempt has ended, and a call of its or of a descendant's has yet to
     /// start. If it raised, its retry goes on waiting.

@@ -243,6 +243,9 @@ impl World {
             }
             _ => false,
         };
+        if let Event::FromHead(FromHead::Ack { gives_verdicts: false, .. }) = event {
+            self.verdicts_withheld_at = Some(self.now);
+        }
         self.answered_at.extend(is_answer.then_some((node, self.now)));
         if let Some(machine) = self.machines.get_mut(&node) {
             machine.core.handle(self.now, event);

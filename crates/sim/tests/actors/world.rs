@@ -58,6 +58,8 @@ pub struct World {
     pub answered_at: BTreeMap<NodeId, Time>,
     /// When each had last gone without such an answer for [`HEARS_NOBODY_AFTER`].
     heard_nobody_at: BTreeMap<NodeId, Time>,
+    /// When the head last said that it gives no verdicts, as after it has heard too few members.
+    pub verdicts_withheld_at: Option<Time>,
     troubles: Vec<(Trouble, Range<Time>)>,
 }
 
@@ -86,6 +88,7 @@ impl World {
             transfers,
             answered_at: BTreeMap::new(),
             heard_nobody_at: BTreeMap::new(),
+            verdicts_withheld_at: None,
             troubles,
         };
         let drivers_cpus = if world.rng.u8(..4) == 0 { 4 } else { 0 };
@@ -196,7 +199,8 @@ impl World {
                 self.heard_nobody_at.get(&caller.node).is_some_and(|&at| at > since)
             } else {
                 let mut troubles = self.troubles.iter();
-                troubles.any(|(it, during)| during.end > since && it.parts(caller.node, HEAD))
+                self.verdicts_withheld_at.is_some_and(|at| at > since)
+                    || troubles.any(|(it, during)| during.end > since && it.parts(caller.node, HEAD))
             };
             must_wait
                 || is_out_of_reach(other)

@@ -222,11 +222,12 @@ fn watch(line: &mut Line, gap: Duration, job: JobId, cx: &mut Context) -> bool {
     }
     let hosts = [line.address(), line.sent_to.filter(|_| !line.sent.is_empty())];
     hosts.into_iter().flatten().for_each(|it| cx.expect_owner(it.host));
-    if line.address().is_some_and(|it| !is_silent(it.host, cx)) {
+    if let Some(address) = line.address().filter(|it| !is_silent(it.host, cx)) {
         line.unavailable_for = Duration::ZERO;
         // The host reports the actor's death only to the calls that it has.
-        if line.sent.is_empty() && line.ask_at <= cx.now && !is_silent(owner.node, cx) {
-            line.ask(cx);
+        if line.sent.is_empty() && line.ask_at <= cx.now {
+            cx.expect_owner(owner.node);
+            if is_silent(owner.node, cx) { line.ask_host(address, cx) } else { line.ask(cx) }
         }
         return false;
     }

@@ -112,6 +112,12 @@ impl Line {
         cx.send(actor.owner.node, Message::Actor(ActorMessage::Find { actor, caller, ended }));
     }
 
+    pub fn ask_host(&mut self, ActorAddress { host, epoch, .. }: ActorAddress, cx: &mut Context) {
+        let Self { actor, caller, .. } = *self;
+        self.ask_at = cx.now + ASK_EVERY;
+        cx.send(host, Message::Actor(ActorMessage::AskIfUp { actor, caller, epoch }));
+    }
+
     /// Sends nothing more until the owner has answered.
     pub fn ask_afresh(&mut self, cx: &mut Context) {
         self.status = None;

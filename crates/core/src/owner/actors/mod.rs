@@ -161,6 +161,14 @@ impl Owner {
         }
     }
 
+    pub fn on_epoch_over(&mut self, actor: ActorId, epoch: AttemptId, cx: &mut Context) {
+        let line = self.state.actors.lines.get_mut(&actor);
+        if let Some(line) = line.filter(|line| line.address().is_some_and(|it| it.epoch == epoch)) {
+            line.ended = epoch;
+            line.ask_afresh(cx);
+        }
+    }
+
     /// The attempt that made the call has been given up. One that has been sent is left to the actor's fences.
     pub fn withdraw_call(&mut self, call: TaskSeq, services: &mut Services) {
         if !matches!(self.state.tasks.phase(call), None | Some(Phase::Called(_) | Phase::Securing { .. })) {

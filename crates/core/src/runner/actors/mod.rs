@@ -214,6 +214,10 @@ impl Runner {
         }
     }
 
+    pub fn is_up(&self, life: Life) -> bool {
+        self.actors.inboxes.contains_key(&life.into())
+    }
+
     /// The attempt before which none of the caller's calls, up to the `last`, is waiting here.
     pub fn started_before(&self, life: Life, caller: OwnerId, last: AttemptId) -> AttemptId {
         let first = self.actors.inboxes.get(&life.into()).and_then(|inbox| inbox.first_waiting(caller));
