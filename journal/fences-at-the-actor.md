@@ -19,7 +19,7 @@ The change added 351 lines to the product, with a unit test, and deleted 432. It
 | Which calls does a fenced call wait for? | All that came before the fence | Only those of earlier attempts. That needs a search of the inbox, and fails for callers whose ancestors are not all named. The cost is one wait for other callers' inputs. |
 | How many ancestors does a call name? | The 13 that an attempt already knows | All of them. Every nested task would carry them, which is quadratic for a long chain of tasks. |
 | Are late calls of a try that raised refused? | No | Its descendants are promised to run at least once, and one may give back a lock. |
-| How long does a retry wait for such a try's calls? | Until they have started | The 20 s for which it waits for other descendants. They would then run among the retry's. |
+| How long does a retry wait for such a try's calls? | 20 s, as for other descendants. After that only its calls to the same actors wait. | Until they have started. That landed first, and a second reader found two programs that it hung: the actor was waiting for the retry, or had no room. Waiting only for their arrival would not do, since a call may have nowhere to go. |
 | An actor outlives the attempt that created it | When it is refused, it sends the call again without ancestors | A message from its owner. That can arrive after the fence. A live actor that is refused has provably outlived them, since no retry starts while a private actor runs. |
 | What does an inbox remember? | The last 65,536 tasks that were sent out again | Every attempt. A busy actor would forget a fence in seconds. |
 
@@ -29,14 +29,15 @@ It now checks that no call starts after one of a later attempt. Its tasks may ra
 
 ## What is weak
 
-- **A retry now waits for the calls of the try that raised before it starts at all.** If such a call's argument is made only by the retry, or only after the task's error has been read, the task never ends. Before, only the retry's calls to that actor waited.
+- **A retry starts up to 20 s later than it did,** if the try that raised has left a call that cannot start.
+- If the task needs a named resource, the retry does not start while such a call lacks an argument. So it never ends if only the retry makes that argument.
 - A descendant that is still running 20 s after a try raised makes its calls beside the retry's. That is leads-8, for actors.
 - A call is not refused if it comes late from more than 12 levels below the lost attempt, unless that is the driver's own task. Nor is one from a task that a crashed actor had submitted. Both are still ordered if they reached the actor first, and are cancelled if their caller's node can be told.
-- A retry no longer lends a named resource to such a call's argument. It holds none while it waits, but its parent might.
+- A retry no longer lends a named resource to such a call's argument. It holds none while it waits, but its parent or its child might.
 
 ## Tests that changed
 
-In these tests of `tests/ray_core`, the retry used to open the gate that the first try's argument waited at. The driver now opens it after a pause, and the assertions are the same or stricter.
+In two tests of `tests/ray_core`, the retry used to open the gate that the first try's argument waited at. The driver now opens it after a pause, and the assertions are the same or stricter.
 
-- `test_calls_that_tasks_leave_waiting.py`: `fails_for_good_still_run[True]`, `gives_back_an_actors_lock`, and `follow_those_of_the_try_that_raised`. The last no longer insists that the retry has the same worker, and has gained a case with a child.
-- `test_loans_around_waiting_calls.py`: the test of a retry's licence, which now requires the order too.
+- `follow_those_of_the_try_that_raised` no longer insists that the retry has the same worker, and has gained a case with a child. After its pause of 30 s the retry has started, and its call is held.
+- The test of a retry's licence in `test_loans_around_waiting_calls.py` now requires the order too.

@@ -65,12 +65,8 @@ def test_the_calls_of_a_task_that_fails_for_good_still_run(scene, retry_exceptio
         book.add.remote("failed")
         raise ValueError
 
-    recorded = record.remote(book, [late])
-    if retry_exceptions:  # The retry starts only after the first try's calls.
-        time.sleep(2)
-        gate.touch()
     with pytest.raises(ValueError):
-        get(recorded)
+        get(record.remote(book, [late]))
     gate.touch()
     assert comes_true(lambda: get(book.read.remote())[-2:] == ["price", "failed"], 15)
 
@@ -82,6 +78,7 @@ def test_a_try_that_raises_gives_back_an_actors_lock(scene, tmp_path, has_waitin
     @tenure.remote(max_retries=1, retry_exceptions=True)
     def record(book, prices):
         if (tmp_path / "tried").exists():
+            gate.touch()
             return tenure.get(book.try_lock.remote()) or time.sleep(5) or tenure.get(book.try_lock.remote())
         tenure.get(book.try_lock.remote())
         try:
@@ -91,11 +88,7 @@ def test_a_try_that_raises_gives_back_an_actors_lock(scene, tmp_path, has_waitin
         finally:
             book.unlock.remote()
 
-    recorded = record.remote(book, [late])
-    await_file(tmp_path / "tried")
-    time.sleep(2)
-    gate.touch()
-    assert get(recorded)
+    assert get(record.remote(book, [late]))
 
 
 @pytest.mark.parametrize("caller", ["itself", "a child"])

@@ -132,10 +132,29 @@ impl Node {
                     owner.on_epoch_over(actor, epoch, &mut services.cx);
                 }
             }
-            ActorMessage::HasUnstartedCalls(attempt) => {
-                let task = services.placement.on_has_unstarted_calls(from, attempt, services.cx.now);
-                if let Some((parent, _)) = task.and_then(|task| services.leases.parent_of(task)) {
-                    report_unstarted_calls(parent, &mut services.cx);
+            ActorMessage::HasUnstartedCalls { attempt, actor, lacks_input } => {
+                let now = services.cx.now;
+                let Some(task) = services.placement.on_has_unstarted_calls((from, attempt), actor, now)
+                else {
+                    return;
+                };
+                // The retry might keep a named resource from the input's task, while its own call waited behind this one.
+                let template = self.owners.get(task.owner).and_then(|it| it.pending_template(task.seq));
+                if lacks_input && template.is_some_and(|it| !it.needs.named.is_empty()) {
+                    services.placement.delay_retry((task, attempt), now);
+                }
+                if let Some((parent, _)) = services.leases.parent_of(task) {
+                    report_unstarted_calls(parent, (actor, lacks_input), &mut services.cx);
+                }
+            }
+            ActorMessage::AskIfHeld { retry, actor, caller } => {
+                if !services.placement.actors_called_before(retry, services.cx.now).contains(&actor) {
+                    services.cx.send(from, Message::Actor(ActorMessage::NotHeld { retry, actor, caller }));
+                }
+            }
+            ActorMessage::NotHeld { retry, actor, caller } => {
+                if let Some(owner) = self.owners.of(caller) {
+                    owner.lift_hold(actor, retry);
                 }
             }
             ActorMessage::Name(message) => self.on_name_message(from, *message),

@@ -21,12 +21,11 @@ use crate::context::Context;
 use crate::leases::Leases;
 use crate::timing::{ASK_GUARDIAN_EVERY, HICCUP, LEASE_WITH_SLACK, PING_AFTER, SUSPECT_AFTER};
 use crate::{
-    AttemptId, AttemptName, ChildOrder, Map, Member, Message, NodeId, OrphanMessage, Outcome, OwnerId,
-    TaskId, Terms, Time,
+    ActorId, AttemptId, AttemptName, ChildOrder, Map, Member, Message, NodeId, OrphanMessage, Outcome,
+    OwnerId, TaskId, Terms, Time,
 };
 
 /// A retry waits this long for the descendants of a try that raised, which may be endless or be waiting for it.
-/// It waits for their calls to actors until those have started, since they would otherwise run among its own.
 const EARLIER_TRY_AWAITED_FOR: Duration = Duration::from_secs(20);
 
 type Key = (TaskId, AttemptId);
@@ -43,6 +42,8 @@ pub(super) struct Rivals {
     unanswered: BTreeSet<(NodeId, AttemptId)>,
     /// The attempts whose descendants are confined, current ones too.
     confined: BTreeMap<Key, NodeId>,
+    /// When each was last reported to have a call that has yet to start, at each actor.
+    unstarted_calls: BTreeMap<Key, BTreeMap<ActorId, Time>>,
     /// How far this tick's look at those has got.
     cursor: Option<Bound<Key>>,
     /// The tasks to look at again, since they or their rivals have changed.
@@ -115,6 +116,7 @@ impl Rivals {
         if let Some(rival) = self.all.remove(&key) {
             self.by_runner.remove(&(rival.runner, key.1));
             self.timed.remove(&key);
+            self.unstarted_calls.remove(&key);
             self.confined.remove(&key);
             self.changed.push_back(key.0);
         }
@@ -409,15 +411,29 @@ impl Placement {
     /// Returns the attempt's task, if the attempt is remembered.
     pub fn on_has_unstarted_calls(
         &mut self,
-        runner: NodeId,
-        attempt: AttemptId,
+        (runner, attempt): (NodeId, AttemptId),
+        actor: ActorId,
         now: Time,
     ) -> Option<TaskId> {
         let task = *self.rivals.by_runner.get(&(runner, attempt))?;
-        if let State::Raised { due } = &mut self.rivals.all.get_mut(&(task, attempt))?.state {
+        self.rivals.unstarted_calls.entry((task, attempt)).or_default().insert(actor, now);
+        Some(task)
+    }
+
+    /// If the attempt has raised and its retry has yet to start, that goes on waiting.
+    pub fn delay_retry(&mut self, key: Key, now: Time) {
+        if let Some(Rival { state: State::Raised { due }, .. }) = self.rivals.all.get_mut(&key) {
             *due = now + EARLIER_TRY_AWAITED_FOR;
         }
-        Some(task)
+    }
+
+    /// The actors at which a call of an earlier try's has yet to start. A report that has not been repeated lapses.
+    pub fn actors_called_before(&self, retry: AttemptName, now: Time) -> BTreeSet<ActorId> {
+        let tries =
+            self.rivals.unstarted_calls.range((retry.task, AttemptId(0))..(retry.task, retry.attempt));
+        let counted = tries.filter(|&(key, _)| self.rivals.all[key].state == State::Counted);
+        let reports = counted.flat_map(|(_, reports)| reports);
+        reports.filter(|&(_, &at)| now - at < EARLIER_TRY_AWAITED_FOR).map(|(&actor, _)| actor).collect()
     }
 
     pub(super) fn on_rival_ended(&mut self, key: Key, outcome: &Outcome, now: Time) {

@@ -91,9 +91,24 @@ pub enum ActorMessage {
         epoch: AttemptId,
     },
 
-    /// From a runner to a submitter, again and again: this attempt has ended, and a call of its or of a descendant's has yet to
-    /// start. If it raised, its retry goes on waiting.
-    HasUnstartedCalls(AttemptId),
+    /// From a runner to a submitter, again and again: this attempt has ended, and a call to this actor that it or a descendant
+    /// has made has yet to start.
+    HasUnstartedCalls {
+        attempt: AttemptId,
+        actor: ActorId,
+        lacks_input: bool,
+    },
+    /// To the owner of the retry's task: has an earlier try such a call? Answered by `NotHeld`, but only if not.
+    AskIfHeld {
+        retry: AttemptName,
+        actor: ActorId,
+        caller: ProcessId,
+    },
+    NotHeld {
+        retry: AttemptName,
+        actor: ActorId,
+        caller: ProcessId,
+    },
 
     Name(Box<NameMessage>),
 }
@@ -104,6 +119,8 @@ pub struct Fence {
     pub attempt: AttemptName,
     /// The earlier attempts that raised, and whose descendants run on. All the others have been given up.
     pub spared: Vec<AttemptId>,
+    /// The actors at which their calls had yet to start (`owner/actors/holds.rs`).
+    pub held: Vec<ActorId>,
 }
 
 /// The attempts on whose behalf a worker makes a call (`runner/actors/fences.rs`).

@@ -205,6 +205,7 @@ pub(super) fn tick(state: &mut OwnerState, gap: Duration, cx: &mut Context) {
             line.last_used = cx.now;
             overdue.extend(watch(line, gap, results.job, cx).then_some(actor));
             hurrying::tick(line, tasks, results, cx);
+            line.holds.ask_if_due(actor, results.owner.process, cx);
             if !std::mem::replace(&mut line.is_due, true) {
                 due.push_back(actor);
             }

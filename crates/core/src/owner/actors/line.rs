@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::holds::Holds;
 use super::hurrying::Standstill;
 use crate::context::Context;
 use crate::placement::calls::position;
@@ -62,6 +63,7 @@ pub(super) struct Line {
     /// The calls that were sent before this attempt are known to have been given to the actor's worker.
     pub started_before: AttemptId,
     ask_if_started_at: Time,
+    pub holds: Holds,
     /// The calls that may be able to pass those of earlier tasks.
     ready: BTreeSet<TaskSeq>,
     pub ask_at: Time,
@@ -91,6 +93,7 @@ impl Line {
             last_attempt: None,
             started_before: AttemptId::default(),
             ask_if_started_at: cx.now,
+            holds: Holds::default(),
             ready: BTreeSet::new(),
             ask_at,
             unavailable_for,
@@ -156,7 +159,10 @@ impl Line {
         position(&self.sent, attempt).and_then(|index| self.sent.remove(index)).is_some()
     }
 
-    pub fn add(&mut self, call: TaskSeq, &Caller { attempt, task, .. }: &Caller) {
+    pub fn add(&mut self, call: TaskSeq, &Caller { attempt, task, ref origin }: &Caller) {
+        if let Some(origin) = origin {
+            self.holds.add(call, self.actor, &origin.fences);
+        }
         if self.is_empty() {
             self.task_starts.clear();
         } else if attempt.is_some() && attempt != self.last_attempt {
@@ -208,7 +214,7 @@ impl Line {
     /// The place of an unsent call that is no longer waiting for its inputs, and is the first of its task's.
     pub fn next_ready(&mut self, has_inputs: impl Fn(TaskSeq) -> bool) -> Option<usize> {
         let is_dead = matches!(self.status, Some(ActorStatus::Dead(_)));
-        let is_ready = |call| is_dead || has_inputs(call);
+        let is_ready = |call| is_dead || (has_inputs(call) && !self.holds.contains(call));
         if self.unsent.front().is_some_and(|&call| is_ready(call)) {
             return Some(0);
         }

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `lives` | whether an actor is up, starts again or is dead |
 //! | `line`, `calls` | the order of one caller's calls to one actor, and when each is sent |
+//! | `holds` | a retry's calls that must follow those of a try that raised |
 //! | `answers` | what becomes of a call that was sent |
 //! | `hurrying` | calls that stand still for want of a named resource |
 //!
@@ -11,6 +12,7 @@
 
 pub(super) mod answers;
 pub(super) mod calls;
+mod holds;
 mod hurrying;
 mod line;
 pub(super) mod lives;
@@ -100,11 +102,12 @@ pub(super) fn on_run_ended(
 }
 
 /// The attempt is not its task's first. Its calls, and those of its descendants, say so to each actor.
-pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, placement: &Placement) {
+pub(super) fn fence_earlier_attempts(run: &mut Run, attempt: AttemptName, placement: &Placement, now: Time) {
     let fences = &mut Arc::make_mut(run.ancestry.get_or_insert_default()).fences;
     fences.retain(|fence| fence.attempt.task != attempt.task);
     fences.drain(..(fences.len() + 1).saturating_sub(Ancestors::MOST));
-    fences.push(Fence { attempt, spared: placement.counted_attempts(attempt.task) });
+    let held = placement.actors_called_before(attempt, now).into_iter().collect();
+    fences.push(Fence { attempt, spared: placement.counted_attempts(attempt.task), held });
 }
 
 pub(super) fn tick(state: &mut OwnerState, services: &mut Services) {
@@ -152,6 +155,26 @@ impl Owner {
                 .expect("it has calls")
                 .has_started(attempt, cx),
             Some(_) => true,
+        }
+    }
+
+    /// The actors at which some of these are calls that have yet to start, and whether any of those lacks an input.
+    pub fn unstarted_calls(&mut self, tasks: &[TaskId], cx: &mut Context) -> BTreeMap<ActorId, bool> {
+        let mut actors = BTreeMap::new();
+        for &TaskId { owner, seq } in tasks {
+            if owner == self.state.results.owner && self.is_call_unstarted(seq, cx) {
+                let call = self.state.tasks.get(seq).expect("it is unfinished");
+                let lacks_input = !matches!(call.phase(), Some(Phase::AwaitingActor | Phase::Called(_)));
+                *actors.entry(call.actor()).or_default() |= lacks_input;
+            }
+        }
+        actors
+    }
+
+    pub fn lift_hold(&mut self, actor: ActorId, retry: AttemptName) {
+        if self.state.actors.lines.contains_key(&actor) {
+            let line = self.state.actors.wake(actor);
+            line.holds.lift(retry).into_iter().for_each(|call| line.note_ready(call));
         }
     }
 

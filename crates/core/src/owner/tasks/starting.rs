@@ -584,6 +584,7 @@ fn send(
             run,
             crate::AttemptName { task: name, attempt: id },
             &services.placement,
+            services.cx.now,
         );
     }
     run.phase = Phase::Placed(node, id);

@@ -1,8 +1,8 @@
 //! Keeps the calls of a task's earlier attempts, and of their descendants, from running among those of a later attempt.
 //!
 //! Invariant: **once a later attempt's call has come, it starts after every call that came before it, and any call that comes from
-//! an attempt which was given up is refused.** A try that raised is not given up. Its retry starts only once its calls have
-//! (`node/descendants.rs`).
+//! an attempt which was given up is refused.** A try that raised is not given up. Its retry's calls are sent only once its own
+//! have started (`owner/actors/holds.rs`).
 
 use std::collections::VecDeque;
 
@@ -67,7 +67,10 @@ mod tests {
     #[test]
     fn a_later_attempt_follows_what_came_before_it_and_shuts_out_those_that_were_given_up() {
         let (mut fences, child) = (Fences::default(), name(2, 9));
-        let third = origin(&[name(1, 3)], vec![Fence { attempt: name(1, 3), spared: vec![AttemptId(2)] }]);
+        let third = origin(
+            &[name(1, 3)],
+            vec![Fence { attempt: name(1, 3), spared: vec![AttemptId(2)], held: Vec::new() }],
+        );
         assert_eq!(fences.admit(&origin(&[name(1, 1), child], Vec::new()), 10), Some(0));
         assert_eq!(fences.admit(&third, 11), Some(11));
         assert_eq!(fences.admit(&third, 12), Some(11));

@@ -1,0 +1,140 @@
+"""The calls that an earlier attempt has left neither keep its retry from starting, nor run among the retry's."""
+
+import signal
+import time
+
+import pytest
+
+import tenure
+from support.actors import Log, answer, start
+from support.tasks import gated, get
+
+
+class Total:
+    value = 0
+
+    def reset(self):
+        self.value = 0
+
+    def add(self, amount):
+        self.value += amount
+
+    def read(self):
+        return self.value
+
+
+@pytest.mark.parametrize("loss", ["raises", "crashes"])
+def test_a_retry_starts_though_its_first_try_has_reported_to_an_actor_that_awaits_it(pair, trace, loss):
+    coordinator = start(Log)
+
+    @tenure.remote(max_retries=1, retry_exceptions=True)
+    def work():
+        for _ in range(2000):
+            coordinator.add.remote(bytes(2000))
+        if trace.note("try") == 1:
+            if loss == "crashes":
+                signal.raise_signal(signal.SIGKILL)
+            raise ConnectionError
+        return 5
+
+    assert tenure.get(coordinator.call.remote(lambda: tenure.get(work.remote())), timeout=30) == 5
+
+
+def test_a_retry_starts_though_its_first_try_has_called_an_actor_that_has_no_room(cluster, trace):
+    cluster.start()
+    log = start(Log, resources={"absent": 1})
+
+    @tenure.remote(max_retries=1, retry_exceptions=True)
+    def work():
+        log.add.remote("begun")
+        if trace.note("try") == 1:
+            raise ConnectionError
+        return 5
+
+    assert tenure.get(work.remote(), timeout=30) == 5
+
+
+@pytest.mark.parametrize("max_calls", [0, 1], ids=["any worker", "new worker"])
+def test_only_its_calls_to_that_actor_wait_and_they_follow_the_first_trys(cluster, trace, max_calls):
+    cluster.start()
+    log, other = start(Log, resources={"absent": 1}), start(Log)
+    late = [gated.options(num_cpus=0).remote(trace, "argument", 1)]
+
+    @tenure.remote(max_retries=1, retry_exceptions=True, max_calls=max_calls)
+    def work():
+        number = trace.note("try")
+        tenure.get(other.add.remote(number))
+        added = log.add.remote(late[0] if number == 1 else number)
+        if number == 1:
+            raise ConnectionError
+        trace.note("called")
+        return tenure.get(added)
+
+    worked = work.remote()
+    trace.wait_for("called")
+    cluster.add_node(resources={"absent": 1})
+    assert get(log.read.remote()) == []
+    time.sleep(25)
+    trace.open("argument")
+    assert get(worked) == 2
+    assert get(log.read.remote()) == [1, 2]
+
+
+@pytest.mark.parametrize("route", ["direct", "through an actor"])
+def test_a_lost_attempts_late_call_is_refused_however_the_retry_resets_the_actor(cluster, trace, route):
+    sound, doomed = cluster.start(2, cpus=3)
+    total, front = start(Total, **sound.pin), start(Log, **sound.pin)
+    late = [gated.options(**sound.pin).remote(trace, "amount", 100)]
+    grandchild = tenure.remote(**sound.pin)(lambda: total.add.remote(late[0]) and None)
+    child = tenure.remote(**doomed.pin)(lambda: grandchild.remote() and None)
+
+    def ask(call):
+        return get(call()) if route == "direct" else get(front.call.remote(lambda: get(call())))
+
+    @tenure.remote(**doomed.pin)
+    def parent():
+        ask(lambda: total.reset.remote())
+        trace.stop_at(f"reset {trace.note('run')}")
+        get(child.remote())
+        time.sleep(1)
+        trace.stop_at("posted")
+        time.sleep(3)
+        return ask(lambda: total.read.remote())
+
+    booked = parent.remote()
+    trace.open("reset 1")
+    trace.wait_for("posted")
+    doomed.kill()
+    doomed.start()
+    trace.wait_for("reset 2")
+    trace.open("amount")
+    time.sleep(2)
+    trace.open("reset 2")
+    trace.open("posted")
+    assert get(booked) == 100
+
+
+def test_a_task_that_has_used_an_actor_keeps_no_fallback_for_a_wait(cluster, trace):
+    near, far = cluster.start(2)
+    log, book = start(Log, **far.pin), start(Log, **near.pin)
+    get([log.pid.remote(), book.pid.remote()])
+    cluster.head.kill()
+    pin = near.pin
+
+    @tenure.remote(num_cpus=0, **pin)
+    def count_ready():
+        child = tenure.remote(num_cpus=0, **pin)(lambda: tenure.get(log.add.remote(1)))
+        get(book.pid.remote())
+        handles = [log.add.remote(1), child.remote()]
+        try:
+            count = len(list(tenure.as_completed(handles))) + len(tenure.wait(handles, num_returns=2)[0])
+        except tenure.exceptions.TenureError:
+            count = 0
+        return tenure.get(book.add.remote(count))
+
+    far.pause()
+    counted = count_ready.remote()
+    time.sleep(14)
+    far.resume()
+    answer(counted)
+    assert get(book.read.remote()) == [4]
