@@ -72,7 +72,7 @@ def test_only_its_calls_to_that_actor_wait_and_they_follow_the_first_trys(cluste
 
     worked = work.remote()
     trace.wait_for("called")
-    cluster.add_node(resources={"absent": 1})
+    cluster.add_node(cpus=1, resources={"absent": 1})
     assert get(log.read.remote()) == []
     time.sleep(25)
     trace.open("argument")
