@@ -48,7 +48,9 @@ From 43000000, at 01d2fc6b:
 | `--doubts`, `--writers`, `--accounts` | 1,200 each | 0 | |
 | `--small-drivers` | 1,200 | 5 waits, 1 loss | 1 |
 
-Two of those five waits also fail on b2aa64cc. The others, 43000366, 43000505 and 43000759, are new: their tasks' inputs now [wait for room](limits-of-the-core.md#every-copy-dies-at-once).
+From 44000000, at c68023a5, none of 3,000 plain seeds failed, and 2 of 600 with `--small-drivers` showed waits.
+
+Two of the five earlier waits also fail on b2aa64cc. The others, 43000366, 43000505 and 43000759, are new: their tasks' inputs now [wait for room](limits-of-the-core.md#every-copy-dies-at-once).
 
 ## Tests that changed
 

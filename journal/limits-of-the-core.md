@@ -41,7 +41,7 @@ This is what stays of known-4. A `put` does not fit in memory, no other node has
 
 When `put` returns, the history in which the disk will fail looks like the one in which it will not. The runtime must accept the value in both or in neither.
 To refuse it would fail every program that spills on one machine. Once it is accepted, its only bytes are on that disk, and nothing can restore what the disk destroys.
-A second file on the same disk would survive some damage, but not all, and would halve the room.
+A second file on the same disk would survive some damage, and would halve the room. So the proof covers a disk that loses everything, and for lesser damage one file is a choice.
 
 The test is `a_put_that_has_returned_outlives_damage_to_its_owners_disk`.
 

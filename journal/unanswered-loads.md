@@ -6,6 +6,7 @@ Earlier fixes had narrowed that: owners kept named values for late holds, and re
 ## The rule
 
 A load that is not answered in 8 s gives a dead handle, whose use raises `OwnerLostError` and says to unpickle it again. A driver's `get` tries the name again by itself.
+`wait` and `as_completed` raise that error too. At first they returned the handle, though its task might be running, as [a second reader](review-of-the-core.md) found.
 A task whose load has given up is discarded, and runs again once the owner is back. Code with state cannot run again, so it waits, and its caller is told in time.
 
 Owners keep nothing for late holds. `owner/results/names.rs`, `borrows/loaded_names.rs`, two messages and the oracle's `names.rs` are deleted.

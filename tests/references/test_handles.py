@@ -296,6 +296,9 @@ def test_a_freed_name_that_is_loaded_while_its_owner_seems_dead_fails_no_carrier
     for dead in (handle, carried, stored, echo.remote(handle)):
         with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
             get(dead)
+    for wait in tenure.wait, lambda handles: list(tenure.as_completed(handles)):
+        with pytest.raises(OwnerLostError, match="Unpickle the handle again"):
+            wait([handle])
     with pytest.raises(ObjectFreedError):
         get(pickle.loads(name))
 

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_core::{ReadMode, Reply, Request, RequestId};
+use tenure_core::{ReadMode, Refusal, Reply, Request, RequestId};
 
 use crate::channel::{Channel, SIGNAL_CHECK, StreamId, Topic};
 use crate::handle::ObjectRef;
 use crate::misses::Misses;
-use crate::reads;
 use crate::session::Session;
+use crate::{errors, reads};
 
 /// It holds each handle from `add` until `take` returns it.
 #[pyclass(module = "tenure._native")]
@@ -101,6 +101,9 @@ impl Completions {
 impl Completions {
     fn add(&mut self, py: Python<'_>, handle: Py<ObjectRef>) -> PyResult<()> {
         self.channel.check_open()?;
+        if handle.get().is_unanswered() {
+            return Err(errors::of_dead_handle(py, handle.get().id(), Refusal::Unanswered));
+        }
         self.watch(py, handle).map(drop)
     }
 
