@@ -225,3 +225,29 @@ def test_a_singleton_that_only_an_argument_mentions_costs_no_worker(script):
 @pytest.mark.xfail(strict=True, reason="ledger-2")
 def test_a_task_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
     run(MEMOS["a dict"], "RATE += number; return get()[0]")
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-3")
+def test_a_chain_of_results_may_fill_a_memo_of_lists(script):
+    script("""
+        import tenure
+        FACTORS = {}
+        def factors(year):
+            if year not in FACTORS:
+                FACTORS[year] = [1 / (1 + year)]
+            return FACTORS[year]
+
+        class State:
+            def __init__(self, year): self.year = year
+            def step(self): return factors(self.year) and State(self.year + 1)
+
+        tenure.init(num_cpus=1)
+        step, state = tenure.remote(lambda it: it.step()), State(0)
+        for _ in range(3):
+            state = step.remote(state)
+        try:
+            year = tenure.get(state).year
+        except tenure.exceptions.StateError:
+            year = None
+        assert year == 3
+        """).succeed()
