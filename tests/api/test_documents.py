@@ -78,6 +78,7 @@ def test_the_known_issues_have_a_row_for_each_open_case():
     sources = "\n".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
     tables = "\n".join(re.findall(r"^OPEN_CASES\b.*?(?=^\w|\Z)", sources, re.DOTALL | re.MULTILINE))
     bugs = set(re.findall(r'[:,]\s+"([a-z]+-\d+)[?:"]', tables))
-    first_cells = re.findall(r"^\|(.*?)\|", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    pages = (ROOT / "docs/known-issues.md").read_text() + (ROOT / "docs/limits.md").read_text()
+    first_cells = re.findall(r"^\|(.*?)\|", pages, re.MULTILINE)
     assert bugs
     assert bugs - set(re.findall(r"[a-z]+-\d+", " ".join(first_cells))) == set()
