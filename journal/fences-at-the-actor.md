@@ -30,8 +30,8 @@ It now checks that no call starts after one of a later attempt. Its tasks may ra
 ## What is weak
 
 - **A retry starts up to 20 s later than it did,** if the try that raised has left a call that cannot start.
-- If the task needs a named resource, the retry does not start while such a call lacks an argument. So it never ends if only the retry makes that argument.
-- A descendant that is still running 20 s after a try raised makes its calls beside the retry's. That is leads-8, for actors.
+- If the task needs a named resource, the retry does not start while such a call lacks an argument. So it never ends if only the retry makes that argument. That is calls-4.
+- A descendant that is still running 20 s after a try raised makes its calls beside the retry's. That is calls-2, which is leads-8 for actors.
 - A call is not refused if it comes late from more than 12 levels below the lost attempt, unless that is the driver's own task. Nor is one from a task that a crashed actor had submitted. Both are still ordered if they reached the actor first, and are cancelled if their caller's node can be told.
 - A retry no longer lends a named resource to such a call's argument. It holds none while it waits, but its parent or its child might.
 

@@ -35,6 +35,6 @@ They are in `tests/ray_core/test_waits_beside_stalls.py`.
 |---|---|
 | A wait for one of two tasks, of which one is stalled and one takes 18 s | Right |
 | A method catches the error of its wait for a stalled task | Right |
-| A driver unpickles a running task's handle while its owner is paused, and waits for it after the pause | **The wait returned it,** though the task was running and its owner was back. It widens seeds-3. |
+| A driver unpickles a running task's handle while its owner is paused, and waits for it after the pause | **The wait returned it,** though the task was running and its owner was back. Such a wait now raises. |
 
 A loop of `wait(timeout=1)` never hears of a stall, where it used to be given the task as failed. That follows from the rule, and was not run.

@@ -9,6 +9,11 @@ import tenure
 from support.actors import Log, answer, start
 from support.tasks import gated, get
 
+OPEN_CASES = {
+    "test_a_child_that_outlasts_its_try_makes_no_call_among_the_retrys": "calls-2",
+    "test_a_retry_that_needs_a_licence_may_release_its_first_trys_argument": "calls-4",
+}
+
 
 class Total:
     value = 0
@@ -138,3 +143,41 @@ def test_a_task_that_has_used_an_actor_keeps_no_fallback_for_a_wait(cluster, tra
     far.resume()
     answer(counted)
     assert get(book.read.remote()) == [4]
+
+
+def test_a_retry_that_needs_a_licence_may_release_its_first_trys_argument(cluster, trace):
+    cluster.start(resources={"licence": 1})
+    log, late = start(Log), [gated.options(num_cpus=0).remote(trace, "argument", 1)]
+
+    @tenure.remote(max_retries=1, retry_exceptions=True, resources={"licence": 1})
+    def work():
+        if trace.note("try") == 1:
+            log.add.remote(late[0])
+            raise ConnectionError
+        trace.open("argument")
+
+    assert tenure.wait([work.remote()], timeout=30)[0]
+
+
+def test_a_child_that_outlasts_its_try_makes_no_call_among_the_retrys(cluster, trace):
+    cluster.start(cpus=3)
+    total = start(Total)
+
+    @tenure.remote
+    def child():
+        if trace.note("child") == 1:
+            trace.stop_at("first child")
+        get(total.add.remote(1))
+
+    @tenure.remote(max_retries=1, retry_exceptions=True)
+    def work():
+        get(total.reset.remote())
+        added = child.remote()
+        if trace.note("try") == 1:
+            raise ConnectionError
+        get(added)
+        trace.open("first child")
+        time.sleep(2)
+        return get(total.read.remote())
+
+    assert get(work.remote()) == 1

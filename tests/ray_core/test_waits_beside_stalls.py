@@ -10,8 +10,6 @@ import tenure
 from support.actors import Log, answer, start
 from tenure.exceptions import OwnerLostError
 
-OPEN_CASES = {"test_a_wait_does_not_pass_a_running_task_whose_name_was_loaded_during_a_pause": "seeds-3"}
-
 
 @contextlib.contextmanager
 def paused_lender(cluster, script, making="tenure.put(5)"):
