@@ -21,6 +21,9 @@ A task that lacks the driver's value may crash, and so hide later differences. T
 
 The cost of a variable was first taken from the sizes that the warning about slow checks uses. Those gave 412 µs for a fitted model whose 600 tasks took 23 s, and nothing for a Polars table. It is now timed.
 
+It is also run again after a variable has cost workers. The first version was not, and a nightly job then still took over 60 s: once its singleton was `local`, QuantLib's date cost the workers instead.
+With both lines, that job took 7.6 s, beside 8.4 s for a plain loop and 73 s with no lines. These are single runs on four busy cores.
+
 ## What is weak
 
 - An unreadable object that the driver has changed, such as a SQLite table that it has filled, looks like one that it has not. It gets `local`, with a sentence that asks for a check.

@@ -53,12 +53,12 @@ def folder(tmp_path):
     return Folder()
 
 
-def test_one_run_finds_every_line_and_the_script_is_then_right(folder):
+def test_one_command_finds_every_line_and_the_script_is_then_right(folder):
     folder.write(desk=DESK, job=JOB)
     assert "StateError" in folder.run(sys.executable).stderr
 
     listing = folder.adopt()
-    assert listing.returncode == 0 and listing.stdout.count("prices") == 1, listing.stderr
+    assert listing.returncode == 0 and listing.stdout.count("prices") == 2, listing.stderr
     assert 'tenure.send("desk.SETTINGS")' in listing.stdout and "job.py:4" in listing.stdout
     assert not folder.toml.exists()
 
@@ -93,6 +93,19 @@ def test_a_table_that_is_slow_to_check_is_local_unless_the_driver_has_changed_it
     folder.write(tables=tables, job=job)
     assert folder.adopt("--write").returncode == 0
     assert folder.declared() == {"local": ["tables.KEPT"], "send": ["tables.EDITED"]}
+
+
+def test_a_change_that_costs_workers_only_beside_a_local_flag_is_found_too(folder):
+    job = """
+        import decimal, tenure, desk
+        def task():
+            desk.prepare()
+            decimal.getcontext().prec = 40
+        tenure.get(tenure.remote(task).remote())
+        """
+    folder.write(desk=DESK, job=job)
+    assert folder.adopt("--write").returncode == 0
+    assert sorted(folder.declared()["local"]) == ["decimal.options", "desk.DB", "desk.is_ready"]
 
 
 def test_a_choice_that_changes_the_numbers_is_left_to_a_person(folder):

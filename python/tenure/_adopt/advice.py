@@ -15,6 +15,8 @@ class Advice(NamedTuple):
     declaration: Literal["send", "local"] | None
     """`None` if a person must choose, or change the program."""
     reason: str
+    may_hide_others: bool = False
+    """A task that costs a worker reports only one of its changes."""
 
 
 def for_all(sightings: Iterable[Sighting]) -> list[Advice]:
@@ -39,6 +41,7 @@ def _for_variable(name: str, details: dict[Kind, list[str]]) -> Advice | None:
             name,
             "local",
             f"{raises}Tasks change it, which has cost {cost}. Check that it is a cache or a flag.",
+            may_hide_others=True,
         )
     if "unreadable" in details:
         return Advice(name, "local", f"{raises}Check that the driver does not change it after the import.")

@@ -32,16 +32,17 @@ def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]
 
 
 def _find(command: list[str]) -> tuple[int, list[Advice]]:
-    """A task that lacks the driver's value may end the script. It is then run again with the lines so far."""
+    """It runs the script again with the lines so far, if a failure or a fresh start may have hidden more."""
     declared: dict[str, Advice] = {}
     for runs_left in reversed(range(_MOST_RUNS)):
         status, found = _run(command, [*declared.values()])
         new = {it.name: it for it in found if it.declaration is not None and it.name not in declared}
         declared |= new
-        if status == 0 or not new or not runs_left:
+        is_complete = status == 0 and not any(it.may_hide_others for it in new.values())
+        if is_complete or not new or not runs_left:
             break
         print(
-            "\ntenure adopt: the script has failed, so it is run again with the lines so far.",
+            "\ntenure adopt: the script is run again with the lines so far.",
             file=sys.stderr,
         )
     return status, [*declared.values(), *(it for it in found if it.declaration is None)]

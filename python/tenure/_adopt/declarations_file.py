@@ -13,7 +13,7 @@ def add(file: Path, advice: Iterable[Advice]) -> None:
     """Raises `ValueError`, and writes nothing, unless the new text has just the old names and these."""
     text = file.read_bytes().decode() if file.exists() else ""
     expected, newline = _parse(text), "\r\n" if "\r\n" in text else "\n"
-    for name, key, _ in advice:
+    for name, key, *_ in advice:
         if key is not None and name not in expected.get(key, ()):
             if key not in expected:
                 text += "" if text[-1:] in "\n" else newline
