@@ -24,11 +24,12 @@ def test_a_task_draws_from_the_drivers_new_seed(check, reset, first):
     """
     source = f"""
         import random, model
-        outcome(lambda: call(model.{first}))
+        tenure.send("model.RNG")
+        call(model.{first})
         model.reset()
         report(random.Random(1).random(), lambda: call(model.draw))
     """
-    check(CALL, source, model=model)
+    check(CALL, source, may_refuse=False, model=model)
 
 
 IN_A_TABLE = """
