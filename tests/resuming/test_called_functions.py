@@ -260,6 +260,21 @@ print([tenure.get(tenure.checkpoint(it, price, it)) for it in "abc"])
     assert night.succeed() == night.succeed()
 
 
+def test_a_function_that_publishes_a_native_file_of_its_own_keeps_what_it_has_waited_for(night):
+    pytest.importorskip("polars")
+    night.write(f"""{START}
+import polars
+def report():
+    table = polars.DataFrame({{"loss": [loss := tenure.get(draw.remote())]}})
+    with tenure.output(RUN + ".csv") as draft:
+        table.write_csv(draft)
+    return tenure.put(loss)
+init()
+print(tenure.get(tenure.checkpoint("report", report)))
+""")
+    assert night.succeed() == night.succeed()
+
+
 OPEN_CASES = {
     "test_a_function_that_moves_the_file_of_a_task_can_be_called_again[another name's]": "resume-44",
     "test_a_change_that_only_a_library_or_the_kernel_holds_is_made_in_every_launch[offset]": "resume-42",

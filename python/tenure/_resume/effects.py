@@ -175,7 +175,8 @@ class Effects:
                 self.old_checksums[path] = checksum_of(path)
 
     def _note_loss(self, path: str, is_removed: bool) -> None:
-        is_its_own = path in self._replaced or path in self._taken
+        _collect_native_writes()
+        is_its_own = path in self._replaced or path in self._taken or path in self._opened_natively
         if not is_its_own and (os.path.isfile(path) or os.path.isdir(path)):
             self._on_loss(path, is_removed)
 
@@ -232,7 +233,7 @@ def _is_the_functions_doing(frame: FrameType | None) -> bool:
 def _collect_native_writes(is_wanted: bool = True) -> None:
     """Nothing shows which thread has opened a file, so it counts for every call that is running."""
     if paths := NativeFiles.note_writes(is_wanted):
-        for it in _watching:
+        for it in _watching.copy():
             it._opened_natively.update(paths)
 
 
