@@ -24,7 +24,7 @@ Those marked "by reasoning" were not built.
 | Question | Option | Outcome |
 |---|---|---|
 | Which functions are called | All | Rejected by the study. It repeats every download, and breaks the manual's example. |
-| | Those that changed something | Chosen. It keeps all the reading of inputs, so `_resume` did not shrink: 6,743 lines became about 6,900. |
+| | Those that changed something | Chosen. It keeps all the reading of inputs, so `_resume` did not shrink: 6,743 lines became 7,025. |
 | Where a dormant task lives | A proxy for its handle, as in the prototype | Rejected. A proxy leaks into every call that takes a handle. |
 | | Held back in the binding | Rejected by reasoning. Pickling a handle, and a wait on another thread, would each need a path of their own. |
 | | In the owner, as a result with a recipe and no value | Chosen. Any use wakes it by the path for lost results. A group is woken whole, or its kept tasks get the recipes of loads. |
