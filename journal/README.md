@@ -2,6 +2,21 @@
 
 One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
 
+| The three redesigns | |
+|---|---|
+| [calls-and-silence](calls-and-silence.md) | A call ends only with its answer or its actor's process, and code with state sees no provisional error. |
+| [fences-at-the-actor](fences-at-the-actor.md), [shared-names](shared-names.md) | An actor orders a task's attempts, and the head keeps shared names. |
+| [stalled-waits](stalled-waits.md), [unanswered-loads](unanswered-loads.md), [no-hedges](no-hedges.md) | What `wait` and `pickle.loads` do beside a silent owner, and why hedges went. |
+| [limits-of-the-core](limits-of-the-core.md), [failing-seeds](failing-seeds.md) | The core's proofs, and the simulator's seeds that fail. |
+| [the-fork-oracle](the-fork-oracle.md) | Random calls are compared with real forks of their caller. |
+| [undoing-a-tasks-changes](undoing-a-tasks-changes.md), [memos](memos.md) | A task's changes are undone in place, and caches last. |
+| [one-namespace-for-the-script](one-namespace-for-the-script.md) | All the script's code in a task shares one copy of its globals. |
+| [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
+| [calling-functions-again](calling-functions-again.md) | A checkpoint's function is skipped only if it changed nothing. |
+| [a-worker-ends-as-python-does](a-worker-ends-as-python-does.md), [drafts-are-only-a-place-to-write](drafts-are-only-a-place-to-write.md), [history-outlives-its-head](history-outlives-its-head.md) | Exit handlers, threads, drafts and unsaved records. |
+| [side-effects-of-lost-attempts](side-effects-of-lost-attempts.md), [guards-that-stay-partial](guards-that-stay-partial.md) | The proofs about files, and the guards that were not rebuilt. |
+| Second readings of [calls](review-of-actors-calls.md), [the core](review-of-the-core.md), [undoing](review-of-undoing.md), [the namespace](review-of-one-namespace.md), [draws](review-of-draws.md), [saved runs](review-of-saved-runs.md) and [workers' ends](review-of-ends-of-workers.md) | The changed tests, the proofs, and the attempts to break each mechanism. |
+
 | A task's state | |
 |---|---|
 | [task-state](task-state.md) | A worker proves that its modules equal the caller's, or the task raises. |
@@ -26,7 +41,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [frozen-subprocesses](frozen-subprocesses.md) | A loopback connection kills the subprocesses of a frozen attempt. |
 | [leases](leases.md) | One attempt of a task at a time, and what that costs. |
 | [orphans](orphans.md) | The driver decides whether the children of a lost submitter run. When a first attempt that only waits is stopped. |
-| [stragglers](stragglers.md) | Backups and hedges are confined, and so are on by default. |
+| [stragglers](stragglers.md) | Backups are confined, and so are on by default. |
 | [cost-of-a-fault](cost-of-a-fault.md) | What one lost node costs the main job, and how that was cut. |
 | [owed-checks](owed-checks.md) | The checks that 0.2.0 shipped without, as far as they have been run since. |
 | [release-checks](release-checks.md) | The simulator, the model checks and the planted bugs before release 0.2, and what was not run. |
@@ -162,6 +177,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [finds](finds) | The testers' own notes on the bugs from R1 on, with causes and proposed fixes. |
 | [progress-to-c2763174](progress-to-c2763174.md) | Where those bugs stood at c2763174, and leads that were not followed. |
 | [progress-third-stage](progress-third-stage.md) | What the third stage fixed and checked, and why it was held back. |
+| [progress-to-b2aa64cc](progress-to-b2aa64cc.md) | What the fourth stage fixed, checked and cost. |
 | [progress](progress.md) | What has landed, what was checked, and what is to be done next. |
 | Leads on [links and disks](leads-links-and-disks.md), [silence](leads-silence.md), [values](leads-values.md) and [workers](leads-workers.md) | Suspected bugs, and what came of each. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The benchmarks before and after those fixes. |

@@ -49,7 +49,7 @@ Those marked "by reasoning" were not built.
 - **Calling a function again can destroy the work of its saved tasks.** The second reader found this. A function that clears a folder, or writes a header, left its dormant task's file empty, with no warning.
   Now the replacement or removal of a file that is older than the launch, and whose contents no function has written, counts under rule 5. The record is stored before the file is touched.
   Such a script so computes those names in every launch. The file's age is by its storage's clock, so one that is ahead by more than the pause between two launches hides the loss.
-  A removal by native code, and the truncation of a file that is open for appending, are still not seen (exits-1).
+  A removal by native code, and the truncation of a file that is open for appending, are still not seen (exits-41).
 - A function that moves its own task's file failed when it was called again. What it had waited for is now not saved, so that task runs again. The file of another name's task is resume-44.
 
 ## What it gains and costs

@@ -1,6 +1,6 @@
 # Progress at the end of the third stage
 
-The fourth stage restored the changes that this page calls held. [The latest page](progress.md) follows it.
+The fourth stage restored the changes that this page calls held. [The latest page](progress-to-b2aa64cc.md) follows it.
 
 **The third of four stages landed no code.** Apart from the journal and one paragraph of the README, the tree is that of e592424b, which [the second stage](progress-second-landing.md) describes. So every bug that is called fixed below is still in this tree, unless a held change caused it. Kinds are model-labelled.
 

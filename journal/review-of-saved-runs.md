@@ -21,7 +21,7 @@ Twenty-two scripts each ran with two of three names, then with all three, and we
 | The function | Outcome |
 |---|---|
 | Clears its task's folder, unlinks its file, writes a header there, or makes an empty `memmap` | The saved task's file was lost with no warning. b2aa64cc was right. It is mended: the name is computed again. |
-| Clears that folder in Arrow, or truncates the file through an open one | The file is still lost (exits-1). |
+| Clears that folder in Arrow, or truncates the file through an open one | The file is still lost (exits-41). |
 | Registers an `atexit` handler | The handler was lost. It is mended. |
 | Reads a bare descriptor, or logs to a handler that keeps rows | It is skipped, as at b2aa64cc (resume-42). |
 | The other thirteen, which change settings, globals, fixings or files in other ways | Right. |

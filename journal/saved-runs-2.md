@@ -29,4 +29,4 @@ One restart could change a number with no error. The digests counted whatever th
 ## Costs
 
 Each small loaded value takes a task of its own. Each call that runs copies the states of the global generators twice. The driver digests the items of each map inside a checkpoint.
-[The progress page](progress.md) has the timings.
+[The progress page](progress-to-b2aa64cc.md) has the timings.

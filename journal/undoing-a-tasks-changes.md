@@ -37,7 +37,7 @@ The first version had one table of results for the worker. It would have kept ev
 
 ### Batches
 
-One set of `Signs` follows each item. If it takes over 0.1 ms, it follows slices of items instead, and a slice that has changed anything is run again item by item. That misses a change which a later item of the slice reverses exactly (ledger-1).
+One set of `Signs` follows each item. If it takes over 0.1 ms, it follows slices of items instead, and a slice that has changed anything is run again item by item. That misses a change which a later item of the slice reverses exactly (ledger-41).
 To check each item regardless would be right, but a module of a million objects takes about 10 ms to check in a container, for items of a microsecond.
 
 After a change that cannot be undone, the remaining items go to children. A batch whose every item makes such a change therefore costs a worker for each item. To let them share the worker would make values depend on the parts.
@@ -100,7 +100,7 @@ The runtime sees the same calls. A fork gives A's second task a new curve. To re
 A plain loop gives the stale curve too.
 
 **The second reading** accepted known-37, and the others only in part. Those of known-25 and known-26 stand for native state, and not for a library written in Python. The last stands for native settings and files.
-It was refuted for a change that the runtime can see, since such a task could be run again with the cache emptied. That part stays open as ledger-2.
+It was refuted for a change that the runtime can see, since such a task could be run again with the cache emptied. That part stays open as ledger-42.
 
 ## Tests that changed
 

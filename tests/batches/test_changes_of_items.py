@@ -70,7 +70,7 @@ def test_a_rare_change_is_found_where_a_check_costs_more_than_an_item(run):
     run(RARE, {2900: 1})
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-1")
+@pytest.mark.xfail(strict=True, reason="ledger-41")
 def test_a_change_that_a_later_item_reverses_is_found_there_too(run):
     run(RARE, {2900: 1, 2902: -1})
 

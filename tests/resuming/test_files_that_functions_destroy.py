@@ -9,8 +9,8 @@ CLEARINGS = {
 }
 
 OPEN_CASES = {
-    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[native_removal]": "exits-1",
-    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[open_file]": "exits-1",
+    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[native_removal]": "exits-41",
+    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[open_file]": "exits-41",
 }
 
 

@@ -222,12 +222,12 @@ def test_a_singleton_that_only_an_argument_mentions_costs_no_worker(script):
         """).succeed()
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-2")
+@pytest.mark.xfail(strict=True, reason="ledger-42")
 def test_a_task_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
     run(MEMOS["a dict"], "RATE += number; return get()[0]")
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-3")
+@pytest.mark.xfail(strict=True, reason="ledger-43")
 def test_a_chain_of_results_may_fill_a_memo_of_lists(script):
     script("""
         import tenure
