@@ -97,6 +97,7 @@ impl World {
         self.trace(node, format_args!("FAULT crash, plain: {is_plain}"));
         let Machine { core, processes, connection, .. } = self.machines.remove(&node).expect("it runs");
         self.crashed.insert(node, is_plain);
+        self.crashed_as.push(core.incarnation());
         processes.values().for_each(|it| self.history.on_exited(it.id, it.life, self.now));
         for (_, unsent) in self.routes.iter_mut().filter(|((from, _), _)| *from == node) {
             unsent.truncate(self.rng.usize(..=unsent.len()));

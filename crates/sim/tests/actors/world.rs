@@ -48,6 +48,7 @@ pub struct World {
     pub machines: BTreeMap<NodeId, Machine>,
     /// The nodes that have crashed, each with whether its port refuses calls.
     pub crashed: BTreeMap<NodeId, bool>,
+    pub crashed_as: Vec<tenure_core::Incarnation>,
     pub agenda: BTreeMap<(Time, u64), Action>,
     /// What is on its way from one place to another, in order.
     pub routes: BTreeMap<(NodeId, NodeId), VecDeque<Action>>,
@@ -83,6 +84,7 @@ impl World {
             faults,
             machines,
             crashed,
+            crashed_as: Vec::new(),
             agenda,
             routes,
             transfers,
@@ -159,11 +161,13 @@ impl World {
         self.heard_nobody_at.extend(unanswered.map(|(&node, _)| (node, self.now)));
     }
 
-    /// A crash ends as a fault with its verdict.
+    /// A crash ends as a fault with its verdict, and not with one on an earlier incarnation.
     fn check_errors_have_passed(&self) {
-        let verdict =
-            |node: &NodeId| self.history.verdicts.iter().rfind(|(it, _)| it.node == *node).map(|(_, &at)| at);
-        let crashes = self.crashed.keys().map(|node| verdict(node).unwrap_or(self.now));
+        let crashes = self.crashed_as.iter().map(|dead| {
+            let mut verdicts = self.history.verdicts.iter();
+            let verdict = verdicts.rfind(|(it, _)| it.node == dead.node && it.number >= dead.number);
+            verdict.map_or(self.now, |(_, &at)| at)
+        });
         let healed =
             self.troubles.iter().map(|(_, during)| during.end).chain(crashes).max().unwrap_or_default();
         let shown = self.history.provisional_error_at;
