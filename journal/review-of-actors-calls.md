@@ -31,4 +31,6 @@ Most now require the true value, where they took a refusal. These are looser, or
 | The first of those, with a crash instead | Right |
 | A lost attempt's late call, when the retry resets the actor directly or through another actor | Right |
 
+Both hangs have since been [mended](fences-at-the-actor.md), and the programs are in `tests/ray_core/test_calls_beside_retries.py`.
+
 The shared names were only read, and nothing was found beyond what their entry lists as weak.
