@@ -115,5 +115,8 @@ For the same reason a task cannot wait for a daemon, which may be endless. So it
 | `an_endless_daemon_does_not_keep_a_retired_worker` | Reversed, and the worker must go once the daemon has ended. Its control had no thread, and its worker is no longer replaced. |
 | `a_modules_compressed_log_is_whole_after_the_job` | Renamed. The task raises, by rule 2. |
 | Six in which a thread outlives its task, to call the API or to keep a worker | The thread is a daemon. |
-| Six in which a drain or a fault meets a thread that waits for the exit | A per-worker object's builder starts the thread, since a task would wait for it. |
+| Six in which a drain or a fault meets a thread that waits for the exit | A per-worker object's builder starts the thread, since a task would wait for it. Their assertions and timing are the same. Three were renamed, as follows. |
+| `a_drain_waits_for_a_tasks_thread_but_not_for_a_daemon` | Now `a_drain_waits_for_a_workers_thread_but_not_for_a_daemon`. |
+| `a_finished_tasks_thread_finishes_its_file` | Now `a_workers_own_thread_finishes_its_file`. It is a fault test, and the second reader accepted the change. |
+| `a_tasks_thread_keeps_what_it_uses_through_a_drain` | Now `a_workers_thread_keeps_what_it_uses_through_a_drain`. |
 | `naming_each_call_does_not_reset_the_scripts_globals`, `a_disrupted_worker_keeps_what_only_it_holds_behind_a_name` | A task's changes to the script's variables now end with it. The first declares its cache `local`, and the second keeps its handle in a library's module. |
