@@ -114,7 +114,7 @@ Seven tenths of the CPU was in the interpreter, 18% in the kernel, and 3% in ten
 | 16 code units, still with thin LTO. `make install` on a busy machine. | 9:46 for `make demo` | 1:33 | Up to a tenth of empty tasks a second, by [an earlier measurement](task-cost.md). `make wheel` keeps one unit. |
 | The command skips `tenure/__init__.py`. | 200 ms a command | 49 ms | A second top-level package of 17 lines |
 | conda-forge's Python, which is built with profile-guided optimization, in place of pyenv's | 199 CPU seconds | 160 | CI no longer runs on a Python with a shared `libpython`. |
-| A third of the `by_version` cases on each later Python | 1,886 cases each | about 650 | A case that fails on one version only is missed two times in three, until `make test-whole`. |
+| A third of the `by_version` cases on each later Python | 1,886 cases each | about 730 | A case that fails on one version only is missed two times in three, until `make test-whole`. |
 
 ## Tried or considered, and not kept
 
@@ -148,6 +148,19 @@ no cores were reserved. It ran on redesigns that had just landed, and 56 checks 
 - **Ending a cluster read the table of processes three or six times,** at 12 ms for 540 processes. It now kills process groups.
 - **The last minute was idle,** waiting for a few long cases. The record of durations was old, and was refreshed.
 - Three generated matrices now run a third of their cases, and a later Python no longer runs at least one case of every test.
+
+## The second whole run: 18:24, so the goal is missed
+
+It used 456 CPU minutes: 334 on Python 3.11, 42 on the later ones, and 58 for Rust's tests, simulator and linters. The changes above were measured only together.
+13,024 checks passed. One failed with a wrong value, and none ran out of time.
+
+Fifteen minutes needs about 90 CPU minutes less. These are the places to look:
+
+- `import tenure` takes 145 ms, in each driver and each fork server.
+- Fixing the hash of `None` takes 78 ms in each fork server on 3.11, because it searches all objects after the package has been imported.
+- The Rust tests take 45 CPU minutes at `opt-level = 1`. Level 2 was not tried.
+
+A test that needs one later Python may fall into another's third, and then runs only in `make test-whole`.
 
 ## A loss that the other build of Python showed
 
