@@ -307,6 +307,7 @@ fn a_task_that_writes_is_ended_by_its_confinement_and_its_slow_node_is_waited_fo
     script().at(0.5, slow(1, Part::Cpu, 100)).check(|report| {
         let repeats = report.coverage.total("task: run confined");
         saw(report, "process: killed by its confinement", 1..=repeats);
+        saw(report, "error", ..1);
         repeats_only_confined(report);
     });
     script().at(0.5, slow(1, Part::Link, 1_000)).check(ran_once);
