@@ -50,6 +50,8 @@ Only the losses and wrong answers were gone through row by row. Other rows may d
 |---|---|
 | The full CI on 0126db2e | It took 20:43, and had 56 failures. |
 | The full CI on 8b50eeaf | It took 18:24, and had one failure, a wrong value in `test_orders_of_builds.py`. A builder's change to a class that came with it was undone as the task's. ee5f30ce mends that. The 34 scenarios and the chaos run passed in both. |
+| The full CI on edddf5de | It took 18:06, and had one failure, in `test_tasks_of_silent_launches.py`: a worker seemed to outlive its launch. The likely cause is a reused process id, since the machine's ids had come round to that range in those 26 s. That is not proved. The file's tests now compare the time of the start too. A second reader found them as strict as before. |
+| The commit after that | **No full run of this stage passed, and there was no time for a fourth.** This commit changes only that test file and this page, and only that file and the checks of the documents were run on it. Other tests still know a process by its id alone. |
 | The outside fork oracle | 88 of 400 calls differed at b2aa64cc, and none of 1,600 after the namespace and the undo. 13 raised. |
 | The project's long oracle, seed 2 | Of 18,836 calls, 5 were wrong and 2 hung. Both causes were mended, and only 1,100 calls were run again. The `Executor`'s script is an open case, and was left out. |
 | 23 of the ordinary programs | 21 ran unchanged, and the other two after `adopt --write`. They were single runs, on two commits. Of the checkouts, only `holidays` was run, and it needed `adopt`. |
