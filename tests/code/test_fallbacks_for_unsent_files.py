@@ -63,6 +63,11 @@ COUNTS = {
         "pyarrow.fs as fs",
         'len(fs.LocalFileSystem().get_file_info(fs.FileSelector("trades")))',
     ),
+    "glob of C": (
+        "ctypes",
+        'int(not ctypes.CDLL(None).glob(b"trades/*.parquet", 0, None, ctypes.create_string_buffer(256)))',
+    ),
+    "command": ("subprocess", 'len(subprocess.getoutput("ls trades").split())'),
     "sqlite": (
         "sqlite3",
         'len(sqlite3.connect("book.db").execute("select * from sqlite_master").fetchall())',
@@ -90,4 +95,24 @@ def test_a_library_does_not_take_the_drivers_data_for_none(site, library):
     assert driver.read() in ([1, 1], [1, "error"])
 
 
-OPEN_CASES = {"test_a_library_does_not_take_the_drivers_data_for_none[native listing]": "callers-8"}
+OPEN_CASES = {"test_a_library_does_not_take_the_drivers_data_for_none[command]": "callers-8"}
+
+
+def test_native_code_may_list_its_own_files_beside_the_drivers_data(site):
+    for folder in ("home/job/trades", "node/home/job/trades"):
+        (site.root / folder).mkdir(parents=True)
+    (site.root / "home/job/trades/eur.csv").write_text("a\n1\n")
+    site.add_nodes()
+    driver = site.start("""
+        import os, polars, pyarrow.fs as fs
+
+        def count():
+            os.mkdir("own")
+            for folder in "own", "trades":
+                polars.DataFrame({"a": [1]}).write_parquet(f"{folder}/usd.parquet")
+            own = fs.LocalFileSystem().get_file_info(fs.FileSelector("own"))
+            return len(own) + len(polars.scan_parquet("trades/*.parquet").collect())
+
+        report(run(count, timeout=80))
+    """)
+    assert driver.read() == 2

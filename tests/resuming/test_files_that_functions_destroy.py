@@ -6,26 +6,26 @@ CLEARINGS = {
     "control": "shutil.rmtree(folder); os.mkdir(folder)",
     "native_removal": "pyarrow.fs.LocalFileSystem().delete_dir_contents(folder)",
     "open_file": "with open(folder + '/part', 'a') as file: file.truncate(0)",
-}
-
-OPEN_CASES = {
-    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[native_removal]": "exits-41",
-    "test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared[open_file]": "exits-41",
+    "native_cut": "with open(folder + '/part', 'a') as file: ctypes.CDLL(None).ftruncate(file.fileno(), 0)",
 }
 
 
 @pytest.mark.parametrize("way", CLEARINGS)
 def test_a_relaunch_has_the_file_of_a_task_whose_place_was_cleared(night, way):
     night.write(f"""
-        import pathlib, shutil, pyarrow.fs
+        import ctypes, pathlib, shutil, pyarrow.fs
         def write(folder):
             pathlib.Path(folder, "part").write_text("rows")
         def stage(folder):
             os.makedirs(folder, exist_ok=True)
             {CLEARINGS[way]}
+            if env("STOP"):
+                os._exit(0)
             return tenure.remote(write).remote(folder)
         init()
         tenure.get(tenure.checkpoint("part", stage, RUN + "-out"))
         print([it.read_text() for it in pathlib.Path(RUN + "-out").iterdir()])
     """)
     assert [night.succeed(), night.succeed()] == ["['rows']"] * 2
+    night.succeed(STOP="1")
+    assert night.succeed() == "['rows']"

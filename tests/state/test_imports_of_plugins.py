@@ -96,8 +96,10 @@ def test_a_plugin_does_not_empty_a_file_by_a_call_that_no_library_links_to(site)
 TRUNCATIONS = {
     "arrow": "pyarrow.OSFile(os.environ['REPORT'], 'wb').close()",
     "ctypes": "ctypes.CDLL(None).truncate(os.environb[b'REPORT'], 0)",
+    "syscall": "ctypes.CDLL(None).syscall({'x86_64': 76}.get(os.uname()[4], 45), os.environb[b'REPORT'], 0)",
+    "command": "os.system('truncate -s 0 \"$REPORT\"')",
 }
-OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[ctypes]": "known-6"}
+OPEN_CASES = {"test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names[command]": "known-6"}
 
 
 @pytest.mark.parametrize("way", [*TRUNCATIONS, "trade-journal"])
@@ -115,6 +117,27 @@ def test_a_module_that_a_task_uses_does_not_empty_a_file_that_nothing_names(scri
         """
     script(source, REPORT=str(tmp_path / name)).succeed()
     assert (tmp_path / name).read_text() == "row"
+
+
+def test_an_import_is_guarded_while_the_tasks_other_threads_replace_their_files(script, tmp_path):
+    (tmp_path / "model.py").write_text(
+        f"import builtins, os, pyarrow\ngetattr(builtins, 'meanwhile', int)()\n{TRUNCATIONS['arrow']}"
+    )
+    (tmp_path / "own").write_text("old")
+    source = """
+        import builtins, os, pathlib, pyarrow, tenure, model
+        from concurrent.futures import ThreadPoolExecutor
+        pathlib.Path(os.environ["REPORT"]).write_text("row")
+        def work(own):
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(int).result()
+                builtins.meanwhile = lambda: pool.submit(lambda: pyarrow.OSFile(own, "wb").close()).result()
+                __import__("mod" + "el".lower())
+        tenure.init(num_cpus=1)
+        tenure.wait([tenure.remote(work).remote(os.path.dirname(os.environ["REPORT"]) + "/own")])
+        """
+    script(source, REPORT=str(tmp_path / "report")).succeed()
+    assert [(tmp_path / it).read_text() for it in ("report", "own")] == ["row", ""]
 
 
 SOUND_IMPORTS = {

@@ -168,8 +168,10 @@ class Effects:
             start = _path_of(folder) if isinstance(folder, int) and folder >= 0 else ""
             self._note_loss(os.path.abspath(os.path.join(start, os.fsdecode(args[0]))), is_removed=True)
         is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
-        if is_replacing and not isinstance(target := args[_TARGETS.get(event, 0)], int):
-            self._note_loss(path := os.path.abspath(os.fsdecode(target)), is_removed=False)
+        if is_replacing:
+            target = args[_TARGETS.get(event, 0)]
+            path = _path_of(target) if isinstance(target, int) else os.path.abspath(os.fsdecode(target))
+            self._note_loss(path, is_removed=False)
             self._replaced.add(path)
             if self._reads_old_contents and path not in self.old_checksums:
                 self.old_checksums[path] = checksum_of(path)
@@ -178,6 +180,12 @@ class Effects:
         _collect_native_writes()
         is_its_own = path in self._replaced or path in self._taken or path in self._opened_natively
         if not is_its_own and (os.path.isfile(path) or os.path.isdir(path)):
+            self._on_loss(path, is_removed)
+
+    def _note_native_loss(self, path: str, is_removed: bool) -> None:
+        """The file was there, but may have gone by now."""
+        if path not in self._replaced and path not in self._taken and path not in self._opened_natively:
+            self.has_any = True
             self._on_loss(path, is_removed)
 
 
@@ -196,6 +204,7 @@ def note_use_of_an_actor() -> None:
 def _add_hooks() -> None:
     add_audit_hook(["open", *_TARGETS, *_OTHER_WRITES, *_COMMANDS, *_SENDS], _on_event)
     add_audit_hook(["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching else None)
+    NativeFiles.call_before_losses(_on_native_loss)
 
 
 @functools.lru_cache(maxsize=1)
@@ -210,6 +219,13 @@ def _on_event(event: str, args: tuple[Any, ...]) -> None:
         for it in _watching.copy():
             if it._is_for_this_thread():
                 it._note(event, args)
+
+
+def _on_native_loss(path: str, is_removed: bool) -> None:
+    """A library's own thread has no frames, and so counts for every call that is running."""
+    if (os.path.isfile(path) or not os.path.exists(path)) and _is_the_functions_doing(sys._getframe().f_back):
+        for it in _watching.copy():
+            it._note_native_loss(path, is_removed)
 
 
 def _opens_a_file_for_writing(path: Any, flags: int) -> bool:

@@ -67,7 +67,7 @@ class Rewrites:
             self._lease.append(Segment(writes={name: new}))
 
     def note_call(self, name: str) -> None:
-        """It will write its files again, and a native library gives no notice of that."""
+        """It will write its files again, and a native library that writes in place gives no notice."""
         for key in self._index.writes.get(name, {}):
             if os.path.isabs(path := with_root(key, self._root)) and os.path.isfile(path):
                 self.note_loss(name, path, is_removed=False)
@@ -79,13 +79,14 @@ class Rewrites:
         known = self._contents_by_functions.get(key := without_root(path, self._root), ())
         if not (known or is_removed) and self._index.has_old_formats:
             return  # These have no record, so `note_contents` compares the file before and after.
-        with contextlib.suppress(OSError):
-            if os.stat(path).st_mtime < self._began and not (known and checksum_of(path) in known):
-                self._bar(name, _LOST + key, self._launch)
-                self._lease.append(Segment(writes={name: {_LOST + key: ("", self._launch)}}))
-                if not self._destroyers:  # If this launch died first, the next would find nothing amiss.
-                    self._lease.wait_until_written()
-                self._destroyers.add(name)
+        with contextlib.suppress(OSError):  # Native code has removed it already.
+            if os.stat(path).st_mtime >= self._began or (known and checksum_of(path) in known):
+                return
+        self._bar(name, _LOST + key, self._launch)
+        self._lease.append(Segment(writes={name: {_LOST + key: ("", self._launch)}}))
+        if not self._destroyers:  # If this launch died first, the next would find nothing amiss.
+            self._lease.wait_until_written()
+        self._destroyers.add(name)
 
     @functools.cached_property
     def _contents_by_functions(self) -> dict[str, set[str]]:

@@ -29,43 +29,53 @@ struct Relocation {
 /// The addresses of functions, by the names of those that they replace.
 pub type Replacements = rustc_hash::FxHashMap<&'static CStr, usize>;
 
+/// Gives the replacements for a library, unless that is to be left alone.
+type Choice<'a> = &'a dyn Fn(&Library<'_>) -> Option<&'a Replacements>;
+
 struct Request<'a> {
-    spared: &'a [usize],
-    replacements: &'a Replacements,
+    choose: Choice<'a>,
     done: &'a mut Done,
 }
 
 /// Each library's address, with the number of libraries that had been unloaded, since an address may be used again.
 pub type Done = BTreeSet<(u64, u64)>;
 
-/// It leaves alone the libraries that contain one of the `spared` addresses.
-pub fn redirect(spared: &[usize], replacements: &Replacements, done: &mut Done) {
+pub fn redirect<'a>(done: &'a mut Done, choose: Choice<'a>) {
     unsafe extern "C" fn visit(info: *mut dl_phdr_info, _: usize, request: *mut c_void) -> c_int {
         // SAFETY: the loader describes a library that stays loaded meanwhile, and passes on the request below.
         unsafe {
             let (info, request) = (&*info, &mut *request.cast::<Request<'_>>());
             let headers = slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into());
-            let library = Library { base: info.dlpi_addr as usize, headers };
-            let is_spared = |it: Range<usize>| request.spared.iter().any(|address| it.contains(address));
-            if !library.segments(libc::PT_LOAD, 0).any(is_spared)
-                && request.done.insert((info.dlpi_addr, info.dlpi_subs))
+            let name = if info.dlpi_name.is_null() { c"" } else { CStr::from_ptr(info.dlpi_name) };
+            let library = Library { name, base: info.dlpi_addr as usize, headers };
+            if request.done.insert((info.dlpi_addr, info.dlpi_subs))
+                && let Some(replacements) = (request.choose)(&library)
             {
-                library.redirect(request.replacements);
+                library.redirect(replacements);
             }
         }
         0
     }
-    let mut request = Request { spared, replacements, done };
+    let mut request = Request { choose, done };
     // SAFETY: the request outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), ptr::from_mut(&mut request).cast()) };
 }
 
-struct Library<'a> {
+pub struct Library<'a> {
+    name: &'a CStr,
     base: usize,
     headers: &'a [Elf64_Phdr],
 }
 
 impl Library<'_> {
+    pub fn contains(&self, address: usize) -> bool {
+        self.segments(libc::PT_LOAD, 0).any(|it| it.contains(&address))
+    }
+
+    pub fn is_called(&self, part_of_path: &str) -> bool {
+        self.name.to_string_lossy().contains(part_of_path)
+    }
+
     fn segments(&self, kind: u32, flags: u32) -> impl Iterator<Item = Range<usize>> {
         self.headers.iter().filter(move |it| it.p_type == kind && it.p_flags & flags == flags).map(|it| {
             let start = self.base.wrapping_add(it.p_vaddr as usize);

@@ -1,8 +1,13 @@
-"""Arrow and Polars list folders in native code, and take one that lacks its files for an empty table."""
+"""Native code lists folders with no audit event, and may take one that lacks its files for an empty table.
+
+**Such a listing is judged as `os.listdir` is.** The readers of Arrow and Polars show their patterns, so those
+may list a folder in which the driver has only other files.
+"""
 
 import contextlib
 import functools
 import os
+import posix
 import re
 import sys
 from collections.abc import Iterator
@@ -10,6 +15,7 @@ from typing import Any
 
 from tenure._code.stand_ins import StandIn
 from tenure._code.unsent import missing, places
+from tenure._native import NativeFiles
 
 _READERS = {
     "polars": [f"{verb}_{it}" for verb in ("read", "scan") for it in ("csv", "ipc", "ndjson", "parquet")],
@@ -18,13 +24,35 @@ _READERS = {
 _PATH = re.compile(rb"\x81\xa5inner([\xa0-\xbf]|\xd9.|\xda..)", re.DOTALL)
 """In the MessagePack of a Polars plan, the start of a path, with its length."""
 _is_watching = False
+_of_readers: set[str] = set()
+"""The folders whose listings, and those below them, are judged by a reader's pattern."""
 
 
 def watch() -> None:
     global _is_watching
     _is_watching = True
+    NativeFiles.take_listings()
     for name in _READERS:
         note_import(name)
+
+
+def check_listings() -> None:
+    """Raises if the driver would find more in a folder that native code has listed since the last call."""
+    for path in NativeFiles.take_listings() if _is_watching else ():
+        folder, pattern = _split(path)
+        with contextlib.suppress(OSError):  # The worker's directory has been removed.
+            if not any(places.is_within(os.path.abspath(folder), it) for it in _of_readers):
+                here = posix.getcwd()  # A folder that was listed by its descriptor has a full path.
+                is_below = here != "/" and places.is_within(folder, here)
+                missing.check_listing(os.path.relpath(folder, here) if is_below else folder, pattern)
+
+
+def _split(path: str) -> tuple[str, str]:
+    """A folder, and the pattern within it."""
+    if os.path.isdir(path) or not set(path) & set("*?["):
+        return path, "*"
+    folder, pattern = missing.pattern_of("glob.glob/2", (path, True, None, None))
+    return str(folder), pattern
 
 
 def note_import(name: str) -> None:
@@ -50,10 +78,10 @@ class _Reader(StandIn):
 
 
 def _check(path: str) -> None:
-    if os.path.isdir(path):
-        missing.check_listing(path, "**/[!_]*")
-    elif set(path) & set("*?[") and "://" not in path:
-        missing.check_listing(*missing.pattern_of("glob.glob/2", (path, True, None, None)))
+    if (is_a_folder := os.path.isdir(path)) or (set(path) & set("*?[") and "://" not in path):
+        folder, pattern = _split(path)
+        _of_readers.add(os.path.abspath(folder))
+        missing.check_listing(folder, "**/[!_]*" if is_a_folder else pattern)
 
 
 @functools.cache

@@ -85,8 +85,7 @@ def guarding(
         if module is not None:
             _watch()
             _check_beforehand(callers or native_writes.Unguarded())
-        # The guard cannot tell a task's other threads from those of a library that the import uses.
-        is_native = _thread.plugin or _native_guards or (module and not set_up and not turns.other_threads())
+        is_native = _thread.plugin or _native_guards or (module and not set_up)
         native = _guarding_native_code(module, callers) if is_native else contextlib.nullcontext()
         with watch or contextlib.nullcontext(), native:
             yield
@@ -123,22 +122,26 @@ def importing_plugin(name: str | None) -> Iterator[None]:
         _thread.plugin = outer
 
 
-_native_guards: list[tuple[str | None, list[str]]] = []
-"""The imports under way, each with the files that `_check_beforehand` has allowed it."""
+_Native = tuple[str | None, list[str], set[int | None]]
+_UNGUARDED: _Native = None, [], set()
+_native_guards: list[_Native] = []
+"""The imports under way, each with the files that `_check_beforehand` has allowed it, and spared threads."""
 
 
 @contextlib.contextmanager
 def _guarding_native_code(module: str | None, callers: native_writes.Unguarded | None) -> Iterator[None]:
-    """It covers every thread, since a library may write on one of its own."""
-    outer = _native_guards[-1] if _native_guards else (None, [])
-    own = module, [it.path for it in callers.files if it.path] if callers else []
+    """It spares only the threads that the task had before, since a library may write on one of its own."""
+    outer = _native_guards[-1] if _native_guards else _UNGUARDED
+    spared = outer[2] - {threading.get_ident()} if _native_guards else turns.other_threads()
+    allowed = [it.path for it in callers.files if it.path] if callers else []
+    own = module, allowed, set() if _thread.plugin else spared
     _hand_over(outer[0], own)
     _native_guards.append(own)
     try:
         yield
     finally:
         _native_guards.remove(own)
-        _hand_over(module, _native_guards[-1] if _native_guards else (None, []))
+        _hand_over(module, _native_guards[-1] if _native_guards else _UNGUARDED)
 
 
 @contextlib.contextmanager
@@ -151,8 +154,9 @@ def protecting_files() -> Iterator[list[str]]:
         paths += NativeFiles.protect_all_but(None)
 
 
-def _hand_over(module: str | None, following: tuple[str | None, list[str]]) -> None:
-    for path in NativeFiles.protect_all_but(None if following[0] is None else following[1]):
+def _hand_over(module: str | None, following: _Native) -> None:
+    allowed, spared = None if following[0] is None else following[1], list(filter(None, following[2]))
+    for path in NativeFiles.protect_all_but(allowed, spared):
         with contextlib.suppress(StateError):  # The verdict stands, and ends the task.
             _refuse(f"empty, remove or replace {path} in native code", module)
 
