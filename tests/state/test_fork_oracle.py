@@ -16,19 +16,14 @@ CALL_COUNTS = {
     "per_worker_objects": 60,
     "actors": 80,
     "executors": 40,
+    "executors_maps": 20,
     "executors_of_one_process": 40,
     "joblib_calls": 20,
     "dask_graphs": 12,
 }
 LONG_CALL_COUNT = 20_000
 
-OPEN_CASES = {
-    f"{test}_agree_with_forks[{case}]": bug
-    for case, bug in {
-        "executors-script": "known-25",
-    }.items()
-    for test in ("test_calls", "test_many_calls")
-} | {"test_an_argument_shares_an_object_with_a_module_as_in_a_fork": "draws-1"}
+OPEN_CASES = {"test_an_argument_shares_an_object_with_a_module_as_in_a_fork": "draws-1"}
 
 LEFT_OUT = {"script": [], "module": ["Holder"]}
 """By where the variables are. A module's `Holder` has a test of its own, so that it hides no other bug."""

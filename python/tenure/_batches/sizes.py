@@ -1,9 +1,6 @@
 """How many items go in one task. `f.map` and the connectors both ask here."""
 
 import math
-import time
-from collections.abc import Callable, Iterator
-from typing import Any
 
 PART_S = 0.02
 """A task of this length spends about 1% of its time outside its items."""
@@ -52,15 +49,3 @@ def pieces(items: range, seconds: float) -> list[range]:
     """Divides the items that are left of a part, which are expected to take so long."""
     count = max(1, min(len(items), _MOST_PIECES, math.ceil(seconds / PART_S)))
     return [items[len(items) * it // count : len(items) * (it + 1) // count] for it in range(count)]
-
-
-def run_for(
-    seconds: float, function: Callable[..., object], rows: Iterator[tuple[Any, ...]], values: list[Any]
-) -> None:
-    """Appends the value for each row, until there are no more or the time is up. An exception passes."""
-    append, now = values.append, time.perf_counter
-    due = now() + seconds
-    for row in rows:
-        append(function(*row))
-        if now() > due:
-            return

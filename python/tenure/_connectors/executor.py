@@ -9,7 +9,6 @@ import atexit
 import concurrent.futures
 import contextlib
 import functools
-import itertools
 import logging
 import os
 import threading
@@ -26,7 +25,7 @@ from tenure._api import session
 from tenure._api.options import TaskOptions
 from tenure._connectors import executor_map, lost_calls, only_worker, pool_worker, worker_exit
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Call, Calls, Pool, as_raised, count_cpus, variants_of
+from tenure._connectors.pool import Call, Pool, as_raised, count_cpus, variants_of
 from tenure._connectors.script.parcels import State
 from tenure._decorator import remote
 from tenure._native import ObjectRef, pickle_built_in
@@ -126,15 +125,13 @@ class Executor(concurrent.futures.Executor):
         """With a `chunksize`, each task makes that many calls. Otherwise quick calls are grouped."""
         if chunksize < 1:
             raise ValueError("chunksize must be >= 1.")
-        if chunksize == 1:
-            own = self._task._options
-            is_each_a_task = own.timeout or own.retry_exceptions or own.backup or options.keys() - {"timeout"}
-            if is_each_a_task or not self._client.is_open or not executor_map.can_group(iterables):
-                return super().map(fn, *iterables, **options)
-            return executor_map.submit_all(self, fn, iterables, options.get("timeout"))
-        calls = ((fn, args, dict[str, Any]()) for args in zip(*iterables, strict=False))
-        chunks = iter(lambda: Calls(itertools.islice(calls, chunksize)), [])
-        return _flattened(super().map(_chunk, chunks, **options))
+        own = self._task._options
+        is_each_a_task = (
+            own.timeout or own.retry_exceptions or own.backup or not executor_map.can_group(iterables)
+        )
+        if options.keys() - {"timeout"} or not self._client.is_open or (chunksize == 1 and is_each_a_task):
+            return super().map(fn, *iterables, **options)
+        return executor_map.submit_all(self, fn, iterables, chunksize, options.get("timeout"))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """The session goes on. `tenure.shutdown()` ends that."""
@@ -362,17 +359,6 @@ def _after_a_context(context: object, initializer: Any, initargs: Any = ()) -> t
 def _attach(report: _Report, error: BaseException) -> None:
     cause = vars(error).get("cause") if isinstance(error, TaskError) else None
     vars(error if cause is None else cause)[task_errors.ATTACHED] = report
-
-
-def _flattened(chunks: Any) -> Iterator[Any]:
-    """To close it cancels the rest."""
-    with contextlib.closing(chunks):
-        for chunk in chunks:
-            yield from chunk
-
-
-def _chunk(calls: Calls) -> pool_worker.Results:
-    return pool_worker.Results([function(*args) for function, args, _ in calls])
 
 
 def node_if_unfinished() -> int | None:

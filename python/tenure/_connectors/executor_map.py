@@ -1,6 +1,6 @@
 """`Executor.map`, which runs many calls in one task once it has seen that they are quick.
 
-**Each call still has its own copies of the function, its arguments and its result**, as with `submit`. The
+**With no `chunksize`, each call still has its own copies of the function and its arguments.** The
 calls are pickled in blocks when `map` is called. How many of a block go in one task is decided only as that
 task starts, and a task that overruns leaves its other calls to later ones. So slow calls run one to a task.
 """
@@ -19,7 +19,7 @@ from tenure._batches import sizes
 from tenure._batches.parts import ERRORS_OF_THE_TASK, Failure, errors_of_items
 from tenure._connectors import pool_worker
 from tenure._connectors.lost_calls import CallFuture
-from tenure._connectors.pool import Apart, Call, as_raised
+from tenure._connectors.pool import Apart, Call, Calls, as_raised
 from tenure._functions import loaded
 from tenure._inspection import reach
 from tenure._values.writable import loader
@@ -47,19 +47,23 @@ def can_group(iterables: Iterable[object]) -> bool:
 
 
 def submit_all(
-    executor: "Executor", function: Callable[..., object], iterables: Iterable[Any], timeout: float | None
+    executor: "Executor",
+    function: Callable[..., object],
+    iterables: Iterable[Any],
+    chunksize: int,
+    timeout: float | None,
 ) -> Iterator[Any]:
     deadline = None if timeout is None else time.monotonic() + timeout
-    calls = Map(executor, function)
-    calls.submit(list(zip(*iterables, strict=False)))
+    calls, rows = Map(executor, function, chunksize), zip(*iterables, strict=False)
+    calls.submit(list(rows)) if chunksize == 1 else calls.submit_chunks(rows)
     return calls.results(deadline)
 
 
 class Map:
     """One call of `map`."""
 
-    def __init__(self, executor: "Executor", function: Callable[..., object]) -> None:
-        self.executor, self.pace = executor, sizes.Pace()
+    def __init__(self, executor: "Executor", function: Callable[..., object], chunksize: int) -> None:
+        self.executor, self.pace, self.chunksize = executor, sizes.Pace(), chunksize
         self._function = function
         self._name = executor._name_of(function)
         self._site = executor._client.site(self._name)
@@ -72,7 +76,6 @@ class Map:
         size = 1
         while block := rows[self._length : self._length + size]:
             self.executor._check_open()
-            span = range(self._length, self._length + len(block))
             try:
                 call: Call | Exception = self._pack(block)
             except Exception as error:
@@ -80,15 +83,29 @@ class Map:
             # Each of a block's tasks carries all of it, and a call that cannot be pickled must fail alone.
             is_good = isinstance(call, Call) and call.is_small()
             size = min(_GROWTH * size, _MOST_CALLS) if is_good else max(len(block) // _GROWTH, 1)
-            if not is_good and len(block) > 1:
-                continue
-            self._length = span.stop
-            if isinstance(call, Call):
-                self.executor._hold(call)
-                self.executor._enqueue(self.entry(call, span.start, span))
-            else:
-                self._futures[span.start] = CallFuture()
-                self._futures[span.start].set_exception(call)
+            if is_good or len(block) == 1:
+                self._enqueue(call, len(block))
+
+    def submit_chunks(self, rows: Iterator[tuple[Any, ...]]) -> None:
+        """The calls of a chunk are pickled together, as in the standard pool."""
+        function, executor = self._function, self.executor
+        while chunk := Calls((function, it, {}) for it in itertools.islice(rows, self.chunksize)):
+            executor._check_open()
+            try:
+                call: Call | Exception = executor._pack(functools.partial(_run_chunk, chunk), function)
+            except Exception as error:
+                call = error
+            self._enqueue(call, len(chunk))
+
+    def _enqueue(self, block: Call | Exception, length: int) -> None:
+        span = range(self._length, self._length + length)
+        self._length = span.stop
+        if isinstance(block, Call):
+            self.executor._hold(block)
+            self.executor._enqueue(self.entry(block, span.start, span))
+        else:
+            self._futures[span.start] = CallFuture()
+            self._futures[span.start].set_exception(block)
 
     def results(self, deadline: float | None) -> Iterator[Any]:
         """To close it cancels the calls that have not started."""
@@ -151,7 +168,8 @@ class _Calls(CallFuture[list[Any]]):
         return self._block.workers
 
     def submit(self, *args: Any, **options: Any) -> Any:
-        owner, count = self._owner, self._owner.pace.items_in(sizes.PART_S) or 1
+        owner = self._owner
+        count = owner.chunksize if owner.chunksize > 1 else owner.pace.items_in(sizes.PART_S) or 1
         owner.requeue(1, self._block, self._first, self._span[count:])
         span = self._span = self._span[:count]
         return self._block.submit(*args, span.start - self._first, span.stop - self._first, **options)
@@ -180,35 +198,29 @@ def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tup
     def call(row: Any) -> object:
         with pool_worker.carrying_exit():
             own = _load_again(loader(function[0])) if type(function) is list else function
-            value = own(*row if type(row) is tuple else loader(row)())
-        if type(value) in _ATOMS:
-            return value
-        packed = pool_worker.pack_result(value)
-        if stop - start > 1:  # The next call may write to the same arrays.
-            packed.detach_if_small(sys.maxsize)
-        return packed
-
-    def call_or_fail(row: Any) -> object:
-        try:
-            return call(row)
-        except ERRORS_OF_THE_TASK:
-            raise
-        except errors_of_items() as error:
-            if loaded.attempt.is_confined:  # The error may be the doing of the attempt that it overlaps.
-                raise
-            return Failure.of(error)
+            return own(*row if type(row) is tuple else loader(row)())
 
     values: list[Any] = []
     began = time.perf_counter()
     try:
-        sizes.run_for(
-            2 * sizes.PART_S, call if stop - start == 1 else call_or_fail, zip(rows[start:stop]), values
+        for value in pool_worker.call_each([functools.partial(call, it) for it in rows[start:stop]]):
+            values.append(value)
+            if time.perf_counter() - began > 2 * sizes.PART_S:
+                break
+    except errors_of_items() as error:
+        is_the_tasks = (
+            not values if isinstance(error, GetTimeoutError) else isinstance(error, ERRORS_OF_THE_TASK)
         )
-    except GetTimeoutError as error:  # It may have left a table half filled, so the task ends here.
-        if not values or loaded.attempt.is_confined:
+        # A confined attempt's error may be the doing of the attempt that it overlaps.
+        if stop - start == 1 or is_the_tasks or loaded.attempt.is_confined:
             raise
-        values.append(Failure.of(error))
+        values.append(Failure.of(error))  # Later tasks make the other calls.
     return values, time.perf_counter() - began
+
+
+def _run_chunk(calls: Calls, start: int, stop: int) -> tuple[list[Any], float]:
+    """As in the standard pool, an error ends the chunk, and none of its values is returned."""
+    return [*pool_worker.call_each([functools.partial(it, *args) for it, args, _ in calls[start:stop]])], 0
 
 
 def _load_again(deferred: Any) -> Any:

@@ -3,11 +3,10 @@
 import contextlib
 import copy
 import functools
-import itertools
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from typing import Any
 
@@ -21,9 +20,7 @@ from tenure._connectors import pool_worker
 from tenure._connectors.executor import Executor
 from tenure._connectors.lost_calls import CallFuture
 from tenure._connectors.pool import Call, Calls, Pool, count_cpus
-from tenure._inspection import callees
 from tenure._native import ObjectRef
-from tenure._state.surroundings import leftovers
 from tenure._values.shared_memory import read_only, writes_to_shared_memory
 from tenure.exceptions import TenureError
 
@@ -66,17 +63,12 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
     return get(array).copy(order="K")
 
 
-def _run_batch(batch: Any, lengths: list[int]) -> pool_worker.Results:
-    """It stops early, rather than let one function see what another has left in the worker."""
-
-    def calls(items: Iterator[object]) -> Iterator[object]:
-        for number, length in enumerate(lengths):
-            if number and not leftovers.undo():
-                return
-            yield from itertools.islice(items, length)
-
-    batch.items = calls(iter(batch.items))
-    return pool_worker.Results(batch())
+def _run_batch(batch: Any) -> list[object]:
+    """It may stop early. The batch itself makes the call, since it sets joblib's configuration for that."""
+    calls = [functools.partial(function, *args, **kwargs) for function, args, kwargs in batch.items]
+    batch.items = [(list, (pool_worker.call_each(calls),), {})]
+    values: list[object] = batch()[0]
+    return values
 
 
 class _Batches(Executor):
@@ -97,23 +89,22 @@ class _Batches(Executor):
         return self._pool.pack(call, functools.partial(_reduce_large_array, self.shared, True))
 
     def submit_batch(self, batch: Any) -> Future[Any]:
-        """If its task stops early, each later run of one function's calls is a task of its own."""
-        joined, runs = Future[Any](), _by_function(batch.items)
+        """If its task stops early, each later call is a task of its own."""
+        joined, calls = Future[Any](), list(batch.items)
 
-        def submit(runs: list[list[Any]]) -> Future[Any]:
-            (own := copy.copy(batch)).items = Calls(itertools.chain(*runs))
-            return self.submit(_run_batch, own, [*map(len, runs)])
+        def submit(calls: list[Any]) -> Future[Any]:
+            (own := copy.copy(batch)).items = Calls(calls)
+            return self.submit(_run_batch, own)
 
         def go_on(first: Future[Any]) -> None:
             try:
-                done = [*itertools.accumulate(map(len, runs))].index(len(first.result()))
-                rest = [submit([it]) for it in runs[done + 1 :]]
+                rest = [submit([it]) for it in calls[len(first.result()) :]]
             except BaseException as error:
                 joined.set_exception(error)
             else:
                 _join(first.result(), rest, joined)
 
-        submit(runs).add_done_callback(go_on)
+        submit(calls).add_done_callback(go_on)
         return joined
 
     def _start(self, future: CallFuture[Any], call: Call, name: str) -> None:
@@ -143,12 +134,6 @@ class _Batches(Executor):
             killer.name, killer.daemon = "tenure-abort", True
             with contextlib.suppress(RuntimeError):  # The program is exiting, which ends its tasks.
                 killer.start()
-
-
-def _by_function(calls: list[Any]) -> list[list[Any]]:
-    functions = {id(it): it for it, _, _ in calls}
-    keys = {number: callees.key_of(it) for number, it in functions.items()}
-    return [list(run) for _, run in itertools.groupby(calls, lambda it: keys[id(it[0])])]
 
 
 def _join(values: list[Any], futures: list[Future[Any]], joined: Future[Any]) -> None:

@@ -155,6 +155,10 @@ class Script:
             script._own[variable] = State(value, digest, briefing.time, author, is_own=True)
         return script
 
+    def own_definitions(self) -> list[Any]:
+        """The functions and classes that came with the task's function."""
+        return [*self._own_functions, *(it for it in self._own if not isinstance(it, str))]
+
     def adopt_from(self, outer: "Script") -> None:
         """For a call that was pickled apart from the variables that its pool has sent for stored values."""
         for variable, state in outer._own.items():

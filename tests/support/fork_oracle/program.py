@@ -9,6 +9,7 @@ It prints its findings as JSON.
 # ruff: noqa: B023, F821
 
 import collections
+import copy
 import json
 import multiprocessing
 import os
@@ -227,6 +228,7 @@ def actors(oracle):
 
 
 def executors(oracle):
+    """As in the standard pool, an argument is a private copy, even of what it shares with a global."""
     while True:
         with tenure.Executor(2) as executor:
             for _ in range(20):
@@ -234,7 +236,7 @@ def executors(oracle):
                 function, steps = oracle.runner(), oracle.new_steps()
                 yield (
                     describe(function, steps),
-                    in_a_fork(function, *steps),
+                    in_a_fork(function, *copy.deepcopy(steps)),
                     lambda: executor.submit(function, *steps).result(TIMEOUT_S),
                 )
 
@@ -260,15 +262,34 @@ def executors_of_one_process(oracle):
                     break
 
 
-def pool_calls(oracle, run_all):
+def pool_calls(oracle, run_all, length=3, *, has_copies=IS_IN_A_MODULE):
+    """With `has_copies`, the pool that is replaced would part an argument from the variable that it holds."""
     while True:
         oracle.change_sometimes()
-        calls = [(oracle.runner(), oracle.new_steps()) for _ in range(3)]
+        calls = [(oracle.runner(), oracle.new_steps()) for _ in range(length)]
+        calls = [*map(copy.deepcopy, calls)] if has_copies else calls
         yield (
             str([describe(*call) for call in calls]),
             [in_a_fork(function, *steps) for function, steps in calls],
             lambda: list(run_all(calls)),
         )
+
+
+def run_call(call):
+    return call[0](*call[1])
+
+
+def executors_maps(oracle):
+    """Quick calls share a task, and so do those of a chunk."""
+
+    def run_all(calls):
+        return executor.map(run_call, calls, chunksize=oracle.draw.choice([1, 3]), timeout=TIMEOUT_S)
+
+    while True:
+        with tenure.Executor(2) as executor:
+            calls = pool_calls(oracle, run_all, length=6, has_copies=True)
+            for _ in range(20):
+                yield next(calls)
 
 
 def joblib_calls(oracle):
@@ -278,7 +299,7 @@ def joblib_calls(oracle):
         parallel = joblib.Parallel(2, backend="tenure", batch_size=oracle.draw.choice([1, 3]))
         return parallel(joblib.delayed(function)(*steps) for function, steps in calls)
 
-    return pool_calls(oracle, run_all)
+    return pool_calls(oracle, run_all, length=6)  # With fewer, joblib would not fill its batches.
 
 
 def dask_graphs(oracle):
