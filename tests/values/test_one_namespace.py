@@ -177,6 +177,32 @@ CASES = {
         assert call(lambda it: GRID.any() or it(), Row()) == [0, 0]
         report([1, 1], lambda: call(lambda it: GRID.fill(1) or it(), Row()))
     """,
+    "a view follows the task's array however it came": """
+        import numpy
+        GRID = numpy.arange(6).reshape(2, 3)
+        class Column:
+            def __init__(self): self.cells = GRID[::-1, 1]
+            def __call__(self):
+                self.cells += 10
+                return GRID.tolist()
+        ways = Column(), tenure.put(Column()), made(Column)
+        right = [[0, 11, 2], [3, 14, 5]]
+        report([right] * 3, lambda: [call(lambda it: GRID.any() and it(), it) for it in ways])
+        report([right] * 3, lambda: [call(run, it) for it in ways])
+        both = tenure.remote(lambda it: GRID.any() and it()).map([Column(), Column()], chunksize=2)
+        report([right] * 2, lambda: tenure.get(both))
+    """,
+    "an array that only overlaps a global may be read, and neither may be changed": """
+        import numpy
+        prices = numpy.arange(6)
+        TRAIN = prices[:4]
+        class Window:
+            def __init__(self, cells): self.cells = cells
+            def __call__(self): return int(self.cells.sum() + TRAIN.sum())
+        report(15, lambda: call(lambda it: TRAIN.any() and it(), Window(prices[2:5])))
+        report(13, lambda: call(lambda it: TRAIN.fill(1) or it(), Window(prices[4:])))
+        report("StateError", lambda: call(lambda it: TRAIN.fill(1) or it(), Window(prices[2:5])))
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})
@@ -237,4 +263,89 @@ def test_another_jobs_code_has_a_namespace_of_its_own(cluster, pair):
     assert said == ["1,7,1,8,", "2"]
 
 
-OPEN_CASES = {"test_code_has_the_variables_of_its_call[a value may hold a view of a global array]": "names-1"}
+MODULE = """
+    import numpy
+
+    FX, GRID, _CURVES = {"EUR": 1}, numpy.zeros((2, 2), int), {}
+
+    def curve(key):
+        if key not in _CURVES:
+            _CURVES[key] = [key[0]]
+        return _CURVES[key]
+
+    def spot(): return FX["EUR"]
+
+    class Holder:
+        def __init__(self): self.fx, self.row = FX, GRID[1]
+        def __call__(self):
+            self.fx["EUR"] += 1
+            self.row[0] += 5
+            return [spot(), int(GRID[1, 0])]
+
+    class Swap:
+        def __init__(self, key): self.key, self.curve = key, curve(key)
+        def __call__(self): return self.curve + curve(self.key)
+"""
+
+CASES_WITH_A_MODULE = {
+    "a module's class holds its variable": """
+        ways = market.Holder(), tenure.put(market.Holder()), made(market.Holder)
+        report([[2, 5]] * 6, lambda: [call(run, it) for it in ways * 2])
+    """,
+    "the script's code holds a module's variable": """
+        TABLE = market.FX
+        class Bump:
+            def __init__(self): self.fx = market.FX
+            def __call__(self): return self.fx.update(EUR=3) or market.spot()
+        report([3, 3], lambda: [call(run, it) for it in (Bump(), tenure.put(Bump()))])
+        report(4, lambda: call(run, lambda: TABLE.update(EUR=4) or market.spot()))
+    """,
+    "a stored value is refused once its part has changed": """
+        tenure.send("market.FX")
+        handle = tenure.put(market.Holder())
+        market.FX["EUR"] = 7
+        report("StateError", lambda: call(run, handle))
+        report([8, 5], lambda: call(run, market.Holder()))
+    """,
+    "results may hold the entries of a memo": """
+        handles = [made(functools.partial(market.Swap, (it, it))) for it in range(3)]
+        report([[2, 2], [1, 1], [0, 0]], lambda: [call(run, it, max_calls=1) for it in handles[::-1]])
+        report([[2, 2], [1, 1], [0, 0]], lambda: call(lambda: [tenure.get(it)() for it in handles[::-1]]))
+    """,
+    "the digest of a result does not show what it shares": """
+        from tenure._script_globals.arguments import dump_result
+        def digests(value): return dump_result(value).canonical_digest() == tenure._native.digest(value)
+        report(True, lambda: call(lambda: digests(market.Holder())))
+    """,
+}
+
+
+@pytest.mark.parametrize("case", CASES_WITH_A_MODULE)
+def test_a_value_holds_the_workers_own_part_of_a_module(check, case):
+    check(MARKET, "import market", CASES_WITH_A_MODULE[case], may_refuse=False, market=MODULE)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_the_builder_of_a_methods_argument_changes_the_actors_own_global(check, is_local):
+    """The second builder mentions a variable that the actor has changed, so it needs `local`."""
+    source = """
+        FLOWS = []
+        def build(flow):
+            FLOWS.append(flow)
+            return FLOWS
+        @tenure.remote
+        class Reader:
+            def total(self, *books): return [sum(FLOWS), all(it is FLOWS for it in books)]
+        five, seven, reader = tenure.per_worker(build, 5), tenure.per_worker(build, 7), Reader.remote()
+        report([5, True], lambda: tenure.get(reader.total.remote(five)))
+        report([5, True], lambda: tenure.get(reader.total.remote(five)))
+        report([12, True], lambda: tenure.get(reader.total.remote(five, seven)))
+
+        @tenure.remote
+        class Blind:
+            def total(self, *books): return sum(books[0])
+        blind = Blind.remote()
+        report(5, lambda: tenure.get(blind.total.remote(five)))
+        report(12 if IS_LOCAL else "StateError", lambda: tenure.get(blind.total.remote(five, seven)))
+    """
+    check(f"if IS_LOCAL := {is_local}: tenure.local('__main__.FLOWS')", source, may_refuse=False)

@@ -18,7 +18,7 @@ The reader's side:
 - `scripts`: the namespace, with what is known of each variable in it.
 - `arrivals`: one load, and the rule for two values of one variable.
 
-Both sides use `variables` for names and digests, `shared_parts` for the objects that a value shares with a
-variable, and `namespaces` to find the globals. In an error, and in `tenure.local`, the script's variable
-`RATE` is called `__main__.RATE`.
+Both sides use `variables` for names and digests, `shared_parts` and `module_parts` for the objects that a
+value shares with a variable, and `namespaces` to find the globals. In an error, and in `tenure.local`, the
+script's variable `RATE` is called `__main__.RATE`.
 """

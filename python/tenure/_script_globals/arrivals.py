@@ -8,7 +8,7 @@ pools alike. A driver has no such namespace, so there a value's functions keep t
 
 from collections.abc import Mapping
 from types import CodeType, FunctionType
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 from cloudpickle import cloudpickle
 
@@ -30,6 +30,10 @@ _READ_TWICE = (
 _EXCUSED = (
     "This task has changed {}, and has read a value whose constructor ran with another version of it. Keep "
     "counts and lists of instances out of the script's variables."
+)
+_OVERLAPS = (
+    "This task has changed {}, and has read a value with an array that overlaps it. That array is a copy "
+    "here, and would miss the change. Make the view inside the task."
 )
 _ALL_LOADED = 2
 """The `loaded_stages` of an actor's call whose method has started."""
@@ -322,6 +326,10 @@ class Arrival:
         part = part if type(part) is type(copy) else ABSENT
         if is_exempt:  # No call says whether it has changed since a value was stored.
             return part if self._is_argument else ABSENT
+        if part is ABSENT and shared_parts.is_a_view(path) and not is_outdated:
+            # No view of the task's array has all of it, so the two agree only while neither is written to.
+            script.must_not_change[variable], cast(Any, copy).flags.writeable = _OVERLAPS, False
+            return ABSENT
         if is_outdated or self._is_foreign(script, name, authors):
             if tie == "closure" and not _are_equal(part, copy):
                 return ABSENT

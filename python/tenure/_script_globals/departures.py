@@ -3,6 +3,7 @@
 import builtins
 import functools
 import io
+import itertools
 from collections.abc import Callable, Iterable, Set
 from types import FunctionType
 from typing import Any
@@ -11,8 +12,18 @@ from cloudpickle import cloudpickle
 
 from tenure._inspection import reach
 from tenure._inspection.digests import caches
+from tenure._inspection.digests.libraries import Memory
 from tenure._interpreter.bytecode import names_in
-from tenure._script_globals import arrivals, keys, manifest, scripts, shared_parts, variables, versions
+from tenure._script_globals import (
+    arrivals,
+    keys,
+    manifest,
+    module_parts,
+    scripts,
+    shared_parts,
+    variables,
+    versions,
+)
 from tenure._script_globals.arrivals import Arrival
 from tenure._script_globals.namespaces import is_code
 from tenure._script_globals.shared_parts import Part, Place, Tie
@@ -38,6 +49,9 @@ class Departure:
         self._unpacked: list[type] = []
         self._functions: list[FunctionType] = []
         self._parts: list[list[Part]] = []
+        self._of_modules: list[tuple[object, Loads]] = []
+        self._kinds: Iterable[type] = ()
+        """The classes whose instances the pickler has met."""
         self._is_in_pickle, self._time_of_parts = False, 0
         self._authors: dict[str, int] = {}
 
@@ -97,7 +111,8 @@ class Departure:
 
     def write(self, pickler: Any, file: io.BytesIO, dump: Callable[[object], None], value: object) -> None:
         """Writes the whole pickle. `dump` is the pickler's plain method."""
-        self._is_in_pickle = bool(self._parts)
+        self._is_in_pickle, self._kinds = bool(self._parts), pickler.reducers
+        stand_ins.write(pickler, file, self._of_modules, dump)
         for group in self._parts:
             stand_ins.write(pickler, file, [(it.value, self._step_for(it)) for it in group], dump)
         dump(value)
@@ -166,8 +181,20 @@ class Departure:
         task.pickle_count += 1
         return task.lineage, task.pickle_count
 
-    def finds_shared_parts(self, value: object) -> bool:
+    def finds_parts_of_modules(self, value: object) -> bool:
         """Call it after a first pickle. If it is true, the value is to be pickled again."""
+        if self._kinds:
+            omitted = () if self._brought is None else self._brought.names
+            sent = [
+                self.namespace.get(it) for it in self.mentioned if isinstance(it, str) and it not in omitted
+            ]
+            self._of_modules = module_parts.steps_for(
+                value, [*self._kinds, *self._functions], sent, is_argument=self._brought is not None
+            )
+        return bool(self._of_modules)
+
+    def finds_shared_parts(self, value: object) -> bool:
+        """The same for the script's variables."""
         if not self._functions and not self._unpacked:
             return False
         own: list[Variable] = [*(it for it in self.mentioned if isinstance(it, str)), *self._unpacked]
@@ -189,11 +216,20 @@ class Departure:
         for name, ids in self._possible_holders() if kept else ():
             if name not in parts_of and (parts := {key: kept[key] for key in ids & kept.keys()}):
                 parts_of[name] = parts
+        paths_in = functools.cache(self._paths_in)
+        memory = {
+            it: shared_parts.ids_of(each) for it, each in parts_of.items() if shared_parts.arrays_among(each)
+        }
+        memory |= (
+            {it: brought.parts[it] for it in brought.with_arrays.intersection(omitted)} if omitted else {}
+        )
+        arrays = shared_parts.arrays_among(shared_parts.objects_of([value])) if memory else []
+        for view, (variable, ids) in itertools.product(arrays, memory.items()):
+            if Memory(view).key in ids and paths_in(variable).overlapping(view):
+                parts_of.setdefault(variable, {})[id(view)] = view
         if parts_of:
             left_out = () if self._brought is None else self._brought.variables
-            self._parts = shared_parts.find(
-                value, parts_of, self.namespace, left_out, functools.cache(self._paths_in)
-            )
+            self._parts = shared_parts.find(value, parts_of, self.namespace, left_out, paths_in)
         if not self._parts:
             return False
         sharers = {it.variable: None for group in self._parts for part in group for it in part.places}

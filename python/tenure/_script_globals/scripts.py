@@ -210,6 +210,7 @@ class Script:
             or self._classes
             or self._globals
             or self.stored
+            or self.joined
             or self.others
             or self.cache
             or self.must_not_change

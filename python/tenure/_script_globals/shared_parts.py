@@ -8,12 +8,13 @@ import collections
 import enum
 import itertools
 import sys
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
 from types import FunctionType, MemberDescriptorType
 from typing import Any, Literal, NamedTuple
 
 from tenure._inspection import reach
 from tenure._inspection.digests.libraries import Memory
+from tenure._inspection.mapped_files import bounds_of
 from tenure._inspection.modules import ABSENT
 from tenure._script_globals.variables import Variable, name_of
 
@@ -83,11 +84,25 @@ def contents_of(variable: Variable, namespace: Mapping[str, Any]) -> list[object
 
 def mutable_parts_and_memory(values: Iterable[object]) -> set[int]:
     """Two values can see each other's changes if these overlap. Two arrays may share only their memory."""
-    objects, array = (
-        reach.mutable_among(objects_of(values)),
-        getattr(sys.modules.get("numpy"), "ndarray", None),
+    return set(ids_of(reach.mutable_among(objects_of(values))))
+
+
+def ids_of(objects: reach.Objects) -> frozenset[int]:
+    """With a number for the memory under each array."""
+    return frozenset(objects).union(Memory(it).key for it in arrays_among(objects))
+
+
+def among(objects: reach.Objects, ids: Set[int]) -> reach.Objects:
+    """Those that `ids_of` has listed, and the arrays over the memory that it has."""
+    views = {id(it): it for it in arrays_among(objects) if Memory(it).key in ids}
+    return {key: objects[key] for key in objects.keys() & ids} | views
+
+
+def arrays_among(objects: reach.Objects) -> list[Any]:
+    array = getattr(sys.modules.get("numpy"), "ndarray", None)
+    return (
+        [it for it in objects.values() if type(it) is array] if array in set(map(type, objects.values())) else []
     )
-    return {*objects, *(Memory(it).key for it in objects.values() if type(it) is array)}
 
 
 # The sender's side
@@ -130,17 +145,45 @@ def find(
     return found
 
 
+class _Array(NamedTuple):
+    key: int
+    start: int
+    end: int
+    strides: tuple[int, ...] | None
+    """`None` if its copy may be laid out differently."""
+
+    def step_to(self, view: Any) -> tuple[int, Step] | None:
+        start, end = bounds_of(view)
+        if self.strides is None or start < self.start or self.end < end:
+            return None
+        layout = view.shape, view.dtype, view.ctypes.data - self.start, view.strides
+        return self.key, ("view", (self.strides, self.end - self.start, layout, view.flags.writeable))
+
+
+_OVERLAP: Step = "view", None
+"""It leads to no part, since the value's array lies only partly inside the variable's."""
+
+
+def is_a_view(path: Path | None) -> bool:
+    return bool(path) and path[-1][0] == "view"  # type: ignore[index]
+
+
 class Paths:
     """The shortest path to each part of one variable. It searches only as far as it must, and only once."""
 
     def __init__(self, root: object) -> None:
         self._root, self._waiting = id(root), collections.deque([root])
         self._last_steps: dict[int, tuple[int, Step]] = {}
+        self._arrays: dict[int, list[_Array]] = {}
+        """By the memory under them."""
 
-    def to(self, part: object) -> Path | None:
+    def to(self, part: Any) -> Path | None:
         key, steps = id(part), list[Step]()
         while key != self._root and key not in self._last_steps and self._waiting:
             self._enter(self._waiting.popleft())
+        if key != self._root and key not in self._last_steps and (arrays := self.overlapping(part)):
+            key, step = next((it for each in arrays if (it := each.step_to(part))), (self._root, _OVERLAP))
+            steps.append(step)
         while key != self._root:
             if key not in self._last_steps:
                 return None
@@ -148,7 +191,21 @@ class Paths:
             steps.append(step)
         return tuple(reversed(steps))
 
-    def _enter(self, holder: object) -> None:
+    def overlapping(self, view: object) -> "list[_Array]":
+        """The variable's arrays whose bounds overlap those of this one."""
+        if not arrays_among({0: view}):
+            return []
+        start, end = bounds_of(view)
+        return [
+            it for it in self.finish()._arrays.get(Memory(view).key, ()) if it.start < end and start < it.end
+        ]
+
+    def _enter(self, holder: Any) -> None:
+        if type(holder).__name__ == "ndarray":
+            strides = holder.strides if holder.flags.forc and not holder.dtype.hasobject else None
+            self._arrays.setdefault(Memory(holder).key, []).append(
+                _Array(id(holder), *bounds_of(holder), strides)
+            )
         for step, part in _steps_from(holder):
             if type(part) not in reach.ATOMS and id(part) not in self._last_steps and id(part) != self._root:
                 self._last_steps[id(part)] = id(holder), step
@@ -203,6 +260,8 @@ def follow(part: Any, path: Path) -> object:
     for kind, key in path:
         if kind == "attribute":
             part = _attributes_of(part).get(key, ABSENT)
+        elif kind == "view":
+            part = ABSENT if key is None else _view_of(part, *key)
         elif kind == "item" and isinstance(part, dict):
             part = dict.get(part, key, ABSENT)
         elif kind == "item at" and type(part) in (list, tuple):
@@ -212,6 +271,15 @@ def follow(part: Any, path: Path) -> object:
                 itertools.islice(_in_order(kind, part), key, None) if kind != "item" else iter(()), ABSENT
             )
     return part
+
+
+def _view_of(array: Any, strides: object, size: int, layout: tuple[Any, ...], is_writable: bool) -> object:
+    if not arrays_among({0: array}) or (array.strides, array.nbytes) != (strides, size):
+        return ABSENT
+    shape, dtype, offset, view_strides = layout
+    view = type(array)(shape, dtype, array, offset, view_strides)
+    view.flags.writeable &= is_writable
+    return view
 
 
 def _in_order(kind: str, part: Any) -> Iterable[object]:

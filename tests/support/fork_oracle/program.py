@@ -1,7 +1,7 @@
 """Random programs, each call of which is compared with a real fork of its caller.
 
 This is the second part of a script. The first defines the names of steps.py, or imports them.
-Its arguments are an interface, a seed, a count of calls, and the names of any steps to leave out.
+Its arguments are an interface, a seed and a count of calls.
 It prints its findings as JSON.
 """
 
@@ -20,8 +20,7 @@ import warnings
 import tenure
 from tenure.exceptions import StateError
 
-ALL_KINDS = Reader, Reader, Reader, Hike, Alias, Shift, Holder, Memo, Logger, Lazy, Counted, Seeded
-KINDS = [kind for kind in ALL_KINDS if kind.__name__ not in sys.argv[4:]]
+KINDS = Reader, Reader, Reader, Hike, Alias, Shift, Holder, Memo, Logger, Lazy, Counted, Seeded
 STATELESS_KINDS = [kind for kind in KINDS if kind is not Holder]
 """A pipe would give a `Holder` a copy of its table, so the forks that outlive a call get none."""
 CHANGES = raise_rate, raise_fx, shift_market

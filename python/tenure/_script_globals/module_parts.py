@@ -1,0 +1,203 @@
+"""The objects that a value shares with the variables of the job's modules, as after `self.fx = market.FX`.
+
+**A value that holds a part of a variable which its own code mentions holds the task's own**, as with the
+script's variables. A stored value whose part has changed since raises if its methods use that variable.
+"""
+
+import functools
+import sys
+from collections.abc import Iterable, Iterator
+from types import FunctionType, ModuleType
+from typing import Any
+from weakref import WeakKeyDictionary
+
+from tenure._inspection import declarations, digests, modules, reach
+from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.modules import ABSENT, Place
+from tenure._interpreter.bytecode import names_in
+from tenure._script_globals import scripts, shared_parts, variables
+from tenure._script_globals.shared_parts import Path
+from tenure._values import classes, references
+from tenure._values.digests import Uncompared
+from tenure._values.stand_ins import Loads
+
+Mentions = dict[Place, bool]
+"""The variables that some code mentions, each with whether any but a constructor does."""
+
+
+class _Index:
+    """The objects of one variable, which it does not keep alive. A later change may make it miss a part."""
+
+    def __init__(self, place: Place) -> None:
+        self._place, root = place, modules.read(place)
+        self.root_id, self.ids = id(root), shared_parts.ids_of(shared_parts.objects_of([root]))
+
+    @functools.cached_property
+    def paths(self) -> shared_parts.Paths:
+        return shared_parts.Paths(modules.read(self._place)).finish()
+
+
+_indexes: dict[Place, _Index] = {}
+_mentions = WeakKeyDictionary[Any, Mentions]()
+_known_at: tuple[object, int] = None, -1
+"""Those two hold until the next import, or the next snapshot, which replaces `references.homes`."""
+
+
+# The sender's side
+
+
+def steps_for(
+    value: object, definitions: Iterable[Any], held_by_code: list[object], *, is_argument: bool
+) -> list[tuple[object, Loads]]:
+    """Each object for which a reader may take its module's own, with the step that chooses.
+
+    `definitions` are the value's classes and functions, and `held_by_code` the script's globals that it has.
+    An argument is loaded only with the modules of its call, so its parts need not be compared.
+    """
+    global _known_at
+    if _known_at[1] != modules.version and classes.running is not None:  # A worker takes few snapshots.
+        references.forget_places()
+    if _known_at[0] is not references.homes() or _known_at[1] != modules.version:
+        _known_at = references.homes(), modules.version
+        _indexes.clear()
+        _mentions.clear()
+    mentions = _joined(map(_mentions_of, definitions)) if references.homes() else {}
+    if not mentions:
+        return []
+    roots = [value, *held_by_code]
+    objects, owners = shared_parts.with_identity(shared_parts.objects_of(roots)), dict[int, Place]()
+    for place in sorted(mentions, key=lambda it: (mentions[it], it)):
+        if not declarations.is_local(".".join(place)):
+            owners |= dict.fromkeys(shared_parts.among(objects, _index_of(place).ids), place)
+    outermost = (
+        [it for key, it in shared_parts.objects_of(roots, owners).items() if key in owners] if owners else []
+    )
+    steps = []
+    for part, place in ((it, owners[id(it)]) for it in outermost):
+        if (path := _index_of(place).paths.to(part)) is not None and _leads_to(part, place, path):
+            digest = None if is_argument else _digest_of(part)
+            steps.append((part, Loads(join, part, Uncompared((place, path, digest, mentions[place])))))
+    return steps
+
+
+def _index_of(place: Place) -> _Index:
+    if (index := _indexes.get(place)) is None or index.root_id != id(modules.read(place)):
+        index = _indexes[place] = _Index(place)
+    return index
+
+
+def _leads_to(part: object, place: Place, path: Path) -> bool:
+    return shared_parts.is_a_view(path) or shared_parts.follow(modules.read(place), path) is part
+
+
+def _joined(several: Iterable[Mentions]) -> Mentions:
+    found = Mentions()
+    for place, is_used in (it for each in several for it in each.items()):
+        found[place] = is_used or found.get(place, False)
+    return found
+
+
+def _mentions_of(definition: Any) -> Mentions:
+    """`arrivals` judges a change for the script's own code, so that never counts as a use here."""
+    if type(definition) is FunctionType and references.module_of(definition) is None:
+        named = [*_named_by(definition)]
+        called = (_mentions_of(it) for _, it in named if _is_of_a_module(it))
+        return dict.fromkeys([*_with_data(named), *_joined(called)], False)
+    if (found := _mentions.get(definition)) is None:
+        members = [definition]
+        if isinstance(definition, type):
+            bases = (
+                it for it in definition.__mro__ if reach.is_jobs(it) or modules.is_job(str(it.__module__))
+            )
+            members = [it for base in bases for it in _members_of(base)]
+        functions = [*filter(_is_of_a_module, members)]
+        methods = [it for it in functions if it.__name__ not in variables.CONSTRUCTORS]
+        found = dict.fromkeys(_reached_from(functions), False) | dict.fromkeys(_reached_from(methods), True)
+        of_script = (it for it in members if type(it) is FunctionType and it not in functions)
+        found = _mentions[definition] = _joined([found, *map(_mentions_of, of_script)])
+    return found
+
+
+def _members_of(cls: type) -> list[object]:
+    """With the functions inside its properties and the like."""
+    descriptors = [it for it in vars(cls).copy().values() if hasattr(type(it), "__get__")]
+    return [*reach.objects_in(descriptors).values()]
+
+
+def _is_of_a_module(value: Any) -> bool:
+    return type(value) is FunctionType and references.module_of(value) is not None
+
+
+def _with_data(named: list[tuple[Place | None, object]]) -> list[Place]:
+    return [place for place, it in named if place is not None and references.has_identity(it)]
+
+
+def _reached_from(functions: list[Any]) -> Iterator[Place]:
+    """The variables that these mention, also through the functions of modules that they call."""
+    seen = set(functions)
+    for function in (waiting := functions.copy()):
+        yield from _with_data(named := [*_named_by(function)])
+        waiting += (called := {it for _, it in named if _is_of_a_module(it)} - seen)
+        seen |= called
+
+
+def _named_by(function: FunctionType) -> Iterator[tuple[Place | None, object]]:
+    """Its globals, and the attributes of those that are the job's modules or their classes."""
+    names, home = names_in(function.__code__), references.module_of(function)
+    found: list[tuple[Place | None, Any]] = [
+        ((home, name) if home else references.place_of(it), it)
+        for name in sorted(names)
+        if (it := function.__globals__.get(name)) is not None
+    ]
+    seen = set[int]()
+    for place, value in found:
+        yield place, value
+        if issubclass(type(value), ModuleType | type) and id(value) not in seen:
+            seen.add(id(value))
+            is_module = issubclass(type(value), ModuleType)
+            module = str(modules.namespace_of(value).get("__name__") if is_module else value.__module__)
+            if modules.is_job(module) and modules.is_ready(sys.modules[module]):
+                prefix = "" if is_module else f"{value.__qualname__}."
+                inner = ((module, prefix + it) for it in sorted(names) if it[:2] != "__")
+                found += ((at, it) for at in inner if (it := modules.read(at)) is not ABSENT)
+
+
+def _digest_of(part: object) -> int:
+    scope = declarations.scope(declarations.in_force, ())._replace(names_the_script=True)
+    return digests.digest_of(part, scope).digest
+
+
+# The reader's side
+
+_compared: dict[tuple[Place, int], int] = {}
+"""By a variable and a digest, the `id` of this worker's part that has had that digest."""
+_MOST_COMPARED = 1 << 16
+
+
+def join(copy: object, whereabouts: tuple[Place, Path, int | None, bool]) -> object:
+    """Returns what the value is to hold. A driver keeps the copy, as does a task that lacks that part."""
+    (place, path, digest, is_used), name = whereabouts, ".".join(whereabouts[0])
+    if (script := scripts.current) is None or declarations.is_local(name):
+        return copy
+    try:
+        root = references.value_at(*place)
+    except AttributeError:  # The value's own task had made that variable.
+        return copy
+    if type(part := shared_parts.follow(root, path)) is not type(copy):
+        return copy
+    if digest is not None and _compared.get((place, digest)) != id(part):
+        if _digest_of(part) != digest:
+            if is_used and type(root) is not MemoTable:  # A memo's entries may be in another order here.
+                script.refuse(
+                    f"A value holds a {type(copy).__name__} that is also a part of {name}. That has changed "
+                    "since the value was stored. Pass the value itself as the argument, or put it after the "
+                    "last change.",
+                    name,
+                )
+            return copy
+        if len(_compared) >= _MOST_COMPARED:
+            _compared.clear()
+        if not shared_parts.is_a_view(path):
+            _compared[place, digest] = id(part)
+    script.joined[id(part)] = part
+    return part
