@@ -24,12 +24,13 @@ REVERSIBLE = {
     "list of a class": ("class X: rows = []", "X.rows.append(n)", "X.rows"),
     "other name": ("X = {'a': []}\nA = X['a']", "A.append(n)", "X, A"),
     "default": ("def rows(kept=[]): return kept", "rows().append(n)", "rows()"),
+    "attribute of a function": ("def f(): pass\nf.total = 0", "f.total += n", "f.total"),
+    "removal": ("X = dict.fromkeys(range(5))", "del X[n]", "X"),
+    "deque": ("import collections\nX = collections.deque()", "X.append(n)", "X"),
 }
 # These cannot be taken back, so a task with other objects needs another worker.
 LASTING = {
-    "removal": ("X = dict.fromkeys(range(5))", "del X[n]", "X"),
     "array": ("import array\nX = array.array('d', [0])", "X[0] += n", "X.tolist()"),
-    "deque": ("import collections\nX = collections.deque()", "X.append(n)", "X"),
     "module": ("import shared", "shared.ROWS.append(n)", "shared.ROWS"),
     "module, by one": ("from shared import TABLE", "if n == 2: TABLE[n] = n", "TABLE"),
     "environment": ("", "os.environ['DESK'] = str(n)", "os.environ.get('DESK')"),

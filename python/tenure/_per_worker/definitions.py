@@ -13,10 +13,8 @@ from typing import Any
 from tenure._functions import loaded
 from tenure._native import checksum, digest_pickle, hash_pieces
 from tenure._script_globals import scripts
+from tenure._script_globals.variables import Variable
 from tenure._values import classes, pickling
-
-Variable = str | type
-"""A global of the script, or one of its classes."""
 
 
 @contextlib.contextmanager

@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
-from tenure._inspection import refusal
+from tenure._per_worker.ties import refuse_for
 from tenure._state.surroundings import leftovers, quantlib
 
 
@@ -65,6 +65,4 @@ def _are_quantlibs(names: list[str]) -> bool:
 
 
 def refuse() -> NoReturn:
-    name = _changes[-1].names[0]
-    leftovers.report(name, name)
-    refusal.refuse(f"The builder of another per-worker object has changed {name}.", [name])
+    refuse_for(_changes[-1].names[0])

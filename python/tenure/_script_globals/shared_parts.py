@@ -101,7 +101,9 @@ def among(objects: reach.Objects, ids: Set[int]) -> reach.Objects:
 def arrays_among(objects: reach.Objects) -> list[Any]:
     array = getattr(sys.modules.get("numpy"), "ndarray", None)
     return (
-        [it for it in objects.values() if type(it) is array] if array in set(map(type, objects.values())) else []
+        [it for it in objects.values() if type(it) is array]
+        if array in set(map(type, objects.values()))
+        else []
     )
 
 
