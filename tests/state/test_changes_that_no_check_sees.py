@@ -74,6 +74,17 @@ def test_a_shared_set_that_items_return_has_one_order_whatever_the_parts(check):
             return [list(it) for it in tenure.get(pick.map(range(30), chunksize=size))]
 
         report(True, lambda: orders(1) == orders(30))
+        plain = [list(it) for it in tenure.get([pick.remote(at) for at in range(30)])]
+        report(True, lambda: plain == orders(30) == [*map(list, tenure.get([*pick.map(range(30), chunksize=30)]))])
+
+        @tenure.remote
+        def pick_and_hand_over(at):
+            import os
+            os.environ["AT"] = str(at)  # That cannot be undone, so children run the part's other items.
+            return frozenset(iter(SETS[at])) if at % 2 else set(iter(SETS[at]))
+
+        plain = [list(it) for it in tenure.get([pick_and_hand_over.remote(at) for at in range(6)])]
+        report(True, lambda: plain == [*map(list, tenure.get(pick_and_hand_over.map(range(6), chunksize=6)))])
     """)
 
 
@@ -172,8 +183,3 @@ def test_a_task_may_follow_as_long_a_chain_of_cached_properties_as_one_process(c
         report(last_rate(), lambda: found)
     """
     check(source, market=CURVES, may_refuse=False)
-
-
-OPEN_CASES = {
-    "test_a_shared_set_that_items_return_has_one_order_whatever_the_parts": "callers-12",
-}

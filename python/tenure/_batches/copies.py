@@ -17,7 +17,7 @@ from tenure._batches.parts import Failure
 from tenure._inspection import reach
 from tenure._native import Drain, Sharing, pickle_built_in, unpickle
 from tenure._script_globals import scripts, shared_parts
-from tenure._values import pickling, private_memory, slices, stand_ins
+from tenure._values import pickling, private_memory, set_orders, slices, stand_ins
 from tenure._values.stand_ins import Loads
 from tenure._values.watch import _has_hooks, _shows_its_parts
 
@@ -50,9 +50,7 @@ def keeping_variables(items: list[Any], span: range) -> Iterator[object]:
 
 def would_reorder(value: object) -> bool:
     """A pickle inserts a set's members in their present order, which may move those that collide."""
-    objects = reach.objects_in([value]).values()
-    kinds = {frozenset, set}.intersection(map(type, objects))
-    return bool(kinds) and any([*it] != [*set(iter(it))] for it in objects if type(it) in kinds)
+    return any(map(set_orders.would_be_reordered, set_orders.sets_in(value)))
 
 
 def keeping_orders(items: list[Any], span: range, load: Callable[[], list[Any]]) -> Iterator[object]:
@@ -131,6 +129,8 @@ class Copier(pickling.ValuePickler):
     def _dump_once(self, value: object) -> pickling.Pickled:
         try:
             self.handles = {}
+            set_orders.note(value)
+            stand_ins.write(self, self._file, set_orders.steps_for(value), super().dump)
             if self.keeps_variables and (script := scripts.current) is not None and script.joined:
                 self._keep_parts_of(script, value)
             super().dump(value)
@@ -169,7 +169,7 @@ class Copier(pickling.ValuePickler):
         return _kept, (id(self), id(obj))
 
     def reduce_function(self, function: FunctionType) -> Any:
-        return NotImplemented if function is _kept else super().reduce_function(function)
+        return NotImplemented if function in (_kept, set_orders.make) else super().reduce_function(function)
 
     def _dynamic_function_reduce(self, function: FunctionType) -> Any:
         """Its closure is copied, unless that is a part of the task's globals, which all the items have."""

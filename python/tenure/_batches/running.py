@@ -25,6 +25,7 @@ from tenure._functions import loaded
 from tenure._native import Drain, ObjectRef, is_disrupted, unpickle
 from tenure._state import draws
 from tenure._state.surroundings import directory, leftovers
+from tenure._values import set_orders
 from tenure.exceptions import GetTimeoutError
 
 _PAUSES_IN_A_REBUILD_S = 0.1, 0.3, 0.9
@@ -145,6 +146,7 @@ class _Run:
         return [it for it in keys if it not in self._built]
 
     def _result(self, seconds: float) -> Part:
+        set_orders.note(self._values)
         return self._values, self._has_failures and Failure in map(type, self._values), Timing(seconds)
 
     def _run(self, call: Callable[..., object], should_stop: Callable[[], bool] | None) -> None:

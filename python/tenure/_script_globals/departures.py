@@ -28,7 +28,7 @@ from tenure._script_globals.arrivals import Arrival
 from tenure._script_globals.namespaces import is_code
 from tenure._script_globals.shared_parts import Part, Place, Tie
 from tenure._script_globals.variables import Variable
-from tenure._values import classes, stand_ins
+from tenure._values import classes, set_orders, stand_ins
 from tenure._values.digests import Uncompared
 from tenure._values.stand_ins import Loads
 
@@ -49,7 +49,7 @@ class Departure:
         self._unpacked: list[type] = []
         self._functions: list[FunctionType] = []
         self._parts: list[list[Part]] = []
-        self._of_modules: list[tuple[object, Loads]] = []
+        self._stand_ins: list[tuple[object, Loads]] = []
         self._kinds: Iterable[type] = ()
         """The classes whose instances the pickler has met."""
         self._is_in_pickle, self._time_of_parts = False, 0
@@ -112,7 +112,7 @@ class Departure:
     def write(self, pickler: Any, file: io.BytesIO, dump: Callable[[object], None], value: object) -> None:
         """Writes the whole pickle. `dump` is the pickler's plain method."""
         self._is_in_pickle, self._kinds = bool(self._parts), pickler.reducers
-        stand_ins.write(pickler, file, self._of_modules, dump)
+        stand_ins.write(pickler, file, self._stand_ins, dump)
         for group in self._parts:
             stand_ins.write(pickler, file, [(it.value, self._step_for(it)) for it in group], dump)
         dump(value)
@@ -181,17 +181,21 @@ class Departure:
         task.pickle_count += 1
         return task.lineage, task.pickle_count
 
-    def finds_parts_of_modules(self, value: object) -> bool:
-        """Call it after a first pickle. If it is true, the value is to be pickled again."""
+    def finds_stand_ins(self, value: object) -> bool:
+        """Call it after a first pickle. If it is true, the value is to be pickled again.
+
+        They are the parts of modules that it holds, and its sets whose order has been noted.
+        """
+        self._stand_ins = set_orders.steps_for(value)
         if self._kinds:
             omitted = () if self._brought is None else self._brought.names
             sent = [
                 self.namespace.get(it) for it in self.mentioned if isinstance(it, str) and it not in omitted
             ]
-            self._of_modules = module_parts.steps_for(
+            self._stand_ins += module_parts.steps_for(
                 value, [*self._kinds, *self._functions], sent, is_argument=self._brought is not None
             )
-        return bool(self._of_modules)
+        return bool(self._stand_ins)
 
     def finds_shared_parts(self, value: object) -> bool:
         """The same for the script's variables."""
