@@ -185,7 +185,9 @@ def _differences() -> str:
     lines += [
         "Try setup first, since only that choice is checked. Choose local only if a task is right with what a"
     ]
-    lines += ["fresh import gives."]
+    lines += [
+        "fresh import gives. `tenure adopt SCRIPT` finds all the lines that a program needs in one run."
+    ]
     return "\n".join(lines)
 
 
