@@ -1,5 +1,6 @@
 """`tenure adopt`. It is given its options as JSON."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -8,27 +9,35 @@ import tempfile
 import textwrap
 from pathlib import Path
 
-from tenure._adopt import advice, declarations_file, sources
+from tenure._adopt import advice, declarations_file
 from tenure._adopt.advice import Advice
 from tenure._inspection import sightings
 from tenure._inspection.declarations import FILE
 
 _MOST_RUNS = 5
+_PAUSE_S = 0.5
 _WIDTH = 100
 
 
 def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]:
-    """Returns the script's status, and what it needs besides these declarations."""
+    """Returns the script's status, and what it needs besides these declarations.
+
+    A variable that costs workers goes on trial at once. Each new worker reads the lines so far.
+    """
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, sightings.FILE).touch()
         declarations_file.add(Path(folder, FILE), on_trial)
         environment = {
             name: it for name, it in os.environ.items() if name not in ("TENURE_ADDRESS", "RAY_ADDRESS")
         }
-        run = subprocess.run(
-            [sys.executable, *command], env=environment | {sightings.VARIABLE: folder}, check=False
-        )
-        return run.returncode, advice.for_all(sightings.read(folder))
+        with subprocess.Popen([sys.executable, *command], env=environment | {sightings.VARIABLE: folder}) as run:
+            while True:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    run.wait(_PAUSE_S)
+                found = advice.for_all(sightings.read(folder), Path(command[0]))
+                if run.returncode is not None:
+                    return run.returncode, found
+                declarations_file.add(Path(folder, FILE), [it for it in found if it.may_hide_others])
 
 
 def _find(command: list[str]) -> tuple[int, list[Advice]]:
@@ -48,15 +57,13 @@ def _find(command: list[str]) -> tuple[int, list[Advice]]:
     return status, [*declared.values(), *(it for it in found if it.declaration is None)]
 
 
-def _paragraph(found: Advice, script: Path) -> str:
+def _paragraph(found: Advice) -> str:
     line = (
         f'tenure.{found.declaration}("{found.name}")'
         if found.declaration
         else f"{found.name or 'A task'} needs your choice"
     )
-    places = sources.places_that_change(found.name, script) if found.name else []
-    text = found.reason + (f" It is changed at {', '.join(places)}." if places else "")
-    return "\n".join([line, *textwrap.wrap(text, _WIDTH, initial_indent="    ", subsequent_indent="    ")])
+    return "\n".join([line, *textwrap.wrap(found.reason, _WIDTH, initial_indent="    ", subsequent_indent="    ")])
 
 
 def main() -> None:
@@ -65,7 +72,7 @@ def main() -> None:
         sys.exit(f"error: there is no script at {script}")
     status, found = _find([str(script), *options["script"][1:]])
     lines = [it for it in found if it.declaration is not None]
-    print("", *(_paragraph(it, script) for it in found), sep="\n\n" if found else "")
+    print("", *map(_paragraph, found), sep="\n\n" if found else "")
     if found:
         print("\nTasks went on past these differences, so do not use what this run has computed.")
     elif status == 0:

@@ -1,4 +1,4 @@
-"""Finds where a variable is changed, by reading the sources beside the script."""
+"""Finds how a variable is used, by reading the script and the functions of the variable's own module."""
 
 import ast
 import contextlib
@@ -6,14 +6,26 @@ import functools
 import warnings
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal, NamedTuple
 
 from tenure._inspection.modules import prefixes
 
-_MUTATORS = {"add", "append", "clear", "extend", "insert", "pop", "remove", "setdefault", "update"}
+_GROWERS = {"append", "extend", "insert"}
+_MUTATORS = {"add", "clear", "pop", "remove", "setdefault", "update"}
+
+_Use = Literal["read", "change", "update"]
+"""An update adds to the old value. A call whose result is dropped counts as a change."""
 
 
-def places_that_change(name: str, script: Path) -> list[str]:
-    """In the script, and in the functions of the variable's module. Each is a file and a line."""
+class Uses(NamedTuple):
+    places: list[str]
+    """The files and lines that change it."""
+    is_changed_by_script: bool
+    accumulates: bool
+    """Some code adds to it and some reads it, so a task that found another's changes would go wrong."""
+
+
+def uses_of(name: str, script: Path) -> Uses:
     word, folder = name.rpartition(".")[2], script.parent
     paths = (folder / it.replace(".", "/") for it in prefixes(name))
     homes = [
@@ -25,8 +37,13 @@ def places_that_change(name: str, script: Path) -> list[str]:
             it for it in ast.walk(_parse(file)) if isinstance(it, ast.FunctionDef | ast.AsyncFunctionDef)
         )
         scopes += ((file, it) for it in functions)
-    places = {(str(file.relative_to(folder)), line) for file, scope in scopes for line in _lines(scope, word)}
-    return [f"{file}:{line}" for file, line in sorted(places)]
+    found = {(file, line, use) for file, scope in scopes for line, use in _uses(scope, word, "read")}
+    changes = sorted({(file, line) for file, line, use in found if use != "read"})
+    return Uses(
+        [f"{file.relative_to(folder)}:{line}" for file, line in changes],
+        is_changed_by_script=any(file == script for file, _ in changes),
+        accumulates={"read", "update"} <= {use for *_, use in found},
+    )
 
 
 @functools.cache
@@ -36,16 +53,24 @@ def _parse(file: Path) -> ast.AST:
     return ast.Pass()
 
 
-def _lines(scope: ast.AST, word: str) -> Iterator[int]:
-    for node in ast.walk(scope):
-        if isinstance(node, ast.Attribute | ast.Name | ast.Subscript):
-            is_change = type(node.ctx) is not ast.Load or getattr(node, "attr", None) in _MUTATORS
-            if is_change and word in _names_on_the_way_to(node):
-                yield node.lineno
-
-
-def _names_on_the_way_to(node: ast.expr) -> Iterator[str]:
-    while isinstance(node, ast.Attribute | ast.Subscript):
-        yield getattr(node, "attr", "")
-        node = node.value
-    yield getattr(node, "id", "")
+def _uses(node: ast.AST, word: str, use: _Use) -> Iterator[tuple[int, _Use]]:
+    """`use` is what the surrounding code does with this node."""
+    target = None
+    match node:
+        case ast.AugAssign():
+            target, use = node.target, "update"
+        case ast.Expr(value=ast.Call(func=ast.Attribute())):
+            target, use = node.value, "change"
+        case ast.Call(func=ast.Attribute()):
+            target = node.func
+        case ast.Attribute() | ast.Subscript() | ast.Name():
+            label = getattr(node, "attr", None) or getattr(node, "id", None)
+            if label in _GROWERS:
+                use = "update"
+            elif use == "read" and (label in _MUTATORS or not isinstance(node.ctx, ast.Load)):
+                use = "change"
+            if label == word:
+                yield node.lineno, use
+            target = getattr(node, "value", None)
+    for child in ast.iter_child_nodes(node):
+        yield from _uses(child, word, use if child is target else "read")

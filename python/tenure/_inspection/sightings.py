@@ -13,7 +13,7 @@ FILE = "sightings"
 folder = os.environ.get(VARIABLE)
 """It has the record, and a `tenure.toml` with the lines that are on trial. `None` outside that command."""
 
-Kind = Literal["differs", "cannot be sent", "unreadable", "changed", "fresh start", "slow", "refused"]
+Kind = Literal["differs", "cannot be sent", "unreadable", "changed", "fresh start", "slow", "refused", "unseeded"]
 
 
 class Sighting(NamedTuple):
@@ -38,5 +38,6 @@ def record(kind: Kind, name: str, detail: str = "") -> None:
 
 
 def read(folder: str) -> list[Sighting]:
+    """It leaves out a line that is still being written."""
     with open(os.path.join(folder, FILE)) as file:
-        return [Sighting(*json.loads(line)) for line in file]
+        return [Sighting(*json.loads(line)) for line in file if line.endswith("\n")]
