@@ -116,6 +116,59 @@ def test_a_choice_that_changes_the_numbers_is_left_to_a_person(folder):
     assert not folder.toml.exists()
 
 
+def test_a_variable_stops_costing_workers_during_the_run_that_finds_it(folder):
+    job = """
+        import os, tenure, desk
+        tenure.init(num_cpus=1)
+        task = tenure.remote(lambda: desk.prepare() or os.getpid())
+        workers = [tenure.get(task.remote()) for _ in range(2)]
+        while workers[-1] != workers[-2] and len(workers) < 40:
+            workers.append(tenure.get(task.remote()))
+        print("is kept", workers[-1] == workers[-2])
+        """
+    folder.write(desk=DESK, job=job)
+    assert folder.adopt().stdout.count("is kept True") == 2
+
+
+# Each has a module, the script's calls, and what those give after `--write`. `None` leaves it to a person.
+DATA = {
+    "a table that both change": (
+        "MARKET = {'rate': 0}\ndef price(bump):\n    MARKET['rate'] += bump\n    return MARKET['rate']",
+        "for desk.MARKET['rate'] in (10, 20, 30):\n    print(prices(1), end='')",
+        "[11][21][31]",
+    ),
+    "an unseeded generator in an object": (
+        "import types, numpy\nENGINE = types.SimpleNamespace(rng=numpy.random.default_rng())\n"
+        "def price(_): return ENGINE.rng.random()",
+        "print(len(set(prices(1, 2, 3))), end='')",
+        "3",
+    ),
+    "a database that the script fills": (
+        "import sqlite3\nDB = sqlite3.connect(':memory:', check_same_thread=False)\n"
+        "def price(_): return DB.execute('pragma user_version').fetchone()",
+        "desk.DB.execute('pragma user_version = 7')\nprices(1)",
+        None,
+    ),
+    "an array that tasks scale": (
+        "import numpy\nGRID = numpy.ones(2_000_000)\ndef price(_):\n    GRID[:] *= 2\n    return GRID[0]",
+        "prices(1, 2)",
+        None,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", DATA)
+def test_no_line_is_written_that_would_change_the_answers(folder, case):
+    desk, calls, expected = DATA[case]
+    start = "import tenure, desk\ndef prices(*each): return tenure.get([*map(tenure.remote(desk.price).remote, each)])\n"
+    folder.write(desk=desk, job=start + calls)
+    listing = folder.adopt("--write")
+    if expected is None:
+        assert "needs your choice" in listing.stdout and not folder.toml.exists()
+    else:
+        assert folder.run(sys.executable).stdout == expected
+
+
 FILES = {
     "comments": '# Ours.\nlocal = ["other.cache"]  # Checked.\n',
     "no last newline": 'constant = []\n# Ours.\nlocal = [\n  "other.cache",\n]',

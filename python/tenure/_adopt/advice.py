@@ -51,7 +51,9 @@ def _for_variable(name: str, details: dict[Kind, list[str]], uses: sources.Uses)
         return Advice(name, "send", raises + caution + where)
     if "fresh start" in details:
         cost = _cost(len(details["fresh start"]))
-        return Advice(name, None, f"{cost} If it were local, their changes would add up. Change a copy.{where}")
+        return Advice(
+            name, None, f"{cost} If it were local, their changes would add up. Change a copy.{where}"
+        )
     return None
 
 

@@ -30,7 +30,9 @@ def _run(command: list[str], on_trial: list[Advice]) -> tuple[int, list[Advice]]
         environment = {
             name: it for name, it in os.environ.items() if name not in ("TENURE_ADDRESS", "RAY_ADDRESS")
         }
-        with subprocess.Popen([sys.executable, *command], env=environment | {sightings.VARIABLE: folder}) as run:
+        with subprocess.Popen(
+            [sys.executable, *command], env=environment | {sightings.VARIABLE: folder}
+        ) as run:
             while True:
                 with contextlib.suppress(subprocess.TimeoutExpired):
                     run.wait(_PAUSE_S)
@@ -63,7 +65,9 @@ def _paragraph(found: Advice) -> str:
         if found.declaration
         else f"{found.name or 'A task'} needs your choice"
     )
-    return "\n".join([line, *textwrap.wrap(found.reason, _WIDTH, initial_indent="    ", subsequent_indent="    ")])
+    return "\n".join(
+        [line, *textwrap.wrap(found.reason, _WIDTH, initial_indent="    ", subsequent_indent="    ")]
+    )
 
 
 def main() -> None:

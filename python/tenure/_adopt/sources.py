@@ -25,6 +25,7 @@ class Uses(NamedTuple):
     """Some code adds to it and some reads it, so a task that found another's changes would go wrong."""
 
 
+@functools.cache
 def uses_of(name: str, script: Path) -> Uses:
     word, folder = name.rpartition(".")[2], script.parent
     paths = (folder / it.replace(".", "/") for it in prefixes(name))
@@ -55,7 +56,7 @@ def _parse(file: Path) -> ast.AST:
 
 def _uses(node: ast.AST, word: str, use: _Use) -> Iterator[tuple[int, _Use]]:
     """`use` is what the surrounding code does with this node."""
-    target = None
+    target: ast.AST | None = None
     match node:
         case ast.AugAssign():
             target, use = node.target, "update"

@@ -13,7 +13,9 @@ FILE = "sightings"
 folder = os.environ.get(VARIABLE)
 """It has the record, and a `tenure.toml` with the lines that are on trial. `None` outside that command."""
 
-Kind = Literal["differs", "cannot be sent", "unreadable", "changed", "fresh start", "slow", "refused", "unseeded"]
+Kind = Literal[
+    "differs", "cannot be sent", "unreadable", "changed", "fresh start", "slow", "refused", "unseeded"
+]
 
 
 class Sighting(NamedTuple):

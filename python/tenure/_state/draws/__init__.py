@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from tenure._code import questions
 from tenure._code.unsent import places
-from tenure._inspection import declarations, reach, refusal
+from tenure._inspection import declarations, reach, refusal, sightings
 from tenure._inspection.digests.ledger import Change
 from tenure._native import Signs, checksum
 from tenure._state.draws import seed_sites, watched
@@ -164,6 +164,7 @@ def _watch(generators: list[object], name: str | None, *, may_be_drawn: bool = F
     if name is not None and declarations.is_local(name):
         watched.keep(generators)
     for key in watched.add(generators, name, may_be_drawn=may_be_drawn):
+        sightings.record("unseeded", str(name))
         _restart(*watched.unseeded[key])
 
 
