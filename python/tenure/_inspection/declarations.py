@@ -97,8 +97,8 @@ def scope(declared: Declared, roots: Iterable[str]) -> digests.Scope:
 
 def inherit(callers: Declared) -> None:
     global _inherited
-    _inherited = callers
-    _put_in_force(callers.joined(called))
+    _inherited = callers if sightings.folder is None else callers.joined(_read_file(sightings.folder))
+    _put_in_force(_inherited.joined(called))
 
 
 def gather(job: dict[str, ModuleType]) -> Declared:
