@@ -39,7 +39,7 @@ class Setup(NamedTuple):
     packages_checksum: str
     env_vars: dict[str, str]
     command_line: list[str]
-    """`sys.argv`, if it has arguments. A module may read them as it is imported."""
+    """`sys.argv`, which a module may read as it is imported."""
     log_to_driver: bool
     logging_level: int | None = None
     logging_format: str | None = None
@@ -64,7 +64,7 @@ class Setup(NamedTuple):
             editable_modules=_editable_modules(env),
             packages_checksum=installed.checksum(),
             env_vars=env.env_vars,
-            command_line=list(map(str, sys.argv)) if sys.argv[1:] else [],
+            command_line=list(map(str, sys.argv)),
             log_to_driver=log_to_driver,
         )
 

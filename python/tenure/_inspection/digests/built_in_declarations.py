@@ -77,6 +77,7 @@ IMMUTABLE = {
 """Modules and classes. No call reads their instances again, and two equal ones count as one."""
 
 DEFINING_ATTRIBUTES = {
+    "QuantLib.QuantLib.Currency": "name() code() numericCode() symbol() fractionsPerUnit()",
     "QuantLib.QuantLib.Date": "serialNumber() __repr__()",
     "QuantLib.QuantLib.DayCounter": "name()",
     "QuantLib.QuantLib.Period": "length() units()",
@@ -97,6 +98,7 @@ DEFINING_ATTRIBUTES = {
     "numba.np.ufunc.gufunc.GUFunc": "__wrapped__ signature",
     "numba.np.ufunc.ufuncbuilder.UFuncDispatcher": "py_func targetoptions locals",
     "numpy.busdaycalendar": "weekmask holidays",
+    "pydantic.type_adapter.TypeAdapter": "_type _config",
     "sqlalchemy.engine.interfaces.Dialect": "paramstyle native_datetime _on_connect_isolation_level "
     "_json_serializer _json_deserializer",
     "sqlalchemy.engine.url.URL": "drivername username password host port database query",
