@@ -1,7 +1,8 @@
 """Watches what a checkpoint's function does outside the driver's memory. It analyses no code.
 
 Python's audit events show files, commands and sockets, and `NativeFiles` shows the files that
-native libraries open. Printing, logging, a library's import and tenure's own work do not count.
+native libraries open. `streams` has the files that were open before. A library's import and tenure's own
+work do not count.
 """
 
 import contextlib
@@ -19,6 +20,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from tenure._native import NativeFiles, add_audit_hook, checksum, file_checksum
 from tenure._resume.digests import is_own
+from tenure._resume.streams import Output, Streams
 
 T = TypeVar("T")
 
@@ -67,7 +69,7 @@ class Effects:
         """What these do is not the call's doing, unless it can reach a pool, a queue or the like."""
         self._may_use_other_threads = False
         self._replaced, self._opened_natively, self._taken = set[str](), set[str](), set[str]()
-        self._streams, self._open_files = dict[int, tuple[io.IOBase, int]](), dict[int, _Stamp]()
+        self._streams, self._open_files = Streams(), dict[int, _Stamp]()
         for it in resources:
             self._note_resource(it)
 
@@ -79,7 +81,9 @@ class Effects:
             _collect_native_writes()
             _watching.append(self)
         try:
-            yield
+            with (output := Output()).watching():
+                yield
+            self.has_any |= output.has_any and not self.has_sent  # A download is not repeated for its log.
         finally:
             with _lock:
                 _collect_native_writes(is_wanted=len(_watching) > 1)
@@ -108,8 +112,7 @@ class Effects:
         for path in self._taken if is_last else written:
             if (contents := checksum_of(path)) is not None:
                 found[path], self.has_any = contents, True
-        for descriptor, (stream, size) in self._streams.items():
-            self._add_rest_of_stream(found, descriptor, stream, size)
+        self.has_any |= self._streams.take_writes(found)
         return found
 
     @contextlib.contextmanager
@@ -125,34 +128,15 @@ class Effects:
     def _note_resource(self, resource: Any) -> None:
         if type(resource).__module__ == "_thread" or any(resource is it for it in (sys.stdout, sys.stderr)):
             return
+        self._streams.watch(resource)
         try:
-            status = os.fstat(descriptor := resource.fileno())
+            self.has_sent |= stat.S_ISSOCK(os.fstat(resource.fileno()).st_mode)
         except (AttributeError, OSError, TypeError, ValueError):
             if isinstance(resource, io.IOBase):
                 self.has_any |= not resource.closed
             else:  # It may be a database, whose file has been open since before the call.
                 self._open_files = self._open_files or _files_open_for_updates()
                 self._may_use_other_threads = True
-            return
-        if stat.S_ISSOCK(status.st_mode):
-            self.has_sent = True
-        elif isinstance(resource, io.IOBase) and resource.writable() and stat.S_ISREG(status.st_mode):
-            resource.flush()
-            self._streams[descriptor] = resource, os.fstat(descriptor).st_size
-
-    def _add_rest_of_stream(
-        self, found: dict[str, str], descriptor: int, stream: io.IOBase, size: int
-    ) -> None:
-        if stream.closed:
-            self.has_any = True
-            return
-        stream.flush()
-        if (new_size := os.fstat(descriptor).st_size) != size:
-            self.has_any, self._streams[descriptor] = True, (stream, new_size)
-            if not fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND:
-                with open(f"/proc/self/fd/{descriptor}", "rb") as file:
-                    file.seek(size)
-                    found[_path_of(descriptor)] = checksum(file.read())
 
     def _is_for_this_thread(self) -> bool:
         return self._may_use_other_threads or threading.current_thread() not in self._other_threads

@@ -95,9 +95,9 @@ class _Context(NamedTuple):
 
 
 class InputReader:
-    def __init__(self, root: str, mark: Marker, has_format_1: bool, despite: Collection[str]) -> None:
+    def __init__(self, root: str, mark: Marker, has_format_1: bool) -> None:
         self._root, self._mark, self._lock = root, mark, threading.RLock()
-        self._readings = LiveReadings(root, mark, not has_format_1, despite)
+        self._readings = LiveReadings(root, mark, not has_format_1)
         self._last: _Context | None = None
         self._common: dict[frozenset[str], Inputs] = {}
         self._state: tuple[object, object, State] | None = None

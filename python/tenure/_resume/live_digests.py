@@ -102,7 +102,7 @@ class LiveDigester(Digester):
         if type(value) is threading.local:
             self.hidden.append(vars(value))
             return [RESOURCE, vars(value)]
-        return [RESOURCE] if _is_a_connection(value) else []
+        return [RESOURCE] if is_a_connection(value) else []
 
     def _left_unread(self, value: object) -> list[object]:
         has_only_attributes = all(
@@ -176,7 +176,7 @@ class LiveDigester(Digester):
         return Chunk(parts, b"\0chunk " + digest.value.encode(), digester._unordered, bundle)
 
 
-def _is_a_connection(value: object) -> bool:
+def is_a_connection(value: object) -> bool:
     """Or a library's client, pool or thread. Its state is elsewhere. A file or a cursor has a position."""
     if reach.is_code(kind := type(value)) or is_own(kind.__module__) or hasattr(kind, "__next__"):
         return False

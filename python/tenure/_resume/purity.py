@@ -14,6 +14,7 @@ from tenure._interpreter.bytecode import names_in
 from tenure._resume import generators
 from tenure._resume.digests import Digest, Digester, combine, global_generators
 from tenure._resume.inputs import InputReader, Reach
+from tenure._resume.live_digests import is_a_connection
 from tenure._resume.readings import Reading
 
 ABSENT, SETTINGS, UNIMPORTED = "absent", "the settings", ""
@@ -63,13 +64,18 @@ class Before:
         if imports or not reader.is_current(before):
             reader.note_call(imported=imports)
             then, now = states_of(before), states_of(after := read())
-            for name in (it for it in sorted(now) if it not in despite):
+            for name in sorted(now):
                 old, new = before.readings.get(name), after.readings.get(name)
                 if then.get(name, ABSENT) != now[name] or _has_other_objects(old, new):
                     variables[name] = now[name]
                     handles += new.plain_handles() if new else ()
             reader.note_call(changed=variables)
-        additions = self._additions(despite)
+        additions = self._additions()
+        # These may differ between launches, so they get no digest. The script still needs their changes.
+        left_out = [name for name in (*variables, *additions) if name in despite]
+        for name in left_out:
+            variables.pop(name, None)
+            additions.pop(name, None)
         if additions:
             (digester := Digester("")).digest(additions)
             handles += digester.handles
@@ -79,22 +85,23 @@ class Before:
             for name, it in states.items()
             if it != (old_state := self._generators.get(name))
         }
-        unread = (name for name, it in before.readings.items() if it.digest.unread)
+        in_driver = (it for it in before.readings.items() if it[0] not in before.variables.only_in_workers)
         is_hidden = (
-            not self._names.isdisjoint(_HIDDEN_CHANGES)
+            bool(left_out)
+            or not self._names.isdisjoint(_HIDDEN_CHANGES)
             or _lists_of_the_interpreter(self._names) != self._lists
-            or any(name not in despite and name not in before.variables.only_in_workers for name in unread)
+            or any(_may_change_unseen(it, name in despite) for name, it in in_driver)
         )
         return Changed(variables, additions, drawn, imports, is_hidden, handles)
 
     def _has_imported(self) -> bool:
         return len(sys.modules) > self._module_count
 
-    def _additions(self, despite: Container[str]) -> dict[str, Any]:
+    def _additions(self) -> dict[str, Any]:
         additions = {}
         for name, place in self._reach.variables.added_to.items():
             then, value = self._sizes[name], place.read()
-            if _size_of(value) != then and name not in despite:
+            if _size_of(value) != then:
                 is_a_number = type(value) in (int, float) and type(then) in (int, float)
                 additions[name] = (
                     value[then:] if type(value) is list else value - then if is_a_number else None
@@ -107,6 +114,13 @@ def states_of(now: Reach) -> dict[str, str]:
     return dict.fromkeys(now.variables.places, ABSENT) | states | {SETTINGS: combine(now.settings).value}
 
 
+def _may_change_unseen(reading: Reading, is_declared: bool) -> bool:
+    """The state of a declared connection is elsewhere. `effects` watches what it has in this process."""
+    if not (reading.digest.unread and is_declared):
+        return bool(reading.digest.unread)
+    return any(Digester("").digest(it).unread and not is_a_connection(it) for it in reading.resources)
+
+
 def _size_of(value: object) -> Any:
     return len(value) if isinstance(value, Sized) else value if type(value) in (int, float) else None
 
@@ -114,7 +128,8 @@ def _size_of(value: object) -> Any:
 def _lists_of_the_interpreter(names: set[str]) -> list[object]:
     """Only those that the driver's code names, since a library's import may change them too."""
     has_filters = not names.isdisjoint({"filterwarnings", "resetwarnings", "simplefilter"})
-    return [has_filters and list(warnings.filters), names >= {"sys", "path"} and sys.path.copy()]
+    paths, words = names >= {"sys", "path"} and sys.path.copy(), "argv" in names and list(sys.argv)
+    return [has_filters and list(warnings.filters), paths, words]
 
 
 def _has_other_objects(old: Reading | None, new: Reading | None) -> bool:

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import time
-from collections.abc import Container
 from typing import Any
 
 from tenure._inspection import reach
@@ -81,9 +80,6 @@ class Reading:
         }
         return [it for it in self._references if it in distinct]
 
-    def stop_watching(self) -> None:
-        self._watch = None
-
 
 class Readings:
     """Reads values that are looked at only once."""
@@ -99,11 +95,11 @@ class Readings:
 class LiveReadings(Readings):
     """The latest reading of each of the driver's variables, by its dotted name."""
 
-    def __init__(self, root: str, mark: Marker, makes_chunks: bool, despite: Container[str]) -> None:
+    def __init__(self, root: str, mark: Marker, makes_chunks: bool) -> None:
         super().__init__(root, mark)
         self.changing = set[str]()
         """Those that have been changed in place or by a call. They may follow the order of the names."""
-        self._makes_chunks, self._despite = makes_chunks, despite
+        self._makes_chunks = makes_chunks
         self._latest: dict[str, tuple[Reading, float]] = {}
         """Each with the time for which it is kept unused."""
         self._used_at: dict[str, float] = {}
@@ -119,8 +115,6 @@ class LiveReadings(Readings):
         digester = LiveDigester(self._root, False, chunks if self._makes_chunks else None)
         digester.is_local = not is_compared
         reading = Reading(value, digester.digest(value), digester, mark)
-        if name in self._despite:
-            reading.stop_watching()
         now = id(value), hash((reading.digest.value, *reading.handles))
         if (then := self._contents.get(name, now)) != now and then[0] == now[0] and reading.is_mutable:
             self.changing.add(name)

@@ -1,8 +1,9 @@
 """Keeps a launch from using saved values that may stem from a file which has since been written again.
 
 Nothing shows which tasks read a file. So **once a checkpoint's function has written other contents than it
-did before, no later name uses a value that an earlier launch saved.** The index has what each function
-wrote, whether or not its own result was ever ready, and in which launch that last differed.
+did before, or one file in place of another, no later name uses a value that an earlier launch saved.** The
+index has what each function wrote, whether or not its own result was ever ready, and in which launch that
+last differed.
 
 Nothing shows which tasks wrote a file, either. So **the same holds once a function replaces or removes a file
 that is older than its launch, and whose contents no function has written.**
@@ -55,9 +56,11 @@ class Rewrites:
     ) -> None:
         """Formats 1 and 2 have no record of files, so `unrecorded` has the checksums from before the call."""
         recorded, new = self._index.writes.get(name, {}), dict[str, Written]()
+        earlier = (with_root(key, self._root) for key in recorded)
+        has_other_paths = any(os.path.isabs(it) and it not in contents for it in earlier)
         for path, now in contents.items():
             if (then := recorded.get(key := without_root(path, self._root))) is None:
-                is_rewritten = unrecorded is not None and unrecorded.get(path) != now
+                is_rewritten = has_other_paths or (unrecorded is not None and unrecorded.get(path) != now)
                 new[key] = now, self._launch * is_rewritten
             elif then[0] != now:
                 new[key] = now, self._launch

@@ -1,5 +1,6 @@
 """Reads what a task is sent apart from its arguments: its function, its variables and the settings."""
 
+import sys
 import time
 from collections.abc import Container
 from typing import Any, NamedTuple
@@ -33,6 +34,8 @@ class TaskInputs:
         """Each with the template that the runtime would replace if any of it had changed."""
         self._of_definitions: dict[tuple[int, ...], _Read] = {}
         self._let_go_at = 0.0
+        self._command_line = list(sys.argv)
+        """The run's manifest has this one."""
 
     def used_by(
         self, task: TaskFunction[Any] | None, is_submitted: bool, arguments: Digest, digester: Digester
@@ -59,6 +62,8 @@ class TaskInputs:
         own = (digester := Digester(self._root)).digest(task)
         code, state = self._of_code_in(digester.definitions), self._reader.state()
         settings = {name: it for name, it in state.digests.items() if name not in self._despite}
+        if sys.argv != self._command_line:
+            settings["sys.argv"] = Digester(self._root).digest(sys.argv)
         read = _Read(
             combine(own, code.digest, settings),
             [*digester.handles, *code.handles, *state.marks.values()],

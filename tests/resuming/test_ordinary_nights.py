@@ -1,0 +1,144 @@
+"""Ordinary nightly scripts, whose second launch must print what an unbroken run does. `DAY` differs by launch."""
+
+import pytest
+
+from support.scenes.nights import answer
+
+START = """
+import atexit, shutil, sqlite3, tempfile, numpy as np
+from pathlib import Path
+(OUT := Path(RUN + "-out")).mkdir(exist_ok=True)
+FILE, DAY = OUT / "file", env("DAY")
+write = tenure.remote(lambda text: Path(RUN + "-out/file").write_text(text))
+read = tenure.remote(lambda: FILE.read_text())
+same = tenure.remote(lambda value: value)
+def name(key, function, *args):
+    return tenure.get(tenure.checkpoint(key, function, *args))
+init()
+"""
+
+NIGHTS = {
+    "the_script_clears_its_output": """
+FILE.unlink(missing_ok=True)
+name("rows", write.remote, "rows")
+print(FILE.exists())
+""",
+    "a_later_task_overwrites_what_the_script_reads": """
+print([(name(it, write.remote, it), FILE.read_text())[1] for it in "ab"])
+""",
+    "the_script_rewrites_an_input": """
+FILE.write_text(DAY)
+print(name("read", read.remote) == DAY)
+""",
+    "a_plain_task_rewrites_an_input": """
+tenure.get(write.remote(DAY))
+print(name("read", read.remote) == DAY)
+""",
+    "a_function_appends_to_an_input": """
+def fetch():
+    with open(FILE, "a") as file:
+        return tenure.put(file.write(env("DAY")))
+name("fetch", fetch)
+print(name("read", read.remote) == FILE.read_text())
+""",
+    "a_function_writes_an_input_through_a_mapping": """
+mapped = np.memmap(FILE, "S3", "w+", shape=1)
+def fetch():
+    mapped[0] = env("DAY")
+    return tenure.put(None)
+name("fetch", fetch)
+print(name("read", read.remote) == DAY)
+""",
+    "a_task_adds_to_a_named_actor": """
+@tenure.remote(num_cpus=0)
+class Total:
+    value = 0
+    def add(self, amount):
+        self.value += amount
+        return self.value
+total = Total.options(name="total").remote()
+name("book", tenure.remote(lambda: tenure.get(tenure.get_actor("total").add.remote(5))).remote)
+print(tenure.get(total.add.remote(0)))
+""",
+    "a_function_inserts_rows": """
+def book():
+    with sqlite3.connect(FILE) as database:
+        database.executescript("create table if not exists t(amount); insert into t values(5)")
+    return square.remote(2)
+name("book", book)
+print(sqlite3.connect(FILE).execute("select sum(amount) from t").fetchone())
+""",
+    "a_class_behind_a_handle_differs": """
+class Market:
+    day = None
+market = tenure.checkpoint("market", lambda: tenure.put(Market()))
+def price():
+    Market.day = env("DAY")
+    seen.append(1)
+    return tenure.remote(lambda it: it.day).remote(market)
+seen = []
+print(name("price", price) == DAY)
+""",
+    "despite_excuses_another_difference": """
+BEGAN, seen = time.time(), []
+def price():
+    seen.append(env("DAY") if BEGAN else None)
+    return same.remote(seen[-1])
+print([name("price", price)] == seen)
+""",
+    "a_function_logs_the_elapsed_time": """
+STARTED = time.time()
+def price():
+    print(f"after {time.time() - STARTED:.1f} s", file=sys.stderr)
+    return square.remote(2)
+print(name("price", price))
+""",
+    "results_come_in_another_order": """
+@tenure.remote
+def slow(number):
+    time.sleep(0.5 * (number == 1))
+    return number
+names = [tenure.checkpoint(str(it), slow.remote, it) for it in (1, 2)]
+rows = [tenure.get(it) for it in tenure.as_completed(names)]
+print(name("report", tenure.remote(np.sum).remote, np.array(rows if DAY == "Mon" else sorted(rows))))
+""",
+    "a_function_falls_back_after_an_error": """
+failed = []
+def price():
+    try:
+        return tenure.put(tenure.get(square.remote(None)))
+    except TypeError:
+        failed.append(1)
+        return tenure.remote(lambda: trace.note("fallback")).remote()
+name("price", price)
+print(trace.count("fallback"))
+""",
+}
+
+OPEN_CASES = {
+    f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
+    for case, bug in [
+        ("the_script_clears_its_output", "nights-51"),
+        ("a_later_task_overwrites_what_the_script_reads", "nights-51"),
+        ("the_script_rewrites_an_input", "nights-52"),
+        ("a_plain_task_rewrites_an_input", "nights-52"),
+        ("a_function_appends_to_an_input", "nights-52"),
+        ("a_function_writes_an_input_through_a_mapping", "nights-52"),
+        ("a_task_adds_to_a_named_actor", "nights-53"),
+        ("a_function_inserts_rows", "nights-54"),
+        ("a_class_behind_a_handle_differs", "nights-55"),
+        ("despite_excuses_another_difference", "nights-56"),
+        ("a_function_logs_the_elapsed_time", "nights-57"),
+        ("results_come_in_another_order", "nights-57"),
+        ("a_function_falls_back_after_an_error", "nights-58"),
+    ]
+}
+
+
+@pytest.mark.parametrize("case", NIGHTS)
+def test_a_relaunch_prints_what_an_unbroken_run_does(night, case):
+    night.write(START + NIGHTS[case])
+    unbroken = night.succeed(DAY="Mon", DESPITE="__main__.BEGAN")
+    if "False" in unbroken:  # A failed assertion would count as the open bug.
+        raise ValueError("The first launch is wrong.")
+    assert answer(night, DAY="Tue", DESPITE="__main__.BEGAN") == unbroken
