@@ -14,15 +14,11 @@ runtime can beat it. The last calls of a killed worker may go untimed, which can
 from __future__ import annotations
 
 import argparse
-import array
 import contextlib
-import ctypes
 import importlib
 import itertools
-import mmap
 import multiprocessing
 import os
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -31,26 +27,14 @@ from types import SimpleNamespace
 from typing import Any
 
 import bench
+import private_log
 import psutil
 import risk
 from cluster import MIB, kill_all, pause_all
 
-# Each worker logs its calls in private memory, which another process reads. A task that wrote to a file or to
-# shared memory could not be confined, so it would wait far longer for a paused node than the real job's do.
-LOG_ADDRESS = 0x2000_0000_0000
-"""The log's first word is its length. Each other has a call's number, and then its CPU time in ns."""
-LOG_WORDS, TIME_BITS = 1 << 24, 38
-MAP_FIXED_NOREPLACE = 0x100000
+TIME_BITS = 38
+"""Each word of a log has a call's number, and then its CPU time in ns."""
 READ_EVERY_S = 0.05
-
-
-def new_log() -> ctypes.Array[ctypes.c_int64]:
-    call = ctypes.pythonapi["mmap"]
-    call.restype, call.argtypes = ctypes.c_long, [ctypes.c_long] * 6
-    flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE
-    if call(LOG_ADDRESS, 8 * LOG_WORDS, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0) != LOG_ADDRESS:
-        raise MemoryError("the address for the log of CPU times is in use")
-    return (ctypes.c_int64 * LOG_WORDS).from_address(LOG_ADDRESS)
 
 
 def collect(pipe: Connection) -> None:
@@ -61,12 +45,11 @@ def collect(pipe: Connection) -> None:
         is_asked = pipe.poll(READ_EVERY_S)
         for process in parent.children(recursive=True):
             # It may have no log, or have ended.
-            with contextlib.suppress(OSError), open(f"/proc/{process.pid}/mem", "rb", 0) as memory:
-                length = int.from_bytes(os.pread(memory.fileno(), 8, LOG_ADDRESS), sys.byteorder)
+            with contextlib.suppress(OSError):
                 known = lengths.get(process.pid, 0)
-                new = os.pread(memory.fileno(), 8 * max(0, length - known), LOG_ADDRESS + 8 * (1 + known))
-                lengths[process.pid] = known + len(new) // 8
-                for number, spent in (divmod(it, 1 << TIME_BITS) for it in array.array("q", new)):
+                new = private_log.read(process.pid, known)
+                lengths[process.pid] = known + len(new)
+                for number, spent in (divmod(it, 1 << TIME_BITS) for it in new):
                     least_ns[number] = min(spent, least_ns.get(number, spent))
     pipe.send(least_ns)
 
@@ -85,11 +68,7 @@ class TimedRuntime:
             start = time.thread_time_ns()
             value = function(*arguments)
             spent = time.thread_time_ns() - start
-            if not hasattr(sys, "cpu_log"):  # A worker may get a new copy of the script's globals.
-                vars(sys)["cpu_log"] = new_log()
-            log = vars(sys)["cpu_log"]
-            log[log[0] + 1] = number << TIME_BITS | spent
-            log[0] += 1
+            private_log.append(number << TIME_BITS | spent)
             return value
 
         # A runtime may learn how long tasks take by their function's name.
