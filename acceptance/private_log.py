@@ -1,7 +1,7 @@
 """A log of 64-bit words in a worker's private memory, which another process reads.
 
-A task that wrote to a file or to shared memory could not be confined, so it would wait far longer for a paused
-node than the real job's do. The log's first word is its length.
+A task that wrote to a file or to shared memory could not be confined, so it would wait far longer for a
+paused node than the real job's do. The log's first word is its length.
 """
 
 from __future__ import annotations

@@ -4,5 +4,6 @@
     python -m anatomy.record d.npz -- python -m anatomy.drive job.json --address HEAD --cpus 2000
     python -m anatomy.report job.json d.npz m*.npz
 
-A recorder writes its file when its commands have ended, or when it gets SIGTERM. The machines' clocks must agree.
+A recorder writes its file when its commands have ended, or when it gets SIGTERM.
+The machines' clocks must agree.
 """

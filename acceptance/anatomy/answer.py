@@ -1,6 +1,6 @@
 """The main job's answer in closed form, for nights whose states would not fit on one machine.
 
-A step multiplies each element by one number and adds another, so a state's sum follows from the sum before it.
+A step multiplies each element by one number and adds another, so each state's sum follows from the last.
 """
 
 from __future__ import annotations

@@ -1,9 +1,10 @@
-"""Runs the main job on a cluster of recorded machines, kills a twentieth of them half-way, and saves what it did."""
+"""Runs the main job on recorded machines, kills a twentieth of them half-way, and saves what it did."""
 
 from __future__ import annotations
 
 import argparse
 import json
+import signal
 import socket
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import private_log
+import psutil
 import risk
 
 import tenure
@@ -53,22 +55,21 @@ class LoggedRuntime:
         return SimpleNamespace(remote=remote)
 
 
+def recorder() -> psutil.Process:
+    return next(it for it in psutil.Process().parents() if "anatomy.record" in it.cmdline())
+
+
 @tenure.remote
 def warm_up() -> int:
     """Starts a worker, and says which recorder it is under."""
-    import psutil
-
     time.sleep(1 + risk.total())
-    recorder = next(it for it in psutil.Process().parents() if "anatomy.record" in it.cmdline())
-    return hash((*socket.gethostname().encode(), recorder.pid))
+    return hash((*socket.gethostname().encode(), recorder().pid))
 
 
 @tenure.remote(num_cpus=0, max_retries=0)
 def kill_machine_at(when: float) -> None:
-    from anatomy.record import kill_the_recorded
-
     time.sleep(max(0, when - time.time()))
-    kill_the_recorded()
+    recorder().terminate()
 
 
 def nodes_with(cpus: int, patience_s: float) -> dict[str, int]:
@@ -129,6 +130,7 @@ def main() -> None:
     time.sleep(max(0, job["begin"] - time.time()))
 
     runtime = LoggedRuntime()
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell ignores it in the background.
     try:
         job["answer"] = risk.run(
             runtime, "tenure", night, None

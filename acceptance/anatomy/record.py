@@ -75,15 +75,6 @@ class Recording:
         np.savez_compressed(path, cores=len(os.sched_getaffinity(0)), **columns, **counters)
 
 
-def kill_the_recorded() -> None:
-    """From a recorder's descendant: kills all that the recorder has started, and last the caller."""
-    me = psutil.Process()
-    recorder = next(it for it in me.parents() if "anatomy.record" in it.cmdline())
-    for process in sorted(recorder.children(recursive=True), key=lambda it: it == me):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.kill()
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file")
@@ -97,9 +88,9 @@ def main() -> None:
     while not stop.wait(SAMPLE_EVERY_S) and any(it.poll() is None for it in started):
         recording.sample()
     recording.sample()
-    recording.save(options.file)
     for process in started:
         process.kill()
+    recording.save(options.file)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ TICK_S = 0.05
 
 
 class Run:
-    """Times are in seconds from the job's start. Arrays of calls have every run of each, in order of their ends."""
+    """Times are seconds from the job's start. The arrays have every run of each call, in order of ending."""
 
     def __init__(self, job: dict[str, Any], paths: list[str]) -> None:
         self.job, self.night, self.seconds = job, risk.plan(*job["plan"]), job["end"] - job["begin"]
@@ -51,7 +51,7 @@ class Run:
         chains, scenarios = self.night.stress_curves + self.night.scenarios, len(self.night.scenarios)
         lengths = np.array([1 + len(it.steps) for it in chains])
         firsts = risk.CURVES + lengths.cumsum() - lengths
-        first_desk = risk.CURVES + lengths.sum()
+        first_desk, self.chains = risk.CURVES + lengths.sum(), (firsts, firsts + lengths - 1)
         level = desks = -(-scenarios // risk.FAN_IN)
         first_stress = first_desk + desks
         while level > 1:
@@ -76,6 +76,7 @@ class Run:
             self.end[firsts_only],
             self.cpu[firsts_only],
         )
+        self.ended = ended
         self.unlogged = int(np.isnan(ended).sum() - (first_stress - first_desk))
         numbers, times = np.array(sorted(self.job["submitted"])).T
         self.submitted = np.interp(np.arange(count), numbers, times - self.job["begin"])
@@ -99,13 +100,16 @@ def print_limit(run: Run) -> None:
     spread_s = least_seconds(cpu_s, run.cores.sum(), fault_s, run.cores[run.survives].sum())
     limit_s, tasks = max(spread_s, run.longest_chain_s), risk.task_count(run.night)
     print(
-        f"{run.job['nodes']} nodes, {run.cores.sum()} cores, {len(run.cores)} machines, {(~run.survives).sum()} killed at {fault_s:.1f} s"
+        f"{run.job['nodes']} nodes, {run.cores.sum()} cores, {len(run.cores)} machines, "
+        f"{(~run.survives).sum()} killed at {fault_s:.1f} s"
     )
     print(
-        f"{tasks:,} calls, {run.unlogged} not logged, {(~run.is_first).sum():,} repeats; workers started in {run.job['warm_up_s']:.1f} s"
+        f"{tasks:,} calls, {run.unlogged} not logged, {(~run.is_first).sum():,} repeats; "
+        f"workers started in {run.job['warm_up_s']:.1f} s"
     )
     print(
-        f"{run.seconds:.1f} s, {tasks / run.seconds:,.0f} calls/s; limit {limit_s:.1f} s, share {limit_s / run.seconds:.3f}"
+        f"{run.seconds:.1f} s, {tasks / run.seconds:,.0f} calls/s; "
+        f"limit {limit_s:.1f} s, share {limit_s / run.seconds:.3f}"
     )
     print(f"calls' CPU {cpu_s:,.0f} s, spread {spread_s:.1f} s, longest chain {run.longest_chain_s:.1f} s")
     print(
@@ -173,11 +177,12 @@ def print_use(run: Run, driver: dict[str, Any], since: float, until: float) -> N
         ", ".join(
             f"{name} {it:.2f}"
             for name, it in rates.items()
-            if it >= 0.02 and name.startswith(("thread ", "busy", "disk"))
+            if it >= 0.02 and name.startswith(("thread ", "busy", "disk", "stolen"))
         ),
     )
     print(
-        f"  MB/s: driver in {rates['received'] / 1e6:.0f}, out {rates['sent'] / 1e6:.0f}; all machines out {total('sent').sum() / (until - since) / 1e6:.0f}"
+        f"  MB/s: driver in {rates['received'] / 1e6:.0f}, out {rates['sent'] / 1e6:.0f}; "
+        f"all machines out {total('sent').sum() / (until - since) / 1e6:.0f}"
     )
 
 
@@ -190,7 +195,8 @@ def print_phase(run: Run, driver: dict[str, Any], name: str, since: float) -> fl
     machines, lasts = np.array(list(last_call)), np.array(list(last_call.values()))
     half, most, last = np.percentile(run.end[lasts], [50, 90, 100])
     print(
-        f"{name}: half of {len(machines)} machines at {half:.1f} s, 90% at {most:.1f} s, the last at {last:.1f} s; submitted by {run.submitted[high - 1]:.1f} s"
+        f"{name}: half of {len(machines)} machines at {half:.1f} s, 90% at {most:.1f} s, "
+        f"the last at {last:.1f} s; submitted by {run.submitted[high - 1]:.1f} s"
     )
     print(
         "  calls: half at {:.1f} s, 90% at {:.1f} s, 99% at {:.1f} s".format(
@@ -214,12 +220,26 @@ def print_phase(run: Run, driver: dict[str, Any], name: str, since: float) -> fl
         ):
             its, ends = machines[group], lasts[group]
             print(
-                f"  {label}, medians: CPU for a round {np.median(slowness[its]) / np.median(slowness[machines]):.2f} and work "
-                f"{np.median(work[its]) / np.median(work[machines]):.2f} of all machines'; the last call waited {np.median(waits[ends]):.2f} s "
+                f"  {label}, medians: CPU for a round "
+                f"{np.median(slowness[its]) / np.median(slowness[machines]):.2f} and work "
+                f"{np.median(work[its]) / np.median(work[machines]):.2f} of all machines'; "
+                f"the last call waited {np.median(waits[ends]):.2f} s "
                 f"and ran {np.median((run.end - run.start)[ends]):.3f} s"
             )
         print(f"  repeats in the tail: {((run.end > most) & (run.end <= last) & ~run.is_first).sum()}")
     return max(since, last)
+
+
+def print_last_chains(run: Run) -> None:
+    firsts, lasts = run.chains
+    began, ended, cpu = (
+        run.ended[firsts],
+        run.ended[lasts],
+        np.add.reduceat(run.least_cpu[: lasts[-1] + 1], firsts),
+    )
+    for label, its in (("the last 25 chains", ended.argsort()[-25:]), ("all chains", slice(None))):
+        medians = (np.median(it[its]) for it in (began, cpu, ended - began - cpu))
+        print(label + ", medians: began at {:.1f} s, computed {:.2f} s, waited {:.2f} s".format(*medians))
 
 
 def main() -> None:
@@ -234,6 +254,7 @@ def main() -> None:
     since = 0.0
     for name in run.phases:
         since = print_phase(run, driver, name, since)
+    print_last_chains(run)
     assert tuple(run.job["answer"]) == expected(run.night), "wrong answer"
     print("The answer is right.")
 
