@@ -13,7 +13,8 @@ driver's variables in between. It makes each call once in a real fork and once o
 | Interface | Reference |
 |---|---|
 | Tasks, with steps as arguments, `put` values and results, fetched or passed to a child | A fork for each call |
-| Batches, an `Executor(2)`, joblib and Dask | A fork for each item or call |
+| Batches, joblib and Dask | A fork for each item or call |
+| An `Executor(2)` and its `map` | A fork for each call if the variables are a module's. For the script's, [a fork for each worker](what-a-pools-call-leaves.md), which lasts. |
 | Per-worker objects | A fork that builds the object anew |
 | Actors | A fork at the creation, which lasts. A second one also gets the driver's later changes, and judges the calls whose arguments bring code. |
 | An `Executor(1)` | One fork for all its calls |

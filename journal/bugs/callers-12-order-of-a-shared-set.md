@@ -30,3 +30,7 @@ An operand of `reduce` now keeps the parts of the script's variables that it hol
 
 The order of a returned set is still open. Three fixes were rejected on paper. `set.copy` may choose a table of another size. A stand-in that lists the members changes the digest, so a rebuild that is cut differently would not match.
 Keeping the original until the part ends fails if two items return one set. A part that hands items to children also pickles their values a second time. The remedy is probably to store each item's own pickle in the part, with a digest of each.
+
+## Third pass
+
+It is [fixed](../parts-that-values-hold.md#the-order-of-an-items-set-callers-12).

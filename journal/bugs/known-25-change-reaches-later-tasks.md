@@ -10,4 +10,4 @@ Found by an earlier review.
 
 **Test.** `the_driver_can_take_back_a_tasks_change_to_a_module` and `test_what_tasks_leave.py`.
 
-**What is left.** A change inside native code or an installed library, which is a limit, and the script's globals in an `Executor`. The rest is [undone in place](../undoing-a-tasks-changes.md).
+**What is left.** A change inside native code or an installed library. The rest is [undone in place](../undoing-a-tasks-changes.md), and pools have [a page of their own](../what-a-pools-call-leaves.md).

@@ -383,3 +383,21 @@ def test_busy_connectors_have_the_right_state_while_workers_and_a_node_die(site)
     driver.finish()
     for day, found in enumerate(driver.reports(), 1):
         assert found == [[number, 10 * day, 100 * day, day] for number in range(40)] * 3
+
+
+def test_an_executors_worker_keeps_the_scripts_count_and_a_chunk_undoes_a_modules(script, tmp_path):
+    """With the script's count undone, two calls would have the same process id and number."""
+    (tmp_path / "config.py").write_text(CONFIG)
+    source = """
+        import os, tenure, config
+        COUNT = 0
+        def name(_):
+            global COUNT
+            COUNT += 1
+            config.SHOCKS["rate"] += 1
+            return (os.getpid(), COUNT), config.SHOCKS["rate"]
+        with tenure.Executor(2) as pool:
+            names, rates = zip(*pool.map(name, range(300)), *pool.map(name, range(20), chunksize=5))
+        assert len(set(names)) == 320 and set(rates) == {2}, (names, rates)
+    """
+    script(textwrap.dedent(source)).succeed()

@@ -9,6 +9,7 @@ It prints its findings as JSON.
 # ruff: noqa: B023, F821
 
 import collections
+import contextlib
 import copy
 import json
 import multiprocessing
@@ -226,18 +227,70 @@ def actors(oracle):
         tenure.kill(actor)
 
 
-def executors(oracle):
-    """As in the standard pool, an argument is a private copy, even of what it shares with a global."""
+def set_variables(changed):
+    """Gives a fork the driver's values of those that the driver has changed."""
+    global RATE
+    RATE = changed.get("raise_rate", RATE)
+    FX["EUR"] = changed.get("raise_fx", FX["EUR"])
+    MARKET.spot = changed.get("shift_market", MARKET.spot)
+
+
+def run_call(call):
+    return os.getpid(), call[0](*call[1])
+
+
+class Workers(contextlib.ExitStack):
+    """The reference for an `Executor`. As in the standard pool, an argument is a private copy.
+
+    If the variables are the script's, each worker is a fork that lasts, and is sent the driver's changes.
+    A module's variables are as in a fork at each call.
+    """
+
+    def __init__(self):
+        super().__init__()
+        self._forks = {}
+
+    def follow(self, changes):
+        now = {"raise_rate": RATE, "raise_fx": FX["EUR"], "shift_market": MARKET.spot}
+        for fork in self._forks.values():
+            fork.ask(set_variables, [{it.__name__: now[it.__name__] for it in changes}])
+
+    def expect(self, worker, function, steps):
+        if IS_IN_A_MODULE:
+            return in_a_fork(function, *copy.deepcopy(steps))
+        if worker not in self._forks:
+            self._forks[worker] = self.enter_context(Fork(lambda function, args: function(*args)))
+        return self._forks[worker].ask(function, steps)
+
+
+def executors_calls(oracle, length, run_all):
+    """The reference depends on which worker has run each call, so it is worked out afterwards."""
+
+    def compare():
+        outcomes = list(run_all(executor, calls))
+        expected.extend(workers.expect(pid, *call) for (pid, _), call in zip(outcomes, calls, strict=True))
+        return [value for _, value in outcomes]
+
     while True:
-        with tenure.Executor(2) as executor:
+        with Workers() as workers, tenure.Executor(2) as executor:
             for _ in range(20):
-                oracle.change_sometimes()
-                function, steps = oracle.runner(), oracle.new_steps()
-                yield (
-                    describe(function, steps),
-                    in_a_fork(function, *copy.deepcopy(steps)),
-                    lambda: executor.submit(function, *steps).result(TIMEOUT_S),
-                )
+                workers.follow(oracle.change_sometimes())
+                calls = [copy.deepcopy((oracle.runner(), oracle.new_steps())) for _ in range(length)]
+                if not (yield str([describe(*it) for it in calls]), (expected := []), compare):
+                    break  # A worker may have run a part of that call.
+
+
+def executors(oracle):
+    return executors_calls(
+        oracle, 1, lambda executor, calls: [executor.submit(run_call, *calls).result(TIMEOUT_S)]
+    )
+
+
+def executors_maps(oracle):
+    """The calls of a chunk share a task. One chunk has them all, so their order in the worker is known."""
+    return executors_calls(
+        oracle, 4, lambda executor, calls: executor.map(run_call, calls, chunksize=4, timeout=TIMEOUT_S)
+    )
 
 
 def executors_of_one_process(oracle):
@@ -261,34 +314,17 @@ def executors_of_one_process(oracle):
                     break
 
 
-def pool_calls(oracle, run_all, length=3, *, has_copies=IS_IN_A_MODULE):
-    """With `has_copies`, the pool that is replaced would part an argument from the variable that it holds."""
+def pool_calls(oracle, run_all, length=3):
+    """As in the pools that are replaced, an argument has a private copy of what it shares with a module."""
     while True:
         oracle.change_sometimes()
         calls = [(oracle.runner(), oracle.new_steps()) for _ in range(length)]
-        calls = [*map(copy.deepcopy, calls)] if has_copies else calls
+        calls = [*map(copy.deepcopy, calls)] if IS_IN_A_MODULE else calls
         yield (
             str([describe(*call) for call in calls]),
             [in_a_fork(function, *steps) for function, steps in calls],
             lambda: list(run_all(calls)),
         )
-
-
-def run_call(call):
-    return call[0](*call[1])
-
-
-def executors_maps(oracle):
-    """Quick calls share a task, and so do those of a chunk."""
-
-    def run_all(calls):
-        return executor.map(run_call, calls, chunksize=oracle.draw.choice([1, 3]), timeout=TIMEOUT_S)
-
-    while True:
-        with tenure.Executor(2) as executor:
-            calls = pool_calls(oracle, run_all, length=6, has_copies=True)
-            for _ in range(20):
-                yield next(calls)
 
 
 def joblib_calls(oracle):

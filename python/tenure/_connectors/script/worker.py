@@ -1,9 +1,8 @@
 """A pool's worker's copy of the script's state.
 
-**Between calls, a variable here changes only if the caller has changed its own**, since a call's changes are
-undone. What the initializer can reach stays the worker's, as after a fork. So do a cache's entries, and all
-that the only worker of a pool changes. If the caller changes such a variable too, neither value is right, so
-the worker refuses the call. A fresh one then runs it with the caller's value, if the pool may have another.
+**A variable here changes only if this worker changes it, or the caller has changed its own.** If both have,
+neither value is right, so the worker refuses the call. A fresh one then runs it with the caller's value,
+unless this is the pool's only worker. What the initializer can reach stays the worker's, as after a fork.
 """
 
 import builtins
@@ -13,12 +12,10 @@ import importlib
 import io
 import pickle
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn, cast
 from weakref import WeakValueDictionary
-
-from cloudpickle import cloudpickle
 
 from tenure import _native
 from tenure._api.results import get
@@ -28,7 +25,6 @@ from tenure._inspection.digests.definitions import is_dispatcher
 from tenure._interpreter import main_module
 from tenure._native import ObjectRef
 from tenure._state import copied_parts, held_functions, parts, proof
-from tenure._state.surroundings import leftovers, regions
 from tenure._values import cached_results, classes, references, stand_ins, wrappers
 from tenure._values.checksums import checksum_of
 from tenure.exceptions import StateError
@@ -101,36 +97,6 @@ class Copy:
         self._state = State({}, {}, [], [], {})
         self._new_pieces: list[Piece] = []
         self._shared: set[tuple[int, held_functions.Held]] = set()
-        self._region: regions.Script | None = None
-        self._covered = 0
-        """How many holders the region has been told of."""
-
-    def region(self) -> regions.Script:
-        """That in which a call's changes are undone."""
-        if self._region is None or self._covered < len(self._holders):
-            definitions, self._covered = self.definitions(), len(self._holders)
-            code = (it.__code__ for it in definitions if isinstance(it, FunctionType))
-            names = set[str]().union(*map(cloudpickle._extract_code_globals, code))
-            self._region = self._region or leftovers.region_of_script(self.main_globals, set(), [])
-            self._region.cover(self.main_globals, names | self._names_of(self._variables), definitions)
-        return self._region
-
-    def end_task(self) -> None:
-        assert self._region is not None
-        self._region.let_go()
-        if self._region.is_spoilt:  # A task's function would be loaded again, but this copy cannot be.
-            refusal.spoil()
-
-    def names_of_initializer(self, before: dict[str, object]) -> list[str]:
-        """The variables that it can reach, and those that it has set since the globals were as `before`."""
-        assigned = {name for name, it in self.main_globals.items() if before.get(name, _MISSING) is not it}
-        holders = (self._holders[key] for key, _ in self._of_initializer)
-        names = {it.__qualname__ for it in holders if isinstance(it, type | FunctionType)}
-        names |= assigned | self._names_of(self._of_initializer)
-        return [f"__main__.{it}" for it in names if it.isidentifier()]
-
-    def _names_of(self, variables: Iterable[tuple[int, str]]) -> set[str]:
-        return {name for key, name in variables if self._holders.get(key) is self.main_globals}
 
     def update(self, state: State, wanted: int | None = None) -> Any:
         """Brings in what a call can reach. Returns the wanted piece, which lasts while it is referred to."""

@@ -106,11 +106,6 @@ class Script(Region):
         self.is_spoilt = False
         """Whether a change could not be undone, so that the function must be loaded again."""
 
-    def cover(self, namespace: dict[str, Any], names: set[str], definitions: list[Any]) -> None:
-        """A pool's worker has been sent more of the script. The entries of its caches stay."""
-        self._namespace, self._names, self._definitions = namespace, names, definitions
-        self.release()
-
     def is_as_it_was(self) -> bool:
         is_current = self._version == declarations.version
         return is_current and self.ledger is not None and not self.ledger.have_parts_changed()
