@@ -70,9 +70,29 @@ def test_a_rare_change_is_found_where_a_check_costs_more_than_an_item(run):
     run(RARE, {2900: 1})
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-41")
 def test_a_change_that_a_later_item_reverses_is_found_there_too(run):
     run(RARE, {2900: 1, 2902: -1})
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-41")
+def test_a_change_inside_a_slow_variable_that_a_later_item_reverses_is_found(run):
+    run(
+        f"def rare(item):\n found = SLOW.prec - 28; SLOW.prec += SHIFTS.get(item, 0); return found\n{RARE}",
+        {2900: 1, 2901: -1},
+    )
+
+
+def test_an_item_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
+    run(
+        """
+rate = functools.cache(lambda: SHIFTS["rate"])
+def shifted(item):
+    SHIFTS["rate"] += item % 50 == 49
+    return rate()
+assert tenure.get(tenure.remote(shifted).map(range(300))) == [it % 50 == 49 for it in range(300)]
+""",
+        {"rate": 0},
+    )
 
 
 @pytest.mark.parametrize("count", ["COUNTS[0]", "Trade.count"])

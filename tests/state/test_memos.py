@@ -21,6 +21,21 @@ SHAPES = {
         "if k not in X:\n log.info('loading')\n with open(k) as file: X[k] = file.read()\nreturn X[k]",
         "if k not in X:\n with LOCK:\n  if k not in X: X[k] = g(k)\nreturn X[k]",
         "if k not in self.x: self.x[k] = self.g(k)\nreturn self.x[k]",
+        "it = X.get(k)\nif it is None: it = X[k] = g(k)\nreturn it",
+        "it = X.get(k)\nif it is None:\n X[k] = it = g(k)\nif a: return it\nreturn -it",
+        "it = X.get(k, None)\nif it is not None: return it\nit = g(k)\nX[k] = it\nreturn it",
+        "if (it := X.get(k)) is None:\n it = X[k] = g(k)\nreturn it * a",
+        "if not X.get(k): X[k] = g(k)\nreturn X[k]",
+        "try:\n return X[k]\nexcept KeyError:\n it = X[k] = g(k)\n return it",
+        "try:\n it = X[k]\nexcept KeyError:\n it = X[k] = g(k)\nreturn it * a",
+        "try:\n return X[k]\nexcept KeyError:\n pass\nX[k] = g(k)\nreturn X[k]",
+        "if 'model' not in X: X['model'] = g()\nreturn X['model']",
+        "key = f'{k}-{a}'\nif key not in X: X[key] = g(k, a)\nreturn X[key]",
+        "key = k, tuple(sorted(a.items()))\nif key not in X: X[key] = g(*k, **a)\nreturn X[key]",
+        "key = k.name\nif key not in X: X[key] = g(key)\nreturn X[key] * k.size",
+        "if k in X:\n print('hit')\n it = X[k]\nelse:\n it = g(k)\n X[k] = it\nreturn it",
+        "with LOCK:\n if k not in X:\n  X[k] = g(k)\n return X[k]",
+        "total = 0\nfor n in k:\n if n not in X:\n  X[n] = g(n)\n total += X[n]\nreturn total",
     ],
     "singleton": [
         "global X\nif X is None: X = g()\nreturn X",
@@ -29,6 +44,10 @@ SHAPES = {
         "global X\nif X is None:\n with LOCK:\n  if X is None: X = g()\nreturn X",
         "if self.x is None: self.x = self.g()\nreturn self.x",
         "if Model.x is None: Model.x = g()\nreturn Model.x",
+        "global X\nif X is None:\n X = g()\n X.mode = h()\n X.load()\nreturn X",
+        "global X\nif X is None:\n X = g()\n X.load()\nX.use()",
+        "global X\nif not X: X = g()\nreturn X",
+        "global X\nif X is None: X = g()",
     ],
     "flag": [
         "global X\nif not X:\n logging.basicConfig(level=1)\n X = True\nreturn logging.getLogger(k)",
@@ -47,10 +66,22 @@ SHAPES = {
         "if k in X: return False\nX.add(k)\nreturn True",
         "global N\nif k not in X:\n X[k] = g(k)\n N += 1\nreturn X[k]",
         "global X\nif X is None: X = g(a)\nreturn X",
-        "global X\nif X is None:\n X = g()\n X.load()\nreturn X",
+        "global X\nif X is None:\n X = g()\n X.load(a)\nreturn X",
+        "global X\nif X is None:\n X = g()\n h(X)\nreturn X",
         "global X\nif not X: X = True",
         "global X\nif not X:\n g()\n X = True",
         "global X\nif not X:\n X = True\n return 'first'\nreturn 'later'",
+        "it = X.get(k)\nif it is None: X[k] = g(k)\nreturn it",
+        "it = X.get(k)\nif it is None: X[k] = g(k)\nif a: return it",
+        "it = X.get(k, 0)\nif not it: it = X[k] = g(k)\nreturn it",
+        "it = X.get(k)\nif it is None: it = 0\nX[k] = it + 1\nreturn X[k]",
+        "try:\n X[k] += 1\nexcept KeyError:\n X[k] = 1",
+        "if k not in X: X[k] = 0\nX[k] += a",
+        "try:\n return X[k]\nexcept KeyError:\n X[k] = g(k)\n return 0",
+        "if k not in X:\n try:\n  it = g(k)\n except OSError:\n  it = a\n X[k] = it\nreturn X[k]",
+        "if k in X: is_new = False\nelse:\n is_new = True\n X[k] = g(k)\nreturn X[k], is_new",
+        "key = k.name\nif key not in X: X[key] = g(k)\nreturn X[key]",
+        "key = f'{k:.1f}'\nif key not in X: X[key] = g(k)\nreturn X[key]",
     ],
 }
 
@@ -63,7 +94,7 @@ def test_only_the_two_shapes_and_flags_of_logging_are_memos(kind, body):
 
 
 FILL = """
-RATE = 1
+RATE, LOG = 1, []
 def fill(key=0):
     os.write(LOGS[os.getppid()], b"fill ")
     return [RATE + key]
@@ -75,8 +106,27 @@ class Logs:
 LOGS = Logs()
 """
 MEMOS = {
+    "a look-up": "C = {}\ndef get(k=0):\n it = C.get(k)\n if it is None: it = C[k] = fill(k)\n return it",
+    "a caught error": "C = {}\ndef get(k=0):\n try: return C[k]\n except KeyError: C[k] = fill(k)\n return C[k]",
+    "a singleton that others use": """
+        S = None
+        def init():
+            global S
+            if S is None: S = fill()
+        def get(): return init() or S.__iadd__([])
+        """,
     "a dict": "C = {}\ndef get(k=0):\n if k not in C: C[k] = fill(k)\n return C[k]",
     "a singleton": "S = None\ndef get():\n global S\n if S is None: S = fill()\n return S",
+    "a singleton of `__new__`": """
+        class Model:
+            _instance = None
+            def __new__(cls):
+                if cls._instance is None:
+                    cls._instance = super().__new__(cls)
+                    cls._instance.rates = fill()
+                return cls._instance
+        def get(): return Model().rates
+        """,
     "a closure": """
         def memoize(function):
             seen = {}
@@ -137,7 +187,7 @@ def run(count_workers, tmp_path):
 @pytest.mark.by_version
 @pytest.mark.parametrize("memo", MEMOS)
 def test_a_memo_that_tasks_fill_is_filled_once_and_keeps_no_later_change(run, memo):
-    assert run(MEMOS[memo], "get()[0] += number; RATE = 7; return get()[0]") == (1, 1)
+    assert run(MEMOS[memo], "get()[0] += number; LOG.append(7); return get()[0]") == (1, 1)
 
 
 @pytest.mark.parametrize("memo", MEMOS)
@@ -195,6 +245,21 @@ def test_a_caller_may_fill_a_memo_between_its_calls(script, tmp_path):
         """).succeed()
 
 
+def test_a_result_that_the_caller_has_changed_is_found_though_the_task_evicts_it(script, tmp_path):
+    (tmp_path / "model.py").write_text("import functools\ncurve = functools.lru_cache(1)(lambda name: [1])")
+    script("""
+        import pytest, tenure, model
+        model.curve("usd")[0] = 5
+        with pytest.raises(tenure.exceptions.StateError, match="model.curve"):
+            tenure.get(tenure.remote(lambda: model.curve("usd") + model.curve("eur")).remote())
+        """).succeed()
+
+
+@pytest.mark.xfail(strict=True, reason="ledger-42")
+def test_a_task_that_puts_its_change_back_finds_no_entry_from_before_that(run):
+    run(MEMOS["a dict"], "RATE += number; found = get()[0]; RATE = 1; return found")
+
+
 def test_a_child_has_the_entries_of_its_parent(run):
     child = "tenure.get(tenure.remote(lambda: get(1)).remote()) if tenure.is_initialized() else get(1)"
     run("import tenure\n" + MEMOS["a dict"], f"return get(number), {child}")
@@ -222,12 +287,16 @@ def test_a_singleton_that_only_an_argument_mentions_costs_no_worker(script):
         """).succeed()
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-42")
-def test_a_task_that_has_changed_a_variable_finds_no_entry_from_before_that(run):
-    run(MEMOS["a dict"], "RATE += number; return get()[0]")
+@pytest.mark.parametrize("memo", ["a dict", "a singleton", "a closure", "an object's property"])
+def test_a_task_that_has_changed_a_variable_finds_no_entry_from_before_that(run, memo):
+    run(MEMOS[memo], "RATE += number % 2; return get()[0]")
 
 
-@pytest.mark.xfail(strict=True, reason="ledger-43")
+@pytest.mark.parametrize("memo", ["a dict", "a singleton"])
+def test_an_entry_lasts_beside_a_change_that_its_function_cannot_see(run, memo):
+    assert run(MEMOS[memo], "LOG.append(number); return get()[0]") == (1, 1)
+
+
 def test_a_chain_of_results_may_fill_a_memo_of_lists(script):
     script("""
         import tenure

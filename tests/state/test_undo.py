@@ -92,6 +92,63 @@ def test_a_variable_that_guards_a_set_up_is_never_undone(count_workers, guard):
     assert count_workers(SHIFT + textwrap.dedent(GUARDS[guard]) + work) == 6
 
 
+def test_a_variable_that_is_tested_and_filled_is_undone_if_no_library_could_be_set_up(count_workers):
+    source = """
+        import numpy as np
+        TOTALS, BEST = {}, 0
+        def work(number):
+            global BEST
+            if "sum" not in TOTALS: TOTALS["sum"] = 0
+            TOTALS["sum"] += np.sqrt(number)
+            if number > BEST: BEST = number
+            return TOTALS, BEST
+        """
+    assert count_workers(source) == 1
+
+
+def test_a_frames_new_column_and_a_cached_objects_count_cost_no_worker_and_no_fill(count_workers):
+    source = """
+        import functools, pandas as pd
+        PRICES = pd.DataFrame({"bid": [1.0, 2.0]})
+        @functools.cache
+        def model(): return {"uses": []}
+        def work(number):
+            PRICES[f"mid {number}"], PRICES["bid"] = PRICES.bid + number, PRICES.bid * 2
+            model()["uses"].append(number)
+            is_kept = model.cache_info().currsize and (number < 2 or model.cache_info().misses <= 2)
+            return PRICES.to_dict(), model()["uses"], is_kept
+        """
+    assert count_workers(source) == 1
+
+
+@pytest.mark.parametrize(
+    "bystander",
+    ["atexit.register(OTHERS.clear)", "threading.Thread(target=threading.Event().wait, daemon=True).start()"],
+    ids=["an exit handler", "a thread"],
+)
+def test_a_change_that_nothing_left_behind_can_read_costs_no_worker(count_workers, bystander):
+    start = f"import atexit, functools, threading\nROWS, OTHERS = [], []\n@functools.cache\ndef start(): {bystander}"
+    assert count_workers(f"{start}\ndef work(number): return start(), ROWS.append(number), ROWS") == 1
+
+
+def test_a_count_that_names_files_beside_the_process_id_is_not_undone(count_workers, tmp_path):
+    source = f"""
+        PART = 0
+        def work(number):
+            global PART
+            PART += 1
+            open(f"{tmp_path}/part-{{os.getpid()}}-{{PART}}", "x").close()
+        """
+    count_workers(source)
+
+
+def test_a_file_that_an_import_has_closed_costs_no_worker(count_workers):
+    source = (
+        "with open(os.devnull) as FILE: ROWS = [FILE.read()]\ndef work(number): return ROWS.append(1), ROWS"
+    )
+    assert count_workers(source) == 1
+
+
 def test_nothing_is_undone_beside_a_flag_that_lasts(count_workers):
     source = """
         READY, TABLE = False, {}
@@ -141,7 +198,7 @@ def test_a_change_that_cannot_be_undone_reaches_no_later_task(count_workers):
 
 CACHED = """
 import functools
-RATE = 1
+RATE, LOG = 1, []
 
 @functools.{decorator}
 def curve(name):
@@ -161,8 +218,12 @@ def work(number):
     ("work", "fills"),
     [
         pytest.param("return curve('EUR')[0]", 1, id="it is read"),
-        pytest.param("found = curve('EUR')[0]; RATE = 5; return found", 1, id="a change follows"),
-        pytest.param("RATE += number < 2; return curve('EUR')[0] * (number < 3)", 3, id="a change precedes"),
+        pytest.param("found = curve('EUR')[0]; RATE = 5; return found", 6, id="a change follows"),
+        pytest.param("LOG.append(1); return curve('EUR')[0]", 1, id="it cannot see the change"),
+        pytest.param(
+            "RATE += number < 2; found = curve(1)[0]; RATE = 1; return found", 3, id="it is put back"
+        ),
+        pytest.param("RATE += number < 2; return curve('EUR')[0] * (number < 3)", 6, id="a change precedes"),
         pytest.param("curve('EUR')[0] += number > 0; return curve('EUR')[0]", 1, id="later tasks change it"),
         pytest.param("curve('EUR')[0] += number == 0; return curve('EUR')[0]", 2, id="its task changes it"),
     ],

@@ -1,4 +1,4 @@
-"""Tasks that differ from forks of their caller, since an undo has missed a change or repeated a set-up."""
+"""An undo must neither repeat a set-up, nor miss a change that no digest shows."""
 
 import textwrap
 
@@ -46,6 +46,28 @@ SET_UPS = {
                 step()
             PENDING.clear()
         """,
+    "a step that the caller gives": """
+        DONE = set()
+        def once(name, step):
+            if name not in DONE:
+                DONE.add(name), step()
+        def prepare(number): once("shift", shift)
+        """,
+    "an amount that is still due": """
+        APPLIED = 0
+        def prepare(number):
+            global APPLIED
+            calendar.setfirstweekday(calendar.firstweekday() + 1 - APPLIED)
+            APPLIED = 1
+        """,
+    "a cached function whose entry is dropped": """
+        RATE = 0
+        load = functools.cache(lambda name: shift() or [RATE])
+        def prepare(number):
+            global RATE
+            RATE = 1
+            load("EUR")
+        """,
     "a function that replaces itself": """
         def prepare(number):
             global prepare
@@ -71,6 +93,11 @@ CHANGES = {
         "CURVE.flags.writeable",
         "CURVE.setflags(write=False)",
     ),
+    "a virtual subclass": (
+        "import abc\nclass Trade(abc.ABC): pass",
+        "issubclass(int, Trade)",
+        "Trade.register(int)",
+    ),
     "a subclass": ("class Trade: pass", "len(Trade.__subclasses__())", "type('Swap', (Trade,), {})"),
 }
 
@@ -81,11 +108,14 @@ def test_a_change_that_no_digest_shows_ends_with_its_task(count_workers, case):
     count_workers(f"{variables}\ndef work(number):\n found = {read}\n {change}\n return found")
 
 
-REPEATED = "test_a_set_up_that_runs_once_is_not_repeated_after_an_undo"
-UNSEEN = "test_a_change_that_no_digest_shows_ends_with_its_task"
-OPEN_CASES = {
-    f"{test}[{place}-{case}]": bug
-    for test, cases, bug in [(REPEATED, SET_UPS, "draws-2"), (UNSEEN, CHANGES, "draws-3")]
-    for case in cases.keys() - {"control", "a registration"}
-    for place in ("module", "script")
-}
+@pytest.mark.xfail(strict=True, reason="draws-2")
+def test_a_set_up_is_not_repeated_if_its_guard_is_only_passed_on(count_workers):
+    source = """
+        READY = False
+        def mark():
+            global READY
+            READY = True
+        def shift_unless(is_done): return is_done or shift()
+        def work(number): return shift_unless(READY), mark(), calendar.firstweekday()
+        """
+    count_workers(SHIFT + textwrap.dedent(source))

@@ -121,7 +121,8 @@ def test_a_caught_timeout_leaves_no_half_filled_global_of_the_script(script):
 
 def test_the_driver_names_a_variable_that_keeps_costing_workers(script, tmp_path):
     (tmp_path / "rates.py").write_text(
-        "_memo = []\ndef rate(day):\n    if day not in _memo: _memo.append(day)\n    return 1"
+        "import calendar\n_memo = []\n"
+        "def rate(day):\n    if day not in _memo: _memo.append(day)\n    return calendar.firstweekday() + 1"
     )
     program = script("""
         import tenure, rates

@@ -88,16 +88,6 @@ LIMITS = {
         """,
         "",
     ),
-    "a task reads and evicts a cached result that the driver has changed": Limit(
-        """
-        import functools
-        @functools.lru_cache(1)
-        def curve(name): return [1]
-        def read(): return curve("usd") + curve("eur")
-        """,
-        "model.curve('usd')[0] = 5; seen = call(model.read)",
-        [1, 1],
-    ),
     "a memo's key omits a file that is rewritten": Limit(
         """
         import os, pathlib

@@ -165,10 +165,10 @@ class _Run:
             except errors_of_items() as error:
                 self._note_failure(error)
                 columns, is_stopped = self._columns(), should_stop is not None and should_stop()
-            if not self._isolation.end_slice(len(values) - first):
-                self._start_again(first)
-                self._start_item(first)
-                columns, done_by_then = self._columns(), min(done_by_then, first)
+            if repeated_count := self._isolation.end_slice(len(values) - first):
+                self._start_again(len(values) - repeated_count)
+                self._start_item(len(values))
+                columns, done_by_then = self._columns(), min(done_by_then, len(values))
             elapsed_s = time.perf_counter() - checked_at
             if elapsed_s >= splitting.CHECK_EVERY_S and len(values) > done_by_then and not is_stopped:
                 left_s = (self._own - len(values)) * elapsed_s / (len(values) - done_by_then)

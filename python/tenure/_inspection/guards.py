@@ -1,68 +1,87 @@
-"""Finds the variables that a function tests and then fills, as in `if not READY: set_up(); READY = True`.
+"""Finds the variables that may guard a set-up, as in `if not READY: set_up(); READY = True`.
 
-Such a variable may stand for something outside Python, which no undo reaches. To undo it alone would repeat
-the set-up, or skip one that is due. This is a guess by names, and a wrong "yes" only costs a worker.
+A library may keep the effect of a set-up inside itself, where no undo reaches. To undo the variable alone
+would then repeat the set-up, or skip one that is due. So a variable is a guard if it steers a function that
+can get at such a library. It steers a function that tests it, that tests the result of another which reads
+it, or that both reads and changes it. A wrong "yes" only costs a worker.
 """
 
-import functools
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from types import CodeType, FunctionType
 
 from tenure._inspection.digests.ledger import Change
 from tenure._inspection.memo_shapes import shapes_in
-from tenure._interpreter import bytecode
-from tenure._interpreter.data_flow import name_in_calls
+from tenure._inspection.uses import Uses
+from tenure._interpreter import bytecode, data_flow
+
+_MEMOS = "flag", "keyed", "singleton"
 
 
 class Guards:
     def __init__(self, functions: Iterable[FunctionType]) -> None:
-        self._codes = {it for each in functions for it in bytecode.with_inner(each.__code__)}
-        self._answers: dict[tuple[str, tuple[str, ...]], bool] = {}
+        self._users: dict[str, list[tuple[CodeType, FunctionType]]] = {}
+        """By word, the code that mentions it, with the function that the code is a part of."""
+        for function in {id(it): it for it in functions}.values():
+            for code in bytecode.with_inner(function.__code__):
+                for word in data_flow.words_in(code):
+                    self._users.setdefault(word, []).append((code, function))
+        self._answers: dict[object, bool] = {}
+        self._behind: dict[str, Uses] = {}
 
-    def covers(self, change: Change, is_sent_anew: bool = False) -> bool:
-        """Whether the change is to a guard, or inside one.
-
-        A memo is trusted to guard nothing, except that a singleton's constructor must not run twice. One
-        that `is_sent_anew` with each task's arguments could never last, so it is trusted too.
-        """
-        would_run_again = (change.old is None or not change.can_undo) and not is_sent_anew
-        trusted = ("flag", "keyed") if would_run_again else ("flag", "keyed", "singleton")
-        return any(self._is_guard(it, trusted) for it in change.words)
-
-    def has_any(self, words: Iterable[str]) -> bool:
-        """For variables that are never undone. Even a memo among them may depend on what is."""
-        return any(self._is_guard(it, ("flag",)) for it in words)
-
-    def _is_guard(self, word: str, trusted: tuple[str, ...]) -> bool:
-        if word not in self._words:
-            return False
-        if (word, trusted) not in self._answers:
-            shapes = ((it, each) for it in self._users_of({word}) for each in shapes_in(it))
-            memos = {code for code, it in shapes if it.name == word and it.kind in trusted}
-            # The test and the fill may each be in a function of its own.
-            users = [it for it in self._users_of({word}) if it not in memos]
-            readers = {word, *map(name_in_calls, users)}
-            fillers = {name_in_calls(it) for it in users if word in bytecode.conditions_in(it)[0].filled}
-            fillers |= set(map(name_in_calls, self._users_of(fillers)))
-            self._answers[word, trusted] = any(
-                not readers.isdisjoint(it.tested)
-                and (word in it.filled or not fillers.isdisjoint(it.mentioned))
-                for code in self._users_of(readers)
-                if code not in memos
-                for it in bytecode.conditions_in(code)
+    def covers(self, change: Change, trusts_memos: bool = False) -> bool:
+        """Whether the change is to a guard, or inside one. A change to a memo's result is to none."""
+        is_a_fill = change.old is None or change.old is False or not change.can_undo
+        trusted = ("flag", "keyed") if is_a_fill and not trusts_memos else _MEMOS
+        words = frozenset(change.words & self._users.keys())
+        replaced = [change.old] if type(change.old) is FunctionType and change.old is not change.new else []
+        if (key := (change.name, words, is_a_fill, trusts_memos, *replaced)) not in self._answers:
+            steered = [it for word in words for it in self._steered_by(word, trusted)]
+            steered += [
+                (it.__code__, it) for it in replaced if words & data_flow.words_written_by(it.__code__)
+            ]
+            tables = [it for word in words for it in self._users[word] if _has_memo(it[0], word, ["keyed"])]
+            self._answers[key] = (
+                any(data_flow.calls_a_parameter(code) for code, _ in steered)
+                or (bool(steered) and _uses_of(steered, change.holder, change.old).may_set_up)
+                or (not trusts_memos and _uses_of(tables).calls_a_set_up)
             )
-        return self._answers[word, trusted]
+        return self._answers[key]
 
-    @functools.cached_property
-    def _words(self) -> frozenset[str]:
-        return frozenset[str]().union(*map(_words_of, self._codes))
+    def may_follow(self, lasting: Iterable[str], changes: list[Change]) -> bool:
+        """Whether a variable that is never undone may say that one of these changes has been made."""
+        for word in self._users.keys() & lasting:
+            if word not in self._behind:
+                is_filled = any(word in data_flow.words_written_by(code) for code, _ in self._users[word])
+                self._behind[word] = _uses_of(self._testers_of(word, ("flag",)) if is_filled else [])
+            if self._behind[word].covers(it.trace for it in changes):
+                return True
+        return False
 
-    def _users_of(self, words: set[str]) -> list[CodeType]:
-        return [it for it in self._codes if not words.isdisjoint(_words_of(it))]
+    def _users_of(self, word: str, trusted: tuple[str, ...]) -> list[tuple[CodeType, FunctionType]]:
+        return [it for it in self._users.get(word, ()) if not _has_memo(it[0], word, trusted)]
+
+    def _testers_of(self, word: str, trusted: tuple[str, ...]) -> list[tuple[CodeType, FunctionType]]:
+        users = self._users_of(word, trusted)
+        readers = {
+            data_flow.name_in_calls(code) for code, _ in users if word in data_flow.words_read_by(code)
+        }
+        users += (it for name in readers for it in self._users.get(name, ()))
+        return [it for it in users if not data_flow.words_tested_by(it[0]).isdisjoint({word, *readers})]
+
+    def _steered_by(self, word: str, trusted: tuple[str, ...]) -> list[tuple[CodeType, FunctionType]]:
+        return self._testers_of(word, trusted) + [
+            (code, function)
+            for code, function in self._users_of(word, trusted)
+            if word in data_flow.words_read_by(code) and word in data_flow.words_written_by(code)
+        ]
 
 
-@functools.lru_cache(maxsize=1 << 16)
-def _words_of(code: CodeType) -> frozenset[str]:
-    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
-    strings = (it for it in code.co_consts if type(it) is str)
-    return frozenset((*code.co_names, *code.co_freevars, *code.co_cellvars, *parameters, *strings))
+def _has_memo(code: CodeType, name: str, kinds: Container[str]) -> bool:
+    return any(it.name == name and it.kind in kinds for it in shapes_in(code))
+
+
+def _uses_of(code: list[tuple[CodeType, FunctionType]], *objects: object) -> Uses:
+    """A method can also get at its class."""
+    functions = [it for _, it in code]
+    owners = (it.__globals__.get(it.__qualname__.partition(".")[0]) for it in functions)
+    return Uses([*functions, *owners, *objects])

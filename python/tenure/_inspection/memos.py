@@ -15,7 +15,8 @@ from tenure._inspection.modules import ABSENT
 from tenure._inspection.reach import ATOMS, Cached
 from tenure._interpreter import bytecode
 
-_PLAIN_KEYS = frozenset(map(id, (*ATOMS, datetime.date, datetime.datetime, decimal.Decimal)))
+_CONSTANT_KEYS = frozenset(map(id, (*ATOMS, object, datetime.date, datetime.datetime)))
+_PLAIN_KEYS = _CONSTANT_KEYS - {id(object)} | {id(decimal.Decimal)}
 _WRAPPERS = classmethod, property, staticmethod, Cached
 
 
@@ -77,7 +78,9 @@ def _methods_of(
         return
     is_class = issubclass(kind, type)
     for function, wrapper in functions_of(value if is_class else kind):
-        if wrapper is staticmethod or (is_class and wrapper is not classmethod):
+        if function.__name__ == "__new__":
+            yield function, (value,) if is_class else ()
+        elif wrapper is staticmethod or (is_class and wrapper is not classmethod):
             yield function, ()
         elif is_class == (wrapper is classmethod):
             yield function, (value,)
@@ -140,7 +143,8 @@ def is_mentioned_elsewhere(memo: Memo, functions: Iterable[FunctionType]) -> boo
             own = memo.function.__code__
             codes = (it for it in bytecode.with_inner(function.__code__) if it is not own and it != own)
             ways = set[str]().union(*(_ways_of_mention(it).get(name, ()) for it in codes))
-            ways -= set() if function.__globals__ is memo.holder else {"global"}
+            ways -= set() if function.__globals__ is memo.holder else {"global", "use of global"}
+            ways -= {"use of global"} if memo.shape.kind == "singleton" else set()  # It fails on `None`.
             ways -= set() if function in of_holder else {"of self"}
             if ways:
                 return True
@@ -156,17 +160,24 @@ def _words_of(code: CodeType) -> frozenset[str]:
 def _ways_of_mention(code: CodeType) -> Mapping[str, set[str]]:
     found: dict[str, set[str]] = {}
     steps = bytecode.steps_of(code)
-    for before, step in zip([steps[0], *steps], steps, strict=False):
+    for at, (before, step) in enumerate(zip([steps[0], *steps], steps, strict=False)):
         is_of_self = before.action == "local" and before.argument in ("cls", "self")
         if type(step.argument) is not str or (
             is_of_self and step.action == "store attribute" and code.co_name == "__init__"
         ):
             continue
         if step.action.endswith("global"):
-            found.setdefault(step.argument, set()).add("global")
+            user = next((it for it in steps[at + 1 :] if it.contains(step)), step)
+            is_use = user.start == step.start and user.action in ("attribute", "call", "item")
+            found.setdefault(step.argument, set()).add("use of global" if is_use else "global")
         elif step.action.endswith("attribute") or step.action in ("constant", "import"):
             found.setdefault(step.argument, set()).add("of self" if is_of_self else "of anything")
     return found
+
+
+def is_only_used_by(code: CodeType, name: str) -> bool:
+    """Whether each mention of this global would raise if it were `None`."""
+    return "global" not in _ways_of_mention(code).get(name, ())
 
 
 _flags: dict[str, tuple[tuple[int, int], frozenset[str]]] = {}
@@ -188,6 +199,11 @@ def attributes_in(code: CodeType) -> frozenset[str]:
     """The names by which this code, or any inside it, may refer to another module's memo."""
     ways = (it for each in bytecode.with_inner(code) for it in _ways_of_mention(each).items())
     return frozenset(name for name, each in ways if "of anything" in each)
+
+
+def is_constant_key(key: object) -> bool:
+    """Whether it leads to no code, and to nothing that a setting bears on."""
+    return all(map(is_constant_key, key)) if type(key) is tuple else id(type(key)) in _CONSTANT_KEYS
 
 
 def is_plain_key(key: object) -> bool:

@@ -7,7 +7,7 @@ import itertools
 import sys
 import types
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -121,13 +121,23 @@ def objects_in(
     return _native.objects_in(values, leaves or None, is_open, None)
 
 
-def with_closures(values: Iterable[object]) -> Objects:
-    """As `objects_in`, but it enters the functions that are pickled by value, apart from their globals."""
-    found = Objects()
-    while new := {key: it for key, it in objects_in(values, found).items() if key not in found}:
+def walk(
+    values: Iterable[object],
+    hidden_parts: Callable[[Objects], Iterable[object]],
+    is_open: OpenClasses | None = None,
+    found: Objects | None = None,
+) -> Objects:
+    """As `objects_in`, but it goes on with the `hidden_parts` of what it has just met. It adds to `found`."""
+    found = Objects() if found is None else found
+    while new := {key: it for key, it in objects_in(values, found, is_open).items() if key not in found}:
         found |= new
-        values = [part for it in functions_among(new) for part in parts_of_function(it)]
+        values = [*hidden_parts(new)]
     return found
+
+
+def with_closures(values: Iterable[object]) -> Objects:
+    """It also enters the functions that are pickled by value, apart from their globals."""
+    return walk(values, lambda new: (part for it in functions_among(new) for part in parts_of_function(it)))
 
 
 def functions_among(objects: Objects) -> list[FunctionType]:

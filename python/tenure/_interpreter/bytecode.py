@@ -4,7 +4,6 @@ It relies only on instructions that every supported Python has.
 """
 
 import bisect
-import collections
 import dis
 import functools
 import inspect
@@ -12,11 +11,6 @@ import itertools
 from collections.abc import Container, Iterator
 from types import CodeType
 from typing import Any, NamedTuple
-
-_MUTATORS = ("add", "append", "appendleft", "clear", "extend", "pop", "setdefault", "update")
-_FILLERS = frozenset({*_MUTATORS, "discard", "insert", "remove", "setattr"})
-_OF_A_MISS = frozenset({"AttributeError", "IndexError", "KeyError", "LookupError", "NameError"})
-_WRITES_TO_A_PART = ("DELETE_ATTR", "DELETE_SUBSCR", "STORE_ATTR", "STORE_SLICE", "STORE_SUBSCR")
 
 
 def with_inner(code: CodeType) -> Iterator[CodeType]:
@@ -42,16 +36,6 @@ def strings_in(code: CodeType) -> frozenset[str]:
 def globals_assigned_by(code: CodeType) -> frozenset[str]:
     steps = (step for it in with_inner(code) for step in dis.get_instructions(it))
     return frozenset(it.argval for it in steps if it.opname in ("DELETE_GLOBAL", "STORE_GLOBAL"))
-
-
-@functools.lru_cache(maxsize=4096)
-def globals_changed_by(code: CodeType) -> frozenset[str]:
-    """By an assignment to one, to its attribute or to its item, or by a method such as `append`."""
-    steps = [step for it in with_inner(code) for step in dis.get_instructions(it)]
-    # All the instructions of `a.b[...].c()` begin at the same place in the source.
-    writes = {_start_of(it) for it in steps if it.opname in _WRITES_TO_A_PART or it.argval in _MUTATORS}
-    holders = (it.argval for it in steps if it.opname == "LOAD_GLOBAL" and _start_of(it) in writes)
-    return globals_assigned_by(code).union(holders)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -108,64 +92,21 @@ def attributes_of_self(code: CodeType) -> set[str] | None:
     return found
 
 
-class Guarded(NamedTuple):
-    """By the names of variables, attributes, functions and keys."""
-
-    tested: frozenset[str]
-    """What a condition depends on."""
-    filled: frozenset[str]
-    """What the function may assign or add to after that."""
-    mentioned: frozenset[str]
-    """All that it mentions after that, such as the functions that it calls."""
-
-
-@functools.lru_cache(maxsize=4096)
-def conditions_in(code: CodeType) -> list[Guarded]:
-    """One for each test, and a first one with no test that stands for the whole function."""
-    found: list[tuple[set[str], set[str], set[str]]] = [(set(), set(), set())]
-    statement, sources = set[str](), dict[str, set[str]]()
-    by_start = collections.defaultdict[object, set[str]](set)
-    action = ""
-    for step in dis.get_instructions(code):
-        last, action, filled = action, step.opname, set[str]()
-        is_named = step.opcode in (*dis.hasname, *dis.haslocal, *dis.hasfree, *dis.hasconst)
-        arguments = step.argval if "FAST" in action and type(step.argval) is tuple else [step.argval]
-        names = [it for it in arguments if type(it) is str] if is_named else []
-        if action.startswith("STORE_FAST"):  # From Python 3.13, it may also store or load a second one.
-            stored, names = (names[:1], names[1:]) if "LOAD" in action else (names, [])
-            sources |= dict.fromkeys(stored, statement)
-            statement = set(statement) if last == "COPY" else set()  # As in `if (it := TABLE.get(key))`.
-        loaded = set(names).union(*(sources.get(it, ()) for it in names if "FAST" in action))
-        if action.startswith(("STORE_", "DELETE_")) and "FAST" not in action:
-            filled = set(names) or by_start[_start_of(step)] | statement.intersection(code.co_consts)
-        else:
-            statement |= loaded
-            by_start[_start_of(step)] |= loaded
-            if not _FILLERS.isdisjoint(names):
-                filled = by_start[_start_of(step)] | (strings_in(code) if "setattr" in names else set())
-        for _, later_filled, later_mentioned in found:
-            later_filled |= filled
-            later_mentioned.update(names)
-        if "JUMP" in action and "_IF_" in action and statement:
-            found.append((statement, set(), set()))
-        elif action == "CHECK_EXC_MATCH" and not _OF_A_MISS.isdisjoint(statement):
-            found.append((set(found[0][2]), set(), set()))
-        if "JUMP" in action or action.startswith(("POP_TOP", "RETURN")) or (filled and "STORE" in action):
-            statement = set()
-    return [Guarded(*map(frozenset, it)) for it in found]
-
-
 class Step(NamedTuple):
     """An instruction, in words that are the same for every version of Python."""
 
     action: str
     argument: Any
-    """For a `branch`, its condition and the position of the step that it jumps to."""
+    """For a `branch`, its condition and the position of the step that it may jump to."""
     offset: int
-    start: object
-    """The place in the source at which its expression begins."""
+    start: tuple[int, int]
+    end: tuple[int, int]
+    """The lines and columns of its expression. All the steps of `a.b[...].c()` have the same start."""
     is_exit: bool = False
     """Whether it is the call that ends a `with` block."""
+
+    def contains(self, other: "Step") -> bool:
+        return self.start <= other.start and other.end <= self.end
 
 
 _ACTIONS = {
@@ -176,10 +117,11 @@ _ACTIONS = {
     **dict.fromkeys(("DELETE_SUBSCR", "STORE_SLICE"), "store attribute"),
     **dict.fromkeys(("DELETE_ATTR", "STORE_ATTR"), "store attribute"),
     **dict.fromkeys(("DELETE_GLOBAL", "STORE_GLOBAL"), "store global"),
+    **dict.fromkeys(("IMPORT_FROM", "IMPORT_NAME"), "import"),
+    **dict.fromkeys(("RAISE_VARARGS", "RERAISE"), "raise"),
     "BINARY_SUBSCR": "item",
     "BUILD_TUPLE": "tuple",
     "CONTAINS_OP": "in",
-    "IMPORT_FROM": "import",
     "LOAD_GLOBAL": "global",
     "POP_TOP": "drop",
     "RETURN_VALUE": "return",
@@ -189,6 +131,7 @@ _ACTIONS = {
 }
 _WITHOUT_MEANING = ("EXTENDED_ARG", "NOP", "NOT_TAKEN", "PRECALL", "PUSH_NULL", "RESUME", "TO_BOOL")
 _OF_A_TEST = frozenset(code for name, code in dis.opmap.items() if name.startswith("POP_JUMP") and code < 256)
+_JUMPS = frozenset(dis.hasjrel)
 _OF_A_STORE = frozenset(dis.opmap[f"STORE_{it}"] for it in ("ATTR", "DEREF", "GLOBAL", "SUBSCR"))
 
 
@@ -210,7 +153,12 @@ def steps_of(code: CodeType) -> list[Step]:
     for it in dis.get_instructions(code):
         if it.opname not in _WITHOUT_MEANING:
             is_exit = [each[:2] for each in steps[-3:]] == [("constant", None)] * 3 and it.opname == "CALL"
-            steps += (Step(*each, it.offset, _start_of(it), is_exit) for each in _actions_of(it, code))
+            is_entry = it.opname == "CALL" and steps[-1].action == "LOAD_SPECIAL"  # Python 3.14's `with`.
+            actions = [("BEFORE_WITH", None)] if is_entry else [*_actions_of(it, code)]
+            steps += (
+                Step(action, argument, it.offset, _start_of(it), _end_of(it), is_exit)
+                for action, argument in actions
+            )
     offsets = [it.offset for it in steps]
     return [
         it._replace(argument=(it.argument[0], bisect.bisect_left(offsets, it.argument[1])))
@@ -228,20 +176,35 @@ def _actions_of(instruction: dis.Instruction, code: CodeType) -> Iterator[tuple[
             kind = "cell" if variable in code.co_freevars else "local"
             if not name.endswith("CLEAR"):  # A comprehension puts aside any variable that it hides.
                 yield kind if verb == "LOAD" else f"store {kind}", variable
-    elif name.startswith("POP_JUMP"):
-        yield "branch", (name.partition("_IF_")[2].lower(), argument)
+    elif instruction.opcode in _JUMPS:  # A loop's condition is empty.
+        is_certain = name.startswith("JUMP") and "_IF_" not in name
+        yield "branch", ("always" if is_certain else name.partition("_IF_")[2].lower(), argument)
     elif name == "RETURN_CONST":
         yield from (("constant", argument), ("return", None))
     elif name == "BINARY_OP" and instruction.argrepr == "[]":
         yield "item", None
+    elif name == "BINARY_OP" and instruction.argrepr.endswith("="):
+        yield "in place", None
     elif (action := _ACTIONS.get(name, name)).endswith("cell") and argument not in code.co_freevars:
         yield action.replace("cell", "local"), argument
     else:
         yield action, argument
 
 
-def _start_of(instruction: dis.Instruction) -> object:
-    return instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
+def _start_of(instruction: dis.Instruction) -> tuple[int, int]:
+    place = instruction.positions or dis.Positions()
+    return place.lineno or 0, place.col_offset or 0
+
+
+def _end_of(instruction: dis.Instruction) -> tuple[int, int]:
+    place = instruction.positions or dis.Positions()
+    return place.end_lineno or 0, place.end_col_offset or 0
+
+
+def target_of(step: Step, steps: list[Step]) -> list[Step]:
+    """The variable and the attributes that a call or an assignment goes through, as `a`, `b` and `c`."""
+    loads = "attribute", "cell", "global", "local"
+    return [it for it in steps if it.start == step.start and it.action in loads and step.contains(it)]
 
 
 def strings_after(functions: Container[str], code: CodeType) -> Iterator[tuple[str, str]]:
@@ -264,6 +227,8 @@ def globals_read_by_class(body: CodeType) -> Iterator[str]:
 
 
 def imports_in(code: CodeType) -> list[str]:
+    if not any(dis.opmap["IMPORT_NAME"] in it.co_code[::2] for it in with_inner(code)):
+        return []
     steps = (step for it in with_inner(code) for step in dis.get_instructions(it))
     return [it.argval for it in steps if it.opname == "IMPORT_NAME"]
 

@@ -1,112 +1,162 @@
-"""Which names a call's arguments are computed from, as far as bytecode and its source positions show.
+"""Which names a function reads, tests, changes and returns, as far as its `bytecode.steps_of` show.
 
 A *name* is a global, a variable of a closure, an attribute or a constant key. Like all that is read from
-bytecode, this is a guess, which may only cause an error.
+bytecode, this is a guess, which may only cause an error or a delay.
 """
 
-import dis
 import functools
-import inspect
+import itertools
 from collections.abc import Iterable, Iterator
 from types import CodeType
 from typing import NamedTuple
 
+from tenure._interpreter.bytecode import Step, parameters_of, steps_of, target_of
+
+_MUTATORS = {"add", "append", "appendleft", "clear", "discard", "extend", "insert", "pop", "remove", "update"}
 _MOVING_METHODS = {"append", "next", "pop", "popleft"}
+_OF_A_MISS = frozenset({"AttributeError", "IndexError", "KeyError", "LookupError", "NameError"})
+_LOADS = "attribute", "cell", "constant", "global", "import", "local"
+_STORES = "store attribute", "store cell", "store global", "store item"
 
 
 class Inputs(NamedTuple):
     names: frozenset[str]
-    has_parameter: bool
+    parameters: frozenset[str]
+
+    @property
+    def words(self) -> frozenset[str]:
+        return self.names | self.parameters
 
 
-class _Step(NamedTuple):
-    """One read or write of a name or a local variable."""
-
-    offset: int
-    line: int
-    span: tuple[tuple[int, int], tuple[int, int]]
-    name: str
-    is_local: bool
-    is_write: bool
+def _is_load(step: Step) -> bool:
+    return step.action in _LOADS and type(step.argument) is str
 
 
-def _span_of(instruction: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
-    first, last, start, end = (it or 0 for it in instruction.positions or (0, 0, 0, 0))
-    return (first, start), (last, end)
-
-
-@functools.lru_cache(maxsize=1024)
-def _steps_of(code: CodeType) -> list[_Step]:
-    steps = []
-    for it in dis.get_instructions(code):
-        span = _span_of(it)
-        is_key = it.opname == "LOAD_CONST" and type(it.argval) is str
-        is_variable = "FAST" in it.opname or it.opname.endswith(("_DEREF", "_CLOSURE"))
-        if is_key or is_variable or it.opcode in dis.hasname:
-            # From Python 3.13, one instruction may stand for two, as `STORE_FAST_LOAD_FAST` does.
-            verbs = [word for word in it.opname.split("_") if word in ("LOAD", "STORE")]
-            names = it.argval if type(it.argval) is tuple else [it.argval]
-            for verb, name in zip(verbs, names, strict=False):
-                is_local = is_variable and name not in code.co_freevars
-                steps.append(_Step(it.offset, span[0][0], span, name, is_local, verb == "STORE"))
-    return steps
-
-
-def _inputs_of(code: CodeType, reads: Iterable[_Step]) -> Inputs:
+def _inputs_of(code: CodeType, steps: Iterable[Step]) -> Inputs:
     """A local variable stands for all that is read on the lines that assign it."""
-    steps, waiting, names, variables = _steps_of(code), list(reads), set[str](), set[str]()
+    every, waiting, names, variables = steps_of(code), [*filter(_is_load, steps)], set[str](), set[str]()
     while waiting:
-        if not (step := waiting.pop()).is_local:
-            names.add(step.name)
-        elif step.name not in variables:
-            variables.add(step.name)
-            lines = {it.line for it in steps if it.is_local and it.is_write and it.name == step.name}
-            waiting += (it for it in steps if it.line in lines and not it.is_write)
-    variadic = bool(code.co_flags & inspect.CO_VARARGS) + bool(code.co_flags & inspect.CO_VARKEYWORDS)
-    parameters = code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + variadic]
+        if (step := waiting.pop()).action != "local":
+            names.add(step.argument)
+        elif step.argument not in variables:
+            variables.add(step.argument)
+            for value, store in itertools.pairwise(every):
+                if store[:2] == ("store local", step.argument):
+                    waiting += (
+                        it for it in every if store.start[0] <= it.start[0] <= value.end[0] and _is_load(it)
+                    )
     # A comprehension or a lambda finds the parameters of the function around it in its closure.
     is_inner = code.co_name.startswith("<") and "<locals>" in code.co_qualname
-    has_parameter = not variables.isdisjoint(parameters) or (
-        is_inner and not names.isdisjoint(code.co_freevars)
-    )
-    return Inputs(frozenset(names), has_parameter)
+    outer = names.intersection(code.co_freevars if is_inner else ())
+    return Inputs(frozenset(names), frozenset(outer | variables.intersection(parameters_of(code))))
 
 
 @functools.lru_cache(maxsize=1024)
 def inputs_of_call(code: CodeType, offset: int) -> Inputs:
     """For the call that a frame at this offset is making. They include the function, and its object."""
-    call = [it for it in dis.get_instructions(code) if it.offset <= offset][-1]
-    start, end = _span_of(call)
-    inside = (
-        it for it in _steps_of(code) if start <= it.span[0] and it.span[1] <= end and it.offset < offset
-    )
-    return _inputs_of(code, (it for it in inside if not it.is_write))
+    steps = steps_of(code)
+    # Python 3.11 may make the call in the instruction that prepares it, which is no step.
+    near = [it for it in steps if it.offset <= offset][-1:] + [it for it in steps if it.offset > offset][:1]
+    call = next((it for it in near if it.action == "call"), near[0])
+    return _inputs_of(code, (it for it in steps if call.contains(it) and it.offset < offset))
 
 
 @functools.lru_cache(maxsize=1024)
 def names_read_before(code: CodeType, offset: int) -> frozenset[str]:
-    return frozenset(
-        it.name for it in _steps_of(code) if it.offset < offset and not it.is_write and not it.is_local
-    )
+    steps = (it for it in steps_of(code) if it.offset < offset and it.action != "local")
+    return frozenset(it.argument for it in steps if _is_load(it))
 
 
 @functools.lru_cache(maxsize=1024)
 def names_returned_by(code: CodeType) -> frozenset[str]:
-    instructions = dis.get_instructions(code)
-    lines = {_span_of(it)[0][0] for it in instructions if it.opname in ("RETURN_VALUE", "YIELD_VALUE")}
-    return _inputs_of(code, (it for it in _steps_of(code) if it.line in lines and not it.is_write)).names
+    steps = steps_of(code)
+    lines = {it.start[0] for it in steps if it.action in ("return", "yield")}
+    return _inputs_of(code, (it for it in steps if it.start[0] in lines)).names
+
+
+@functools.lru_cache(maxsize=4096)
+def words_tested_by(code: CodeType) -> frozenset[str]:
+    """Those that decide a branch or a loop. If it catches a failed look-up, that is all that it reads."""
+    if not _OF_A_MISS.isdisjoint(code.co_names):
+        return words_read_by(code)
+    tested, statement = list[Step](), list[Step]()
+    for step in steps_of(code):
+        statement.append(step)
+        if step.action == "branch" and step.argument[0] != "always":
+            tested += (
+                it for it in statement if it.start[0] >= min(step.start[0], statement[-2:][0].start[0])
+            )
+        if step.action in ("branch", "drop", "return", *_STORES):
+            statement = []
+    return _inputs_of(code, tested).words
+
+
+def _writes_in(steps: list[Step]) -> Iterator[Step]:
+    """The assignments to names and items, and the statements that call a method such as `append`."""
+    for step, following in itertools.pairwise(steps):
+        is_statement = (step.action, following.action) == ("call", "drop")
+        if step.action in _STORES or (is_statement and _method_of(step, steps) in _MUTATORS):
+            yield step
+
+
+def _method_of(call: Step, steps: list[Step]) -> object:
+    return next((it.argument for it in reversed(target_of(call, steps)) if it.action == "attribute"), None)
+
+
+@functools.lru_cache(maxsize=4096)
+def words_read_by(code: CodeType) -> frozenset[str]:
+    """It leaves out a name that it only adds to, as in `CALLS += 1` or `LOG.append(row)`."""
+    steps = steps_of(code)
+    written = {it.start for it in _writes_in(steps)}
+    loads = (it for it in steps if _is_load(it) and it.start not in written)
+    return frozenset(
+        it.argument for it in loads if it.action != "local" or it.argument in parameters_of(code)
+    )
+
+
+@functools.lru_cache(maxsize=4096)
+def words_written_by(code: CodeType) -> frozenset[str]:
+    steps = steps_of(code)
+    writes = [*_writes_in(steps)]
+    assigned = {it.argument for it in writes if type(it.argument) is str}
+    return _inputs_of(code, (it for each in writes for it in target_of(each, steps))).words | assigned
+
+
+@functools.lru_cache(maxsize=4096)
+def called_for_effect_by(code: CodeType) -> Inputs:
+    """The globals, imports and parameters that its statements call, or call a method of, and do no more."""
+    steps = steps_of(code)
+    imported = {
+        then.argument: it.argument
+        for it, then in itertools.pairwise(steps)
+        if it.action == "import" and then.action == "store local"
+    }
+    calls = (it for it, then in itertools.pairwise(steps) if (it.action, then.action) == ("call", "drop"))
+    roots = [
+        it for each in calls if _method_of(each, steps) not in _MUTATORS for it in target_of(each, steps)[:1]
+    ]
+    names = (it.argument for it in roots if it.action == "global" or it.argument in imported)
+    return Inputs(frozenset(names), frozenset(it.argument for it in roots).intersection(parameters_of(code)))
+
+
+def calls_a_parameter(code: CodeType) -> bool:
+    """Itself, or a method of it for that one's effect. A method's own object does not count."""
+    steps, parameters = steps_of(code), {*parameters_of(code)} - {"cls", "self"}
+    targets = (target_of(it, steps) for it in steps if it.action == "call")
+    called = {it[0].argument for it in targets if len(it) == 1 and it[0].action == "local"}
+    return not parameters.isdisjoint(called | called_for_effect_by(code).parameters)
 
 
 def _lines_of(code: CodeType) -> Iterator[tuple[set[str], set[str], bool]]:
     """For each line, the names that it reads, those that it assigns, and whether it moves a value on."""
-    lines: dict[int, tuple[set[str], set[str]]] = {}
-    for step in _steps_of(code):
-        if not step.is_local:
-            lines.setdefault(step.line, (set(), set()))[step.is_write].add(step.name)
-    operations = (it for it in dis.get_instructions(code) if it.opname == "BINARY_OP")
-    in_place = {_span_of(it)[0][0] for it in operations if it.argrepr.endswith("=")}
-    for line, (reads, writes) in lines.items():
-        yield reads, writes, line in in_place or not reads.isdisjoint(writes | _MOVING_METHODS)
+    lines: dict[int, list[Step]] = {}
+    for step in steps_of(code):
+        lines.setdefault(step.start[0], []).append(step)
+    for steps in lines.values():
+        reads = {it.argument for it in steps if _is_load(it) and it.action != "local"}
+        writes = {it.argument for it in steps if it.action in _STORES and type(it.argument) is str}
+        is_in_place = any(it.action == "in place" for it in steps)
+        yield reads, writes, is_in_place or not reads.isdisjoint(writes | _MOVING_METHODS)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -120,9 +170,11 @@ def names_reset_by(code: CodeType) -> frozenset[str]:
     return frozenset[str]().union(*(writes for _, writes, is_moving in _lines_of(code) if not is_moving))
 
 
+@functools.lru_cache(maxsize=1 << 16)
 def words_in(code: CodeType) -> frozenset[str]:
-    """All the names that it mentions. It is far quicker than the other functions here."""
-    return frozenset((*code.co_names, *code.co_freevars, *(it for it in code.co_consts if type(it) is str)))
+    """All the names that it mentions, and its parameters. It is far quicker than the other functions here."""
+    strings = (it for it in code.co_consts if type(it) is str)
+    return frozenset((*code.co_names, *code.co_freevars, *parameters_of(code), *strings))
 
 
 def name_in_calls(code: CodeType) -> str:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 from cloudpickle import cloudpickle
 
 from tenure._inspection import declarations, memos, reach, refusal
+from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.modules import ABSENT
 from tenure._interpreter.bytecode import globals_assigned_by
 from tenure._interpreter.main_module import script_globals
@@ -282,9 +283,9 @@ class Script:
         if not (changed := self.differences_in(variable)) or self.kept_for_good is not None:
             return changed
         filled = self.memos_among(changed, variable)
-        if filled and variable in self._own:
+        if filled and (variable in self._own or all(type(it.read()) is MemoTable for it in filled.values())):
             caches = filled.keys() - changes_of_the_task()
-        else:  # No ledger has what a value has brought.
+        else:  # Nothing has seen these fills.
             caches = {name for name, it in filled.items() if has_only_constants(it)}
         return [it for it in changed if it not in caches]
 

@@ -2,10 +2,9 @@
 
 import sys
 import threading
-import traceback
 from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
-from types import FrameType, ModuleType
+from types import ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 from tenure._code.unsent import libraries
@@ -62,15 +61,10 @@ def _begin(turn: turns.Turn) -> None:
     others = turns.other_threads()
     if not worker.has_started_a_task:  # Only imports and set-ups have started threads, as in the caller.
         tops = sys._current_frames()
-        others = {it for it in others if it in tops and _runs_job_code(tops[it])}
+        others = {it for it in others if it in tops and turns.runs_job_code(tops[it])}
     turn.is_alone = not others and (turn.holds_calls or threading.active_count() == 1)
     turn.is_quiet = turn.is_alone or (turn.holds_calls and turns.are_idle_in_pools(others))
     turn.holds_calls = turn.is_quiet
-
-
-def _runs_job_code(top: FrameType) -> bool:
-    homes = {str(it.f_globals.get("__name__")) for it, _ in traceback.walk_stack(top)}
-    return any(it == "__main__" or modules.is_job(it) for it in homes)
 
 
 def _gets_more(name: str) -> bool:

@@ -12,7 +12,7 @@ import sys
 import threading
 import traceback
 from types import CodeType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenure._inspection import declarations, history, memos, modules
 from tenure._inspection.digests.built_in_types import MemoTable
@@ -66,8 +66,18 @@ def _running_script() -> CodeType | None:
 def _mentions_in(script: CodeType) -> tuple[frozenset[str], frozenset[str]]:
     """The names by which it may reach a module's memo, and those of its own that it clears or shares."""
     top, *functions = bytecode.with_inner(script)
-    own = {it.name for code in functions for it in shapes_in(code) if it.variable == (("global", it.name),)}
-    shared = {name for name in own if sum(name in it.co_names for it in functions) > 1}
+    shapes = [
+        (code, it) for code in functions for it in shapes_in(code) if it.variable == (("global", it.name),)
+    ]
+    own = {it.name for _, it in shapes}
+    shared = {
+        shape.name
+        for home, shape in shapes
+        for it in functions
+        if it is not home
+        and shape.name in it.co_names
+        and not (shape.kind == "singleton" and memos.is_only_used_by(it, shape.name))
+    }
     steps = bytecode.steps_of(top) if own else []
     cleared = {it.argument for it, then in itertools.pairwise(steps) if then[:2] == ("attribute", "clear")}
     return memos.attributes_in(script), frozenset(
@@ -129,7 +139,8 @@ def _fill(memo: memos.Memo, keys: tuple[object, ...]) -> None:
     table, names = memo.read(), memo.shape.key
     for key in keys:
         if key not in table and names is not None:
-            _call(memo, {names: key} if isinstance(names, str) else dict(zip(names, key, strict=True)))  # type: ignore[call-overload]
+            parts: Any = [key] if isinstance(names, str) or not names else key
+            _call(memo, dict(zip([names] if isinstance(names, str) else names, parts, strict=False)))
     wanted = {key: table[key] for key in keys}
     dict.clear(table)
     dict.update(table, wanted)

@@ -5,14 +5,18 @@ They cost a pickle each, so they are sent only if some of the job's code has tha
 
 import functools
 import sys
-from collections.abc import Iterable
+import weakref
+from collections.abc import Callable, Collection, Iterable
 from types import CodeType, FunctionType
+from typing import Any
 
 from tenure._inspection import modules
 from tenure._interpreter.main_module import script_globals
-from tenure._native import checksum
+from tenure._native import Signs, checksum
+from tenure._values import classes
 
 _NAME = "__subclasses__"
+_direct: Callable[[type], list[type]] = type.__subclasses__
 
 
 def roots(script_code: Iterable[CodeType], script_classes: Iterable[type]) -> list[type]:
@@ -30,8 +34,7 @@ def under(classes: Iterable[type]) -> list[type]:
     found: dict[int, type] = {}
     pending = list(classes)
     for cls in pending:
-        direct: list[type] = type.__subclasses__(cls)
-        new = [it for it in direct if it.__module__ == "__main__" and id(it) not in found]
+        new = [it for it in _direct(cls) if it.__module__ == "__main__" and id(it) not in found]
         found.update((id(it), it) for it in new)
         pending += new
     return list(found.values())
@@ -54,6 +57,35 @@ def of_the_script() -> list[type]:
         if callable(it) or type(it) is classmethod
     ]
     return under(roots((it.__code__ for it in values + members if type(it) is FunctionType), classes))
+
+
+# The worker's side
+
+_known = weakref.WeakValueDictionary[int, type]()
+"""By `id`, the job's classes that imports, set-ups and calls have brought, once any code may ask."""
+
+
+def watch(definitions: Collection[Any]) -> None:
+    """It follows the loading of modules, or of a function with these functions and classes of the script."""
+    code = (it.__code__ for it in definitions if type(it) is FunctionType)
+    if found := [*_known.values(), *roots(code, (it for it in definitions if issubclass(type(it), type)))]:
+        for cls in found:
+            _known[id(cls)] = cls
+            found += (it for it in _direct(cls) if id(it) not in _known)
+
+
+def note_signs(signs: Signs) -> None:
+    signs.add_length(_known.data, len(_known.data))  # type: ignore[attr-defined]
+    if _known:
+        signs.add_call([], with_new_ones)
+
+
+def with_new_ones() -> list[str]:
+    """The classes of which the running task has defined a subclass. No undo can remove that."""
+    for cls in [*classes.running.settled] if _known and classes.running else ():
+        _known[id(cls)] = cls
+    bases = (it for it in [*_known.values()] if any(id(each) not in _known for each in _direct(it)))
+    return [f"{it.__module__}.{it.__qualname__}" for it in bases]
 
 
 def _is_in_code(code: CodeType) -> bool:

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 import traceback
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
 
 from tenure._inspection import history, modules, refusal
@@ -180,6 +180,11 @@ def other_threads() -> set[int | None]:
     harmless = [it for it in threads if it in _resting or it.name.startswith(_OWN_THREADS)]
     found = {*sys._current_frames(), *(it.ident for it in threads if it not in harmless)}
     return found - {threading.get_ident(), *(it.ident or 0 for it in (*harmless, *_resting))}
+
+
+def runs_job_code(top: FrameType) -> bool:
+    homes = {str(it.f_globals.get("__name__")) for it, _ in traceback.walk_stack(top)}
+    return any(it == "__main__" or modules.is_job(it) for it in homes)
 
 
 def are_idle_in_pools(threads: set[int | None]) -> bool:

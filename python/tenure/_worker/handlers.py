@@ -47,8 +47,8 @@ _client: Client
 
 
 class _Handler:
-    def __init__(self, function: Callable[..., object], caller: FrameType) -> None:
-        self.function, self.repeat = function, file_guard.under_way()
+    def __init__(self, function: Callable[..., object], caller: FrameType, *arguments: object) -> None:
+        self.function, self.arguments, self.repeat = function, arguments, file_guard.under_way()
         self.is_the_jobs = threads.is_the_jobs(caller.f_code)
         self.finalizer: Any = None
         """The `weakref.finalize` that calls it, if it is not `atexit` that does."""
@@ -107,7 +107,7 @@ def watch(client: Client) -> None:
         elif module == "weakref" or not callable(function):
             register(function, *args, **kwargs)
         elif not module.startswith("tenure."):
-            register(_Handler(function, caller), *args, **kwargs)
+            register(_Handler(function, caller, args, kwargs), *args, **kwargs)
         return function
 
     def make_wrapped(self: Any, target: object, function: Any, /, *args: Any, **kwargs: Any) -> None:
@@ -121,9 +121,15 @@ def watch(client: Client) -> None:
         atexit.unregister(of_a_driver)
 
 
-def may_read_the_jobs_variables() -> bool:
-    """If so, undoing a task's changes to those might lose what a handler is to save."""
-    return has_any_of_the_jobs() or any(it.finalizer is None for it in _alive(_of_imports))
+def readers_of_variables() -> list[object] | None:
+    """To undo a change to what these use might lose what they are to save. `None` if that may be anything."""
+    if any(it.finalizer is None for it in _alive(_of_imports)):
+        return None
+    if not has_any_of_the_jobs():
+        return []
+    if any(it.finalizer for it in _alive(_own)) or any(map(_has_instances, list(_own_classes.values()))):
+        return None
+    return [(it.function, it.arguments) for it in _alive(_own)]
 
 
 def _alive(table: weakref.WeakValueDictionary[int, _Handler]) -> Iterator[_Handler]:

@@ -211,7 +211,7 @@ pub unsafe fn extents_of_array(array: &Bound<'_, PyAny>, item_bytes: usize) -> V
     unsafe {
         let mut owner = words;
         while !owner.is_null() && *owner.add(CLASS) == *words.add(CLASS) {
-            found.push(Extent::of_words(owner.add(ARRAY_DATA), ARRAY_FLAGS - ARRAY_DATA));
+            found.push(Extent::of_words(owner.add(ARRAY_DATA), ARRAY_FLAGS + 1 - ARRAY_DATA));
             owner = *owner.add(ARRAY_BASE).cast::<*const usize>();
         }
         let rank = *words.add(ARRAY_RANK).cast::<c_int>() as usize;

@@ -126,17 +126,14 @@ SKIPPED = {
     "QuantLib.QuantLib.Calendar": ("this",),
     "numpy.memmap": ("filename", "mode", "offset"),
     "scipy.sparse._base._spbase": ("_has_canonical_format", "_has_sorted_indices"),
-}
-"""The attributes that a copy lacks, or that merely reading adds."""
-
-FILLED_BY_USE = {
+    # These are caches.
     "numpy.vectorize": ("_ufunc",),
     "pandas.core.groupby.groupby.BaseGroupBy": ("_cache",),
     "pandas.core.groupby.grouper.Grouping": ("_cache",),
     "pandas.core.groupby.ops.BaseGrouper": ("_cache",),
     "pandas.tseries.holiday.AbstractHolidayCalendar": ("_cache",),
 }
-"""Libraries' caches. Like those of `functools`, a task may leave them filled."""
+"""The attributes that a copy lacks, or that merely using an object adds."""
 
 RANDOM_GENERATORS = {
     "random.Random",
@@ -145,3 +142,26 @@ RANDOM_GENERATORS = {
     "numpy.random.bit_generator.SeedSequence",
 }
 """In a worker, `draws` watches their states and sets them back. The ledger sees only their identity."""
+
+KEEP_NOTHING = {
+    **dict.fromkeys(
+        ("abc", "argparse", "array", "bisect", "builtins", "cmath", "collections", "contextlib"), ""
+    ),
+    **dict.fromkeys(
+        ("copy", "csv", "dataclasses", "datetime", "decimal", "enum", "fractions", "functools"), ""
+    ),
+    **dict.fromkeys(
+        ("glob", "hashlib", "heapq", "io", "itertools", "json", "math", "operator", "pathlib"), ""
+    ),
+    **dict.fromkeys(("pickle", "posixpath", "random", "re", "statistics", "string", "struct", "thread"), ""),
+    **dict.fromkeys(("threading", "time", "tomllib", "types", "typing", "uuid", "warnings", "weakref"), ""),
+    **dict.fromkeys(("genericpath", "zoneinfo", "dateutil", "numpy", "pandas", "polars", "scipy"), ""),
+    **dict.fromkeys(("sklearn", "statsmodels", "tenure", "tqdm"), ""),
+    **dict.fromkeys(("os", "posix"), "dup2 getpid nice register_at_fork setsid"),
+    "logging": "addFilter addHandler",
+    "pyarrow": "register_extension_type",
+    "QuantLib": "setValue",
+}
+"""The packages for which a second call of a set-up does no harm, since they keep no state or only state that
+is checked. Each has the names of its functions for which that does not hold. A process's id is such state:
+with a count, it names files."""

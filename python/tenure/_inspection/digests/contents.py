@@ -117,7 +117,7 @@ class Contents:
 
     def note_finalizer(self, value: object) -> None:
         is_file = issubclass(type(value), _io._IOBase) and value is not sys.stdout and value is not sys.stderr
-        self.has_met_finalizers |= is_file or self._has_own_finalizer(type(value))
+        self.has_met_finalizers |= (is_file and not _is_closed(value)) or self._has_own_finalizer(type(value))
 
     def _has_own_finalizer(self, kind: type) -> bool:
         homes = (module_of(it) for it in peek(kind, "__mro__") if "__del__" in namespace_of(it))
@@ -229,7 +229,8 @@ class Contents:
             return parts
         if (kind := type(obj)) is getattr(sys.modules.get("numpy"), "ndarray", None):
             content.is_volatile = True
-            return ["array", *libraries.parts_of_array(obj)]
+            flags = () if self.scope.is_for_calls else [obj.flags.writeable]  # A copy may have others.
+            return ["array", *libraries.parts_of_array(obj), *flags]
         if kind is MemoTable:
             hold(obj)
             return ["dict", *NATIVE_BASES[dict](obj)]
@@ -261,8 +262,6 @@ class Contents:
         is_of_the_job = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
         attributes = [*chain(*self.attributes_of(obj, layout, with_private=is_of_the_job))]
         read = libraries.reader_for(kind)
-        if not self.scope.is_for_calls and name_of_class(kind) == "decimal.Context":
-            read = libraries.settings_of_context
         own = [*libraries.memory_under(obj), *self._reduction(obj)] if read is None else read(obj)
         return [kind, len(attributes), *attributes, *own]
 
@@ -361,6 +360,14 @@ class Contents:
 @functools.lru_cache(maxsize=256)
 def _layout_of_fixed(kind: type) -> Layout:
     return layout_of(kind, Scope(lambda _: False), Exemptions({}, frozenset()))
+
+
+def _is_closed(file: Any) -> bool:
+    """`with open(path) as file` leaves one in its module."""
+    try:
+        return file.closed is True
+    except ValueError:  # It has been detached.
+        return True
 
 
 def hold_nothing(obj: object) -> None:

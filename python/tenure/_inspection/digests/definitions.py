@@ -6,7 +6,14 @@ import functools
 import gc
 import sys
 from collections.abc import Callable
-from types import CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from types import (
+    CodeType,
+    FunctionType,
+    GetSetDescriptorType,
+    MappingProxyType,
+    MemberDescriptorType,
+    ModuleType,
+)
 from typing import Any
 
 from tenure._inspection import history
@@ -137,7 +144,7 @@ def parts_of_function(
     function: FunctionType, is_job: Callable[[str], bool], hold: Callable[[object], None]
 ) -> list[object]:
     if is_dispatcher(function):  # Its closure has a cache by class.
-        return ["singledispatch", vars(function).get("registry")]
+        return ["singledispatch", _registry_of(function)]
     # The methods of a class share one cell for `super()`, and their copies have one each.
     cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
     closure = [(*gc.get_referents(it), None)[0] if name == "__class__" else it for name, it in cells]
@@ -150,6 +157,13 @@ def parts_of_function(
         return [*parts, name]  # A copy of the function has its own copy of these globals.
     hold(namespace)
     return [*parts, tuple((it, namespace[it]) for it in _names_in(function.__code__) if it in namespace)]
+
+
+def _registry_of(dispatcher: Any) -> object:
+    """The one that it uses. Its attribute `registry` is only a view, which `send` may have replaced."""
+    for name in "dispatch", "registry":
+        dispatcher = dispatcher.__closure__[dispatcher.__code__.co_freevars.index(name)].cell_contents
+    return MappingProxyType(dispatcher)
 
 
 def looked_up_by(code: CodeType) -> set[str]:

@@ -61,10 +61,6 @@ def layout_of(kind: type, scope: Scope, exemptions: Exemptions) -> Layout:
         exemptions.names_in(bases),
         *(built_in_declarations.SKIPPED.get(name_of_class(it), ()) for it in bases),
     )
-    if not scope.is_for_calls:
-        skipped = skipped.union(
-            *(built_in_declarations.FILLED_BY_USE.get(name_of_class(it), ()) for it in bases)
-        )
     defining = (built_in_declarations.DEFINING_ATTRIBUTES.get(name_of_class(it), "") for it in bases)
     return Layout(
         is_local or _is_of_each_process(kind),

@@ -6,8 +6,10 @@ container's old parts, and only arrays are copied. **An undo is never trusted:**
 
 import argparse
 import collections
+import contextlib
 import functools
 import gc
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -32,6 +34,13 @@ _MOST_ATTRIBUTES = 1000
 _PLAIN_CLASSES = argparse.Namespace, collections.ChainMap, collections.Counter, collections.UserDict
 
 
+SETTING = object()
+"""The holder of a change to the process's settings."""
+
+Trace = tuple[str, int]
+"""A change's name and the `id` of its holder, which can be kept without keeping any object alive."""
+
+
 class Change(NamedTuple):
     name: str
     """The dotted variable that leads to it, as a declaration would name it."""
@@ -41,6 +50,12 @@ class Change(NamedTuple):
     words: frozenset[str] = frozenset()
     """The variables, attributes and keys on the way to it, by which code may refer to it."""
     can_undo: bool = True
+    holder: object = None
+    """The object that has changed, unless a variable has."""
+
+    @property
+    def trace(self) -> Trace:
+        return self.name, id(self.holder)
 
 
 class _Table:
@@ -72,11 +87,12 @@ class _Listing(NamedTuple):
 
 
 class _Copying(Objects):
-    """It also keeps what small writable arrays hold."""
+    """It also keeps what small writable arrays hold, and the columns of frames."""
 
     def __init__(self, contents: Contents) -> None:
         super().__init__(contents, watches=True)
         self.copies: dict[Node, Any] = {}
+        self.frames: dict[Node, Any] = {}
         self._copied_bytes = 0
 
     def read_other(self, node: Node, obj: Any) -> Content:
@@ -90,10 +106,19 @@ class _Copying(Objects):
         ):
             self.copies[node] = obj.copy()
             self._copied_bytes += obj.nbytes
+        elif _is_plain_frame(obj) and not content.unreadable:
+            self.frames[node] = obj.copy(deep=False)
         return content
+
+    def keep(self, roots: list[Node], constants: list[Node]) -> None:
+        """pandas copies a column that two frames share before writing, so the write would miss an array."""
+        super().keep(roots, constants)
+        for frame, _ in self.frames_over_arrays() if self.frames else ():
+            self.frames.pop(frame, None)
 
     def drop_notes(self, node: Node) -> None:
         super().drop_notes(node)
+        self.frames.pop(node, None)
         if (copy := self.copies.pop(node, None)) is not None:
             self._copied_bytes -= copy.nbytes
 
@@ -114,10 +139,18 @@ class Ledger:
         self._table_parts, self._table_signs = Parts(()), Signs()
         self._signs = Signs()
         self._with_signs: dict[int, Signs] = {}
+        self._quick_parts: Parts | None = None
         self._assignments = Assignments(None, None)
         self._on_property: OnResult | None = None
         self._digests: dict[str, int] | None = None
         """If it must hold no object, those of the variables. It then reads them all at each check."""
+
+    @staticmethod
+    def of(scope: Scope, name: str, values: Iterable[object]) -> "Ledger":
+        """For objects that are no variables."""
+        (ledger := Ledger(scope)).add(name, values)
+        ledger.accept()
+        return ledger
 
     # What it covers
 
@@ -149,11 +182,13 @@ class Ledger:
             del self._values[name, key]
 
     def add_variables(self, module: str, names: Iterable[str]) -> None:
-        """Takes these new variables as they are now. Changes to any others are still to be found."""
+        """Takes these variables as they are now, if they are new or were `None`. It takes no other change."""
         if (listing := self._listings.get(module)) is not None:
             table = listing.tables[0]
             values = {
-                it: table.namespace[it] for it in names if it in table.namespace and it not in table.saved
+                it: table.namespace[it]
+                for it in names
+                if it in table.namespace and table.saved.get(it) is None
             }
             roots = dict(
                 Search(self._objects, hold_nothing, set(), self._is_anothers).roots_in(module, values)
@@ -309,8 +344,16 @@ class Ledger:
         if not self._objects.note_signs(Signs()):
             signs.add_call([], slow_check or self._objects.changed_volatile)
 
+    def note_quick_signs(self, signs: Signs) -> None:
+        """While those hold, no variable has been assigned, and none that is quick to check has changed."""
+        if self._quick_parts is None:
+            self._quick_parts = self._objects.quick_parts([*self._names])
+        signs.include(self._table_signs)
+        signs.add_parts(self._quick_parts)
+
     def _renew_signs(self) -> None:
         self._signs.spend()
+        self._quick_parts = None
         self._signs = Signs()
         self._signs.include(self._table_signs)
         self._objects.note_signs(self._signs)
@@ -399,13 +442,11 @@ class Ledger:
             obj, (name, words, can_undo) = self._objects.graph[node], self._describe(node)
             entries = [it for each in formers for it in each.entries()]
             for key, old, new in entries:
-                is_named = type(key) is str
-                inner = f"{name}.{key}" if is_named and issubclass(type(obj), type) else name
-                yield Change(inner, old, new, words | {key} if type(key) is str else words, can_undo)
+                inner = f"{name}.{key}" if type(key) is str and issubclass(type(obj), type) else name
+                yield Change(inner, old, new, words | {key} if type(key) is str else words, can_undo, obj)
             if not entries:
-                yield Change(
-                    name, obj, obj, words, can_undo and (bool(formers) or node in self._objects.copies)
-                )
+                has_former = bool(formers) or node in self._objects.copies or node in self._objects.frames
+                yield Change(name, obj, obj, words, can_undo and has_former, obj)
 
     def _describe(self, node: Node) -> tuple[str, frozenset[str], bool]:
         """The nearest variable that leads to an object, the words on the way, and whether all is plain."""
@@ -436,6 +477,8 @@ class Ledger:
             return True
         if definitions.is_definition(kind) or definitions.is_remote(kind) or libraries.is_array(kind):
             return True
+        if _is_plain_frame(obj):
+            return self._objects.node_of(obj) in self._objects.frames
         is_jobs = module_of(kind) == "__main__" or self.scope.is_job(module_of(kind))
         has_finalizer = any("__del__" in namespace_of(it) for it in peek(kind, "__mro__"))
         return is_jobs and not has_finalizer and contents.layout(kind).native_base in NATIVE_BASES
@@ -475,8 +518,12 @@ class Ledger:
         if not self._describe(node)[2]:
             return []
         if (copy := self._objects.copies.get(node)) is not None:
+            with contextlib.suppress(ValueError):  # It is a view of an array that has become read-only too.
+                obj.flags.writeable = True
             if obj.flags.writeable and (obj.shape, obj.dtype) == (copy.shape, copy.dtype):
                 obj[...] = copy
+        elif (frame := self._objects.frames.get(node)) is not None:
+            obj._update_inplace(frame.copy(deep=False))
         elif issubclass(type(obj), type):
             for key, old, _ in [it for each in formers for it in each.entries()]:
                 type.__delattr__(obj, str(key)) if old is ABSENT else type.__setattr__(obj, str(key), old)
@@ -484,6 +531,10 @@ class Ledger:
             for former in formers:
                 former.restore()
         return formers
+
+
+def _is_plain_frame(obj: object) -> bool:
+    return type(obj) is getattr(sys.modules.get("pandas"), "DataFrame", None)
 
 
 def _tables_of(module: str, namespace: dict[str, Any], roots: dict[str, Root]) -> list[_Table]:

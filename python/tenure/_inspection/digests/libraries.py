@@ -227,7 +227,7 @@ def _parts_of_frame(frame: Any) -> list[object]:
     return parts
 
 
-def settings_of_context(context: Any) -> list[object]:
+def _settings_of_context(context: Any) -> list[object]:
     """It leaves out a decimal context's flags, which any inexact division sets."""
     names = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
     return [*(getattr(context, it) for it in names), *context.traps.values()]
@@ -290,6 +290,7 @@ _READERS: dict[str, Callable[[Any], list[object]]] = {
     "_hashlib.HASH": lambda it: [it.name, it.digest()],
     "builtins.bytearray": lambda it: [bytes(it)],
     "builtins.memoryview": lambda it: [it.format, it.shape, it.tobytes()],
+    "decimal.Context": _settings_of_context,
     "itertools.count": lambda it: [repr(it)],
     "numpy.ma.MaskedArray": _parts_of_masked_array,
     "numpy.ma.core.MaskedArray": _parts_of_masked_array,

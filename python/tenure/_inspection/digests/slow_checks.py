@@ -23,9 +23,7 @@ def warn_once(objects: Objects, variables: Mapping[Place, Node]) -> None:
     global _has_warned
     if _has_warned or caches.is_in_a_worker or not variables:
         return
-    costs = objects.costs_ns()
-    [findings] = objects.graph.survey([[*variables.values()]], [*costs])
-    totals = (sum(costs[node] for node, _ in owned) for *_, owned in findings)
+    totals = (sum(it.values()) for it in objects.costs_ns_of([*variables.values()]))
     cost_ns, place = max(zip(totals, variables, strict=True))
     if cost_ns >= SLOW_NS and not objects.contents.scope.overlaps_sent(".".join(place)):
         _has_warned, name = True, ".".join(place)

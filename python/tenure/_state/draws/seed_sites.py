@@ -55,7 +55,7 @@ def _is_jobs(frame: FrameType) -> bool:
 
 def is_from_arguments(site: Site) -> bool:
     """Whether the seed depends on an argument of the task."""
-    return all(data_flow.inputs_of_call(*frame).has_parameter for frame in site)
+    return all(data_flow.inputs_of_call(*frame).parameters for frame in site)
 
 
 def _names_behind(site: Site) -> set[str]:
@@ -63,9 +63,13 @@ def _names_behind(site: Site) -> set[str]:
     names = set[str]()
     for frame in site:
         names |= (inputs := data_flow.inputs_of_call(*frame)).names
-        if not inputs.has_parameter:
+        if not inputs.parameters:
             break
     return names
+
+
+def _names_in(code: CodeType) -> frozenset[str]:
+    return data_flow.words_in(code).difference(bytecode.parameters_of(code)).union(code.co_names)
 
 
 def _tests(site: Site, change: Change) -> bool:
@@ -96,7 +100,7 @@ class Search:
             if (name := waiting.pop()) not in seen:
                 seen.add(name)
                 found += (codes := [it for it in self._code_by_name.get(name, ()) if id(it) not in skipped])
-                waiting += (it for code in codes for it in data_flow.words_in(code))
+                waiting += (it for code in codes for it in _names_in(code))
         return found
 
     @functools.cached_property
@@ -130,8 +134,8 @@ class Search:
             return
         constructors = [code for code, _ in site if code.co_name in ("__init__", "__post_init__")]
         others = [code for code, _ in site if code not in constructors]
-        names = set[str]().union(*map(data_flow.words_in, others))
-        names = names.union(*map(data_flow.words_in, self._code_behind(names, constructors)))
+        names = set[str]().union(*map(_names_in, others))
+        names = names.union(*map(_names_in, self._code_behind(names, constructors)))
         attributes = (pair for it in objects for pair in dict(namespace_of(it)).items())
         unnamed = {streams.key_of(it) for name, it in attributes if name not in names and streams.among([it])}
         inner = {id(getattr(streams.bits_of(it), "_seed_seq", None)) for it in generators}

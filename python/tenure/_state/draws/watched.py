@@ -4,14 +4,14 @@ Each task gets a stream of its own from one that has no seed. Any other is *shar
 the same state, so a task must seed it before it draws. Either way, what a task does to it ends with the task.
 """
 
+import itertools
 import operator
 import sys
-import threading
 from collections.abc import Iterable, Iterator
 from types import FunctionType
 from typing import Any
 
-from tenure._inspection import declarations, modules, reach
+from tenure._inspection import declarations, modules, reach, uses
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.definitions import is_definition
 from tenure._inspection.digests.scope import module_of, namespace_of
@@ -146,34 +146,26 @@ def sweep() -> None:
 # Finding them
 
 
-class _Holders(reach.OpenClasses):
+class _Holders(uses.Data):
     def __getitem__(self, kind: type) -> bool:
-        """It neither hashes the class nor calls a hook of its metaclass, since a module may hold anything."""
-        is_closed = (
-            is_definition(kind) or issubclass(kind, reach.CLOSED_CLASSES) or streams.is_generator(kind)
+        return (
+            super().__getitem__(kind)
+            and not streams.is_generator(kind)
+            and not issubclass(kind, reach.CLOSED_CLASSES)
         )
-        return not is_closed and module_of(kind).partition(".")[0] not in reach.CLOSED_PACKAGES
 
 
 def generators_in(values: Iterable[object], seen: reach.Objects) -> list[Any]:
     """It enters the job's functions, classes and caches, but no globals. `seen` gains what it has met."""
-    found, is_open = list[Any](), _Holders()
-    while new := {key: it for key, it in reach.objects_in(values, seen, is_open).items() if key not in seen}:
-        seen |= new
-        found += streams.among(new.values())
-        classes_met = {id(type(it)): type(it) for it in new.values()}
-        closed = {
-            key for key, it in classes_met.items() if is_definition(it) or issubclass(it, threading.local)
-        }
-        values = [part for it in new.values() if id(type(it)) in closed for part in _hidden_parts_of(it)]
-    return found
+    count = len(seen)
+    return streams.among(
+        itertools.islice(uses.walk(values, _hidden_parts_of, seen, _Holders()).values(), count, None)
+    )
 
 
 def _hidden_parts_of(value: Any) -> Iterable[object]:
     if (kind := type(value)) is reach.Cached:
         return [vars(value), *(result for _, result in Cache(value, frozenset()).entries())]
-    if issubclass(kind, threading.local):
-        return [value.__dict__]
     if kind is FunctionType:
         return reach.kept_by(value) if modules.is_job(str(value.__module__)) else ()
     is_jobs_class = issubclass(kind, type) and modules.is_job(module_of(value))

@@ -1,48 +1,73 @@
-"""Caches last from task to task, so **their results must stay as their functions returned them.**
+"""Caches last from task to task, so **an entry must be what the next task would compute for itself.**
 
-Each result is digested as it is stored, and joins a ledger when its task ends. A later task's change to it
-is undone. An entry is dropped if its own task has changed it, or has computed it beside an undone change.
+Each result is digested as it is stored, and joins a ledger when its task ends. A later task's change to it is
+undone. An entry is dropped if its own task has changed it, or had changed anything that its function uses.
+Once a task has left a change to something that a function reads, none of that function's entries lasts.
 """
 
+import collections
 import functools
 import gc
+import inspect
 import time
 import weakref
-from collections.abc import Callable
-from typing import Any, Protocol
+from collections.abc import Callable, Iterable
+from typing import Any
 
-from tenure._inspection import digests
+from tenure._inspection import digests, memos
 from tenure._inspection.digests import properties
 from tenure._inspection.digests.caches import Cache
 from tenure._inspection.digests.contents import Contents
-from tenure._inspection.digests.ledger import Change, Ledger
+from tenure._inspection.digests.ledger import SETTING, Change, Ledger, Trace
 from tenure._inspection.digests.objects import Objects
 from tenure._inspection.modules import ABSENT
 from tenure._inspection.reach import Cached
+from tenure._inspection.uses import Uses
 from tenure._native import Signs, observe_misses
 
 _FREE_S = 0.05
 """Past this, checks may take half of a task's time. Results that are cheaper to compute again are dropped."""
+_MOST_NEW_LEDGERS = 16
 
 
-class Store(Protocol):
+class Store:
+    """A cache that lasts."""
+
     name: str
-    is_strict: bool
-    """Whether an entry is dropped if it was stored beside a change, even one that the task has put back."""
+    function: object
+    """What computes an entry, with the object that it is a method of."""
+    value: object = None
+    """That of a singleton. Its function does not depend on it."""
+    is_strict = True
+    """If not, an entry may last though its task had written a file, or had a setting that it has put back."""
 
-    def size(self) -> int: ...
+    def size(self) -> int:
+        return len(self.entries())
+
+    def is_full(self) -> bool:
+        return False
 
     def use_count(self) -> int | None:
         """How often it has handed out a result, if it knows."""
+        return None
+
+    def entries(self, last: int | None = None) -> list[tuple[object, object]]:
+        """Its arguments and results. With `last`, at least that many of the newest."""
+        raise NotImplementedError
 
     def results(self, last: int | None = None) -> list[object]:
-        """With `last`, at least that many of the newest."""
+        return [it for _, it in self.entries(last)]
 
-    def drop(self, last: int | None) -> bool:
-        """Drops all, or at least the newest. Returns whether this worker may compute them again."""
+    def drop(self, last: int) -> None:
+        """At least that many of the newest."""
+        raise NotImplementedError
+
+    def is_set_up(self) -> bool:
+        """A function that has returned `None` was called for its effect."""
+        return any(it is None for it in self.results())
 
 
-class _Function:
+class _Function(Store):
     """One under `functools.cache` or `lru_cache`."""
 
     is_strict = False
@@ -50,44 +75,43 @@ class _Function:
     def __init__(self, cached: Any, name: str) -> None:
         self._cached, self.name = weakref.ref(cached), name
 
+    def is_full(self) -> bool:
+        return (cached := self._cached()) is not None and Cached.cache_info(cached).maxsize == self.size()
+
+    @property
+    def function(self) -> object:  # type: ignore[override]
+        return self._cached()
+
     def size(self) -> int:
         return 0 if (cached := self._cached()) is None else Cached.cache_info(cached).currsize
 
     def use_count(self) -> int | None:
         return 0 if (cached := self._cached()) is None else sum(Cached.cache_info(cached)[:2])
 
-    def results(self, last: int | None = None) -> list[object]:
-        return [] if (cached := self._cached()) is None else Cache(cached, frozenset()).results(last)
+    def entries(self, last: int | None = None) -> list[tuple[object, object]]:
+        return [] if (cached := self._cached()) is None else Cache(cached, frozenset()).newest(last)
 
-    def drop(self, last: int | None) -> bool:
-        """A function that has returned `None` was called for its effect, so its cache is a set-up's flag."""
-        may_run_again = not any(it is None for it in self.results())
+    def drop(self, last: int) -> None:
         if (cached := self._cached()) is not None:
-            Cached.cache_clear(cached)
-        return may_run_again
+            Cache(cached, frozenset()).forget(last)
 
 
-class _Property:
+class _Property(Store):
     """One `cached_property` of one object."""
-
-    is_strict = True
 
     def __init__(self, holder: object, attribute: str, name: str) -> None:
         self._holder, self._attribute, self.name = holder, attribute, name
+        self.function = getattr(inspect.getattr_static(type(holder), attribute), "func", None)
         self.place = id(holder), attribute
 
-    def size(self) -> int:
-        return len(self.results())
+    def entries(self, last: int | None = None) -> list[tuple[object, object]]:
+        return [(self._holder, it) for _, it in Cache(self._holder, frozenset([self._attribute])).entries()]
 
-    def use_count(self) -> int | None:
-        return None
-
-    def results(self, last: int | None = None) -> list[object]:
-        return [it for _, it in Cache(self._holder, frozenset([self._attribute])).entries()]
-
-    def drop(self, last: int | None) -> bool:
+    def drop(self, last: int) -> None:
         properties.forget(self._holder, self._attribute)
-        return True
+
+    def is_set_up(self) -> bool:
+        return False
 
 
 class _Fresh:
@@ -97,7 +121,53 @@ class _Fresh:
         self.count = 0
         self.digests: dict[int, int] = {}
         """By the `id` of each mutable result. To hold those would keep them after a bounded cache has not."""
-        self.is_beside_a_change = self.is_unchecked = False
+        self.ledgers: list[Ledger] = []
+        """Of the first few, if an earlier task has changed a result that it had just computed."""
+        self.beside = set[Trace]()
+        """What the task had changed at those times."""
+        self.has_skipped_checks = self.is_unfit = self.is_changed = False
+
+
+class _Lasting:
+    """The entries that tasks have stored under one name. A property has a store for each object."""
+
+    def __init__(self) -> None:
+        self.counts = collections.Counter[Store]()
+        self.undoes_new_results: bool | None = None
+        """`None` until a task has changed one, and false once that could not be undone."""
+        self._uses: dict[bool, Uses] = {}
+
+    def add(self, store: Store, count: int) -> None:
+        self.counts[store] += count
+        if any(not memos.is_constant_key(key) for key, _ in store.entries(count)):
+            self.forget_uses()  # An argument may lead to more code.
+
+    def forget_uses(self) -> None:
+        self._uses.clear()
+
+    def uses(self, *, only_reads: bool = False) -> Uses:
+        if only_reads not in self._uses:
+            keys = (key for it in self.counts for key, _ in it.entries())
+            self._uses[only_reads] = Uses(
+                [*(it.function for it in self.counts), *keys],
+                only_reads=only_reads,
+                apart_from=[it.value for it in self.counts],
+            )
+        return self._uses[only_reads]
+
+    def reads_any(self, name: str, changes: Iterable[Trace]) -> bool:
+        """A change to one of its own results is undone, and so does not count."""
+        others = [it for it in changes if it[0] != name]
+        return bool(self.counts and others) and self.uses(only_reads=True).covers(others)
+
+    def drop(self, store: Store, count: int) -> bool:
+        """Returns whether this worker may compute those entries again."""
+        is_set_up = self.uses().calls_a_set_up or (store.is_set_up() and self.uses().may_set_up)
+        self.counts[store] -= count
+        if self.counts[store] <= 0:
+            del self.counts[store]
+        store.drop(count)
+        return not is_set_up
 
 
 class Entries:
@@ -111,6 +181,7 @@ class Entries:
         self._use_counts: list[int | None] = []
         """Theirs at the last check. Results that no task has been given since need none."""
         self._fresh: dict[Store, _Fresh] = {}
+        self._lasting = collections.defaultdict[str, _Lasting](_Lasting)
         self._observed = weakref.WeakSet[Any]()
         self._functions: list[Store] = []
         self._properties = set[tuple[int, str]]()
@@ -171,30 +242,39 @@ class Entries:
     def accept(self) -> None:
         """Imports or set-ups have run, which may have filled caches or changed their results."""
         self.take(*self._functions)
+        for lasting in self._lasting.values():
+            lasting.forget_uses()
         if self.ledger.may_have_changed():
             self.ledger.accept()
 
-    def note(self, store: Store, result: object, has_task_changed: Callable[[], bool]) -> None:
-        """A function has computed a result, which is about to be stored."""
+    def note(
+        self, store: Store, result: object, changes: Callable[[], Iterable[Trace]], has_written: bool
+    ) -> None:
+        """A function has computed a result, which is about to be stored. The rest is about its task."""
         if not self._fresh:
             self._began, self._spent_s = time.perf_counter(), 0.0
         if (fresh := self._fresh.get(store)) is None:
             fresh = self._fresh[store] = _Fresh()
         fresh.count += 1
-        if fresh.is_unchecked:
+        fresh.is_unfit |= has_written and store.is_strict
+        if fresh.is_unfit:
             return
         began = time.perf_counter()
         if self._is_noting or self._spent_s > _FREE_S + (began - self._began) / 2:
-            fresh.is_beside_a_change = True
-            fresh.is_unchecked = self._is_noting or bool(self._contents.of_parts([result]).children)
+            fresh.has_skipped_checks = True
+            fresh.is_unfit = (
+                store.is_strict or self._is_noting or bool(self._contents.of_parts([result]).children)
+            )
             return
         self._is_noting = True
         try:
-            fresh.is_beside_a_change = fresh.is_beside_a_change or has_task_changed()
+            fresh.beside.update(it for it in changes() if store.is_strict or it[1] != id(SETTING))
             if (digest := self._digest_of(result)) is not None:
                 fresh.digests[id(result)] = digest
+                if self._lasting[store.name].undoes_new_results and fresh.count <= _MOST_NEW_LEDGERS:
+                    fresh.ledgers.append(Ledger.of(self.ledger.scope, store.name, [result]))
         except RecursionError:  # The cached function itself has stayed within the limit.
-            fresh.is_unchecked = True
+            fresh.is_unfit = True
         finally:
             self._is_noting = False
             self._spent_s += time.perf_counter() - began
@@ -209,36 +289,55 @@ class Entries:
 
     def changes_to_new(self) -> list[Change]:
         """The results that the running task has both computed and changed."""
-        return (
-            []
-            if not self._fresh
-            else [
-                Change(store.name, ABSENT, it)
-                for store, fresh in [*self._fresh.items()]
-                if fresh.digests and not fresh.is_unchecked
-                for it in store.results(fresh.count)
-                if id(it) in fresh.digests and fresh.digests[id(it)] != self._digest_of(it)
-            ]
-        )
+        found = list[Change]()
+        for store, fresh in [it for it in self._fresh.items() if it[1].digests and not it[1].is_unfit]:
+            results = (it for it in store.results(fresh.count) if id(it) in fresh.digests)
+            changed = [it for it in results if fresh.digests[id(it)] != self._digest_of(it)]
+            fresh.is_changed = bool(changed)
+            found += (Change(store.name, ABSENT, it) for it in changed)
+        return found
 
-    def end_task(self, has_undone: bool, spoilt: set[str], trusts_new: bool) -> list[str]:
-        """Drops what must not last. Returns the names of the caches that a new worker must fill instead.
+    def undo_changes_to_new(self, is_guard: Callable[[Change], bool]) -> list[str]:
+        """Returns the names of the caches for which it could not. An object may count its own uses."""
+        for store, fresh in [it for it in self._fresh.items() if it[1].is_changed]:
+            may_try = (lasting := self._lasting[store.name]).undoes_new_results is None
+            lasting.undoes_new_results = may_try or (
+                bool(fresh.ledgers)
+                and all(not any(map(is_guard, it.changes())) and it.undo() for it in fresh.ledgers)
+            )
+        return [*{it.name for it in self.changes_to_new()}]
 
-        `spoilt` names those with a change that is not undone. Without `trusts_new`, the task has changed a
-        result of its own, from which it may have computed any other.
+    def outdated_by(self, changes: set[Trace]) -> list[str]:
+        """The caches whose entries from earlier tasks might come out otherwise after these changes."""
+        return [name for name, it in self._lasting.items() if it.reads_any(name, changes)]
+
+    def end_task(self, left: set[Trace], history: set[Trace], spoilt: set[str]) -> dict[str, bool]:
+        """Drops what must not last. Returns those caches' names, and whether this worker may fill each again.
+
+        The task has `left` some changes, and the `history` also has those that earlier tasks have left.
+        `spoilt` names the caches with an older result whose change is not undone.
         """
-        fresh = self._fresh.copy()
+        fresh, due = self._fresh.copy(), list[tuple[Store, int]]()
         self._fresh.clear()
-        stuck = [it.name for it in self._sizes if it.name in spoilt and not it.drop(None)]
         for store, stored in fresh.items():
-            is_doubtful = stored.is_beside_a_change and (has_undone or store.is_strict)
-            if (stored.is_unchecked or is_doubtful or not trusts_new) and not store.drop(stored.count):
-                stuck.append(store.name)
+            (lasting := self._lasting[store.name]).add(store, stored.count)
+            beside = stored.beside | left if stored.has_skipped_checks else stored.beside
+            if stored.is_unfit or stored.is_changed or (beside and lasting.uses().covers(beside)):
+                due.append((store, stored.count))
+        for store in [it for it in self._sizes if it.name in spoilt]:  # An import may have filled it.
+            self._lasting[store.name].add(store, store.size())
+        for name, lasting in self._lasting.items() if fresh or left else ():
+            due += lasting.counts.items() if name in spoilt or lasting.reads_any(name, history) else ()
+        dropped: dict[str, bool] = {}
+        for store, count in dict(due).items():
+            is_gone = self._lasting[store.name].drop(store, count) and not (
+                store.name in spoilt and store.size()
+            )
+            dropped[store.name] = dropped.get(store.name, True) and is_gone
         changed = [it for it in {*fresh, *self._sizes} if it in fresh or it.size() != self._sizes[it]]
-        renewed = [it for it in changed if self._keep(it, fresh.get(it))]
-        if renewed or spoilt:
+        if [it for it in changed if self._keep(it, fresh.get(it))] or spoilt:
             self.ledger.accept()
-        return stuck
+        return dropped
 
     def _keep(self, store: Store, fresh: _Fresh | None) -> bool:
         """Returns whether the ledger has other results than before."""

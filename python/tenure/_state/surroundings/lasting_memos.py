@@ -2,7 +2,7 @@
 
 A keyed memo's dict is replaced by a `MemoTable`, which only its own function can tell. Nothing can stand in
 for a singleton's `None`, so a worker traces its first tasks until those are filled. A fill that is not seen
-is an ordinary change to a variable that is tested and then filled, and so costs the worker.
+is an ordinary change to a variable.
 """
 
 import functools
@@ -17,6 +17,7 @@ from tenure._inspection import memos, modules
 from tenure._inspection.digests.built_in_types import MemoTable
 from tenure._inspection.digests.ledger import Ledger
 from tenure._inspection.memos import Memo
+from tenure._state.surroundings.cached_entries import Store
 
 _MOST_EVENTS = 500_000
 """That is about 0.2 s of tracing in a worker's life, if no task uses the singleton."""
@@ -43,37 +44,51 @@ def find(ledger: Ledger, mentioned: Container[str]) -> dict[str, tuple[Memo, boo
     return {it.name: (it, may_last(it)) for it in found}
 
 
-class Table:
-    """A keyed memo, as a store for `cached_entries`."""
-
-    is_strict = True
+class Table(Store):
+    """A keyed memo."""
 
     def __init__(self, memo: Memo, on_result: Callable[["Table", object], bool]) -> None:
         """`on_result` returns whether the entry is a task's, and not an import's or a repeated call's."""
         table = MemoTable(memo.read())
         self.name = table.name = memo.name
         table.on_store, table.of_tasks = functools.partial(on_result, self), []
-        self._table = weakref.ref(table)
+        self._table, self.function = weakref.ref(table), (memo.function, memo.receiver)
         memo.write(table)
 
     def size(self) -> int:
         return len(self._table() or ())
 
-    def use_count(self) -> int | None:
-        return None
-
-    def results(self, last: int | None = None) -> list[object]:
+    def entries(self, last: int | None = None) -> list[tuple[object, object]]:
         if (table := self._table()) is None:
             return []
-        return (
-            [*table.values()] if last is None else [table[it] for it in table.of_tasks[-last:] if it in table]
-        )
+        keys = [*table] if last is None else [it for it in table.of_tasks[-last:] if it in table]
+        return [(it, table[it]) for it in keys]
 
-    def drop(self, last: int | None) -> bool:
-        """An entry that no task has stored is the caller's too, so no later task may miss it."""
+    def drop(self, last: int) -> None:
         if (table := self._table()) is not None:
             table.forget(last)
-        return last is not None or not table
+
+    def is_set_up(self) -> bool:
+        return False
+
+
+class Singleton(Store):
+    """One that a task has filled. The ledger of the variables has its value from then on."""
+
+    def __init__(self, memo: Memo, ledger: Ledger) -> None:
+        self._memo, self._ledger, self.value = memo, ledger, memo.read()
+        self.name, self.function = memo.name, (memo.function, memo.receiver)
+
+    def entries(self, last: int | None = None) -> list[tuple[object, object]]:
+        return []
+
+    def drop(self, last: int) -> None:
+        self._memo.write(None)
+        self._ledger.accept()
+
+    def is_set_up(self) -> bool:
+        """A library's constructor may not run twice in a process."""
+        return True
 
 
 class Tracer:
@@ -120,9 +135,10 @@ class Tracer:
     def _in_memo(self, frame: FrameType, event: str, _: object) -> Any:
         waiting = self._waiting.get(id(frame.f_code), [])
         for memo in [it for it in waiting if not it.is_empty()]:
-            waiting.remove(memo)
-            self._events_left = _MOST_EVENTS  # The limit is for tracing that finds nothing.
-            self._on_fill(memo)
+            if event != "line" or frame.f_lineno not in memo.shape.finishing_lines:
+                waiting.remove(memo)
+                self._events_left = _MOST_EVENTS  # The limit is for tracing that finds nothing.
+                self._on_fill(memo) if event != "exception" else None
         self._depth -= event == "return"
         if not any(self._waiting.values()):
             self.stop()

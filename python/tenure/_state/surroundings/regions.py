@@ -29,6 +29,8 @@ class Region:
         """`None` if it has no caches."""
         self.singletons: list[Memo] = []
         """The memos that are no dicts, and may last."""
+        self.history: dict[str, int] = {}
+        """For each name, the trace of the last change that a task has left there."""
         self.check_count, self._signs = 0, Signs()
         self._tables: dict[str, lasting_memos.Table] = {}
         self._on_result = functools.partial(_pass_on, on_result, weakref.ref(self))
@@ -53,8 +55,8 @@ class Region:
                 self._tables[memo.name], had_tables = lasting_memos.Table(memo, self._on_result), -1
         if len(self._tables) != had_tables:
             self.ledger.accept()
-        for table in self._tables.values():
-            self._entries().take(table)
+        if self.singletons or self._tables:
+            self._entries().take(*self._tables.values())
         return all(found[it][1] for it in before & found.keys())
 
     def note_signs(self, signs: Signs) -> None:
@@ -101,7 +103,7 @@ class Script(Region):
     ) -> None:
         """`names` are the globals that it mentions, and `definitions` are its functions and classes."""
         super().__init__(None, on_result)
-        self._namespace, self._names, self._definitions = namespace, names, definitions
+        self._namespace, self._names, self.definitions = namespace, names, definitions
         self._version = -1
         self.is_spoilt = False
         """Whether a change could not be undone, so that the function must be loaded again."""
@@ -122,9 +124,9 @@ class Script(Region):
         return is_new
 
     def _new_ledger(self, scope: digests.Scope, modules: Ledger | None) -> Ledger:
-        named = {getattr(it, "__qualname__", ""): it for it in self._definitions} | self._namespace
+        named = {getattr(it, "__qualname__", ""): it for it in self.definitions} | self._namespace
         ledger = Ledger(scope._replace(script=SimpleNamespace(**named)), modules)
-        for definition in self._definitions:
+        for definition in self.definitions:
             name = getattr(definition, "__qualname__", type(definition).__qualname__)
             if not scope.is_local(dotted := f"__main__.{name.partition('.<')[0].strip('<>')}"):
                 ledger.add(dotted, [definition])
@@ -143,7 +145,7 @@ class Script(Region):
     def is_sent_anew(self, change: Change) -> bool:
         """Whether only values bring that global, so that each task has a new copy of it."""
         name = change.name.removeprefix("__main__.")
-        return bool(self._definitions) and name in self._namespace and name not in self._names
+        return bool(self.definitions) and name in self._namespace and name not in self._names
 
     def has_brought_globals(self) -> bool:
         return any(it[:2] != "__" for it in self._namespace.keys() - self._names)

@@ -20,7 +20,7 @@ Name = tuple[str | None, str]
 """A module and a qualified name, or `None` and the id of a class that is pickled by value."""
 Pairs = list[tuple[Name, Name]]
 
-version = 0
+version = count_in_tasks = 0
 is_worker = False
 _made: list[tuple["weakref.ref[type]", "weakref.ref[type]"]] = []
 _received: dict[tuple[Name, Name], None] = {}
@@ -32,13 +32,14 @@ def watch() -> None:
 
     @functools.wraps(register)
     def register_and_note(cls: Any, subclass: Any) -> Any:
-        global version
+        global version, count_in_tasks
         registered = register(cls, subclass)
         module = str(sys._getframe(1).f_globals.get("__name__"))
-        is_the_programs = not is_worker and (module == "__main__" or modules.is_job(module))
+        is_the_programs = module == "__main__" or modules.is_job(module)
         if is_the_programs and importing_module(stack()) is None:  # A worker repeats an import.
-            _made.append((weakref.ref(cls), weakref.ref(subclass)))
-            version += 1
+            count_in_tasks += is_worker
+            _made.extend([] if is_worker else [(weakref.ref(cls), weakref.ref(subclass))])
+            version += not is_worker
         return registered
 
     abc.ABCMeta.register = register_and_note  # type: ignore[method-assign]

@@ -9,8 +9,10 @@ import warnings
 from collections.abc import Iterator
 
 from tenure._inspection import declarations, digests
+from tenure._inspection.digests.ledger import SETTING, Trace
 from tenure._native import Parts, Signs
-from tenure._state.surroundings import inherited, moment, options, quantlib, variables
+from tenure._state import subclasses
+from tenure._state.surroundings import inherited, moment, options, quantlib, registrations, variables
 
 _THREAD_COUNTS = "_NUM_THREADS", "_MAX_THREADS", "_MAXIMUM_THREADS"
 
@@ -47,6 +49,8 @@ class Settings:
     def _renew_signs(self) -> Signs:
         moment.note_signs(signs := Signs(), with_directory=False)
         signs.add_variables(vars(quantlib), "version")
+        signs.add_variables(vars(registrations), "count_in_tasks")
+        subclasses.note_signs(signs)
         signs.add_parts(Parts(tuple(signs.add_variables(vars(warnings), "filters"))))
         self._signs = signs
         return signs
@@ -77,6 +81,10 @@ def can_put_back(name: str) -> bool:
     return is_thread_count or name in ("warnings.filters", *map(_name_of_options, options.LIBRARIES))
 
 
+def traces_of(names: list[str]) -> list[Trace]:
+    return [(it, id(SETTING)) for it in names if not it.endswith(_THREAD_COUNTS)]
+
+
 def _name_of_options(library: str) -> str:
     return "QuantLib.Settings" if library == "QuantLib" else f"{library}.options"
 
@@ -87,6 +95,8 @@ def of_libraries() -> dict[str, options.Options]:
 
 def _read() -> Iterator[tuple[str, object]]:
     yield "sys.argv", moment.now().command_line
+    yield "abc.register", registrations.count_in_tasks
+    yield from ((f"{it}.__subclasses__", True) for it in subclasses.with_new_ones())
     yield "warnings.filters", inherited.filters_apart_from_imports()
     for name, value in variables.changed_outside_imports().items():
         yield f"os.environ.{os.fsdecode(name)}", value

@@ -1,0 +1,69 @@
+# What caches and guards use
+
+## The problem
+
+[Undoing](undoing-a-tasks-changes.md) treated a task's changes as one lump. Any change dropped every entry that was stored beside it, and no change affected an older entry. That gave three kinds of fault:
+
+- A task that changed `RATE` found a curve that an earlier task had computed from the old one (ledger-42).
+- A task that appended to a log lost an unrelated cached model, whose set-up then ran again in the same process (draws-2). It also paid for the load each time.
+- Whether a variable guards a set-up was read from the order of a test and a store. That missed a count and a list of steps, and it charged a worker for `CACHE.get(key)` or a running maximum, where no library is in sight (ledger-44).
+
+## The rule
+
+`uses.py` answers one question: which variables, objects and libraries can this code get at? It follows objects, takes members of the job's modules and classes by name, and takes all of them if the code has `getattr`, `globals` or the like.
+
+| Who asks | What follows |
+|---|---|
+| A cache, as an entry is stored | The entry is dropped only if the task has changed something that the function uses. |
+| A cache, as a task ends | If the task has left a change to something that the function reads, the cache stops lasting in that worker. If it had older entries, the task is run again. |
+| A guard | A variable costs the worker only if it steers a function that can get at a library which may keep state. `KEEP_NOTHING` lists the libraries that keep none. |
+| A `local` flag, an exit handler, a library's daemon thread | They cost the worker only for a change that they can get at. |
+
+## The options that were not built
+
+| Option | Why not |
+|---|---|
+| Run a task again whenever it has both changed something and used an old entry | Every task that logs and uses a cached model would run twice and load the model. |
+| Look for changes at each hit | It is exact for dicts and `lru_cache`, but a singleton's hit is one `LOAD_GLOBAL`, which has no hook. See the proof below. |
+| Make every variable that is read anywhere a guard, beside any unlisted library | It is sound. But callers can be followed only by name, so one `main` that draws a chart would make every change in a code base cost a worker, as at b2aa64cc. |
+| Undo every cache that is no memo | `METRICS[name] = Counter(name)` raises the second time, and a second `addHandler` doubles each line of a log. |
+
+## Memos
+
+The two shapes were matched by the layout of their branches, so each spelling needed its own case. They are now defined by behaviour: once the entry is there, a hit and a miss must go on alike.
+That covers `get`, a caught `KeyError`, constant keys, keys made of whole arguments, and a singleton that is finished after it is stored. `data_flow.py` now reads `bytecode.steps_of`, so instructions have one reader.
+
+## Smaller finds
+
+- `with open(path) as file` leaves a closed file in its module. That counted as open, so nothing in any module was undone.
+- A frame is undone from a shallow copy. With pandas 3 that also covers writes in place, since it copies a shared column first. With pandas 2 such a write fails the check after the undo, and costs the worker as before.
+- An object that counts its own uses was changed by the task that had cached it, so it never lasted. From the second time on, its first results get a ledger as they are stored.
+- An array's `writeable` flag is now watched and put back. A task's subclass, or its `register`, costs the worker (draws-3).
+- `send` on a `singledispatch` function replaced its attribute `registry`, which the digest read, and not the table that it uses. The task silently used the default. It now raises.
+
+## Proofs
+
+Each is about what is left of its row. "No better" means no rule that is right on both programs and does not make the ordinary one ten times slower, since that is a bug too.
+
+**known-26, a caller's change inside a Python library.** Take a library with `_ready = False`, `def mark(): global _ready; _ready = True`, and `def price(): _ready or native.load(); return native.price(_ready)`.
+In program A the driver calls `native.load()` and then `mark()`, so the variable says that this process is set up. In program B `native.load` does nothing, and the variable is a setting that changes the price.
+The bytecode, the calls and the Python objects are the same. To send the variable makes A's worker skip its load. Not to send it gives B another price. To repeat the driver's calls is refused by the native proof, since a call may be a payment.
+What is left is to raise whenever a library's variable differs, and ordinary programs meet that. `tempfile.tempdir` is both a setting and the cache of `gettempdir`, and `mimetypes.inited` is a flag.
+A narrower rule can always catch one more spelling, such as a setter that calls nothing, but `mark` is such a setter. So only the program can say which it is, with `setup`, `send` or `init(check=...)`.
+
+**known-25, a task's change inside a Python library.** The same library, and a task that calls `native.load()` and `mark()`. To keep the variable gives B's next task another price than a fork has. To undo it makes A's next task load twice in one process.
+To replace the worker is right for both. But each fresh worker's first task fills the libraries' caches again, so no worker would ever run a second task. That is `max_calls=1`, and the way round.
+
+**draws-2.** A task passes a variable to a library, as in `lib.f(COUNT)` or `helper(READY)`, and changes that variable. In program A the call shifts native state if it is given the first value. In program B it computes a price from it.
+A needs a new worker, and B is a task that sets `config.RATE` and prices with PyTorch, which must not cost an import of PyTorch each time. The runtime sees the same values and the same native call.
+To keep the variable, as Ray does, is right for A, and gives B's next task the wrong rate. The rule takes the side of A wherever the code has any sign of a guard. With no sign, it is known-25's native limit.
+
+**ledger-42.** Two tasks each do `RATE = 2; ...; RATE = 1` and read a filled singleton. One reads it between the assignments, and the other after them. At every moment at which the runtime has control, the two have the same state.
+The first needs a new entry, and the second must not lose it. To tell them apart takes a check of the modules at each read of a cache. A singleton's read can be seen only by tracing every call for the whole job,
+and a check takes from 0.3 µs to milliseconds where a hit takes 0.04 µs. To drop the entry whenever any code *could* assign the variable would end the caching of everything that reads a configuration.
+
+**ledger-41.** A variable takes 10 ms to check, and an item takes 1 µs. In batch A no item changes it. In batch B item 5 adds one to a cell, and item 7 subtracts it. Before item 5 and after item 7 the two processes are the same.
+So only a check after each item tells them apart, which makes A ten thousand times slower. Assignments, settings and every variable that is quick to check are now checked after each item.
+
+**Seeds that come from a counter (rule 8).** A task seeds from `f(COUNT)` and advances `COUNT`, by code that `seed_sites.py` does not follow, or in a generator of its own. Every task then has the numbers that a fork has, which is the reference.
+One author wants other numbers in each task. Another seeds every task alike on purpose, and counts calls, with `f` a native function that ignores its argument. The two look alike, and the second must not be refused.
