@@ -19,7 +19,7 @@ pytest.register_assert_rewrite("support")
 import tenure  # noqa: E402
 from support import MIB, privileges  # noqa: E402
 from support.clusters import Cluster  # noqa: E402
-from support.processes import MARK, Program, kill_those_of_this_test  # noqa: E402
+from support.processes import MARK, Program, kill_those_of_this_test, new_mark  # noqa: E402
 from support.projects import Project  # noqa: E402
 from support.sites import running_site  # noqa: E402
 from support.trace import Trace  # noqa: E402
@@ -74,7 +74,7 @@ def private_machine(tmp_path, request):
     (tmp_path / "tmp").mkdir()
     inherited = {k: v for k, v in os.environ.items() if not k.startswith(("TENURE_", "XDG_"))}
     own = {
-        MARK: secrets.token_hex(8),
+        MARK: new_mark(),
         "HOME": str(tmp_path / "home"),
         "TMPDIR": str(tmp_path / "tmp"),
         "TENURE_TOKEN": secrets.token_hex(32),

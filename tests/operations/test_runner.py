@@ -3,6 +3,8 @@
 import select
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +15,7 @@ from runner.cpu_time import counting_cpu
 from runner.report import report
 from runner.selection import in_order
 from runner.stages import Stage, run_stages
+from support.processes import MARK, is_running, new_mark
 
 MAKEFILE = """
 good: ; echo "test result: ok. 7 passed; 0 failed;"
@@ -103,6 +106,7 @@ def test_matrix(number):
 @pytest.mark.parametrize("number", range(30))
 def test_listed(number): ...
 
+@pytest.mark.skipif(False, reason='it needs one of the Pythons')
 def test_single(): ...
 """
 ON_VERSION = """
@@ -129,7 +133,7 @@ def test_the_samples_of_three_pythons_have_every_case_and_each_has_the_expected_
     assert len(whole) == 92 and set.union(*samples) == whole
     for sample in samples:
         assert len(sample) < len(whole) / 2
-        assert "test_matrix[60]" in sample
+        assert {"test_matrix[60]", "test_single"} <= sample
     left_out = whole - cases_run(folder, "--sample=matrices")
     assert {durations.function_of(case) for case in left_out} == {"test_matrix"}
 
@@ -137,6 +141,18 @@ def test_the_samples_of_three_pythons_have_every_case_and_each_has_the_expected_
 def test_only_the_listed_failures_run_again(folder):
     cases_run(folder, "--list-failures=failed")
     assert cases_run(folder, "--only=failed", "--sample=all") == {"test_matrix[7]"}
+
+
+def test_an_id_that_a_thread_or_another_runners_child_has_taken_is_not_running():
+    with ThreadPoolExecutor(1) as pool:
+        assert not is_running(pool.submit(threading.get_native_id).result())
+    for mark, is_ours in [({}, True), ({MARK: new_mark()}, True), ({MARK: "1-another"}, False)]:
+        with subprocess.Popen(
+            ["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=mark, bufsize=0
+        ) as child:
+            assert child.stdin.write(b"x") and child.stdout.read(1)
+            assert is_running(child.pid) == is_ours
+        assert not is_running(child.pid)
 
 
 def test_the_cpu_of_a_grandchild_that_nobody_waits_for_is_counted():

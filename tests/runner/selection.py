@@ -15,8 +15,8 @@ def draw(case: pytest.Item, seed: str = "") -> float:
 
 
 def is_in_sample(case: pytest.Item, parts: int, part: int) -> bool:
-    """Each case is in one of the parts, but one that is expected to fail is in all."""
-    return int(draw(case) * parts) == part or case.get_closest_marker("xfail") is not None
+    """Each case is in one of the parts, but one that may be skipped or is expected to fail is in all."""
+    return int(draw(case) * parts) == part or any(map(case.get_closest_marker, ("skipif", "xfail")))
 
 
 def in_order(

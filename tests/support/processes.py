@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -34,11 +35,24 @@ def memory_mib(pid: int, field: str) -> int:
         return next(int(line.split()[1]) // 1024 for line in status if line.startswith(field))
 
 
+def new_mark() -> str:
+    """It starts with this pytest process's id, since a cluster may serve several of its tests."""
+    return f"{os.getpid()}-{secrets.token_hex(8)}"
+
+
 def is_running(pid: int) -> bool:
+    """Ids come round within a minute, so one that a thread or another pytest process's child has taken does not count."""
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
+        process = psutil.Process(pid)
+        is_thread = f"\nTgid:\t{pid}\n" not in Path(f"/proc/{pid}/status").read_text()
+        if is_thread or process.status() == psutil.STATUS_ZOMBIE:
+            return False
+        marks = process.environ().get(MARK), os.environ.get(MARK)
+    except (psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
         return False
+    except psutil.AccessDenied:
+        return True
+    return len({mark.partition("-")[0] for mark in marks if mark}) <= 1
 
 
 def command(*arguments: str, **environment: str) -> subprocess.CompletedProcess[str]:

@@ -7,11 +7,11 @@ import asyncio
 import contextlib
 import os
 
-import psutil
 from cluster import wait_until
 
 import tenure as ray
 from support import GLANCE_S, PATIENCE_S
+from support.processes import is_running
 from support.tasks import get
 
 LARGE = 500_000  # numbers in an array that is too large to travel inside a message
@@ -28,13 +28,6 @@ def until(condition, what):
 
 def stays_pending(ref):
     return not ray.wait([ref], timeout=GLANCE_S)[0]
-
-
-def is_running(pid):
-    try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def keeps_running(pid):
