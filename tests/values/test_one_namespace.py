@@ -203,6 +203,24 @@ CASES = {
         report(13, lambda: call(lambda it: TRAIN.fill(1) or it(), Window(prices[4:])))
         report("StateError", lambda: call(lambda it: TRAIN.fill(1) or it(), Window(prices[2:5])))
     """,
+    "a global array that only a value brings is writable": """
+        import numpy
+        BUFFER = numpy.zeros(3, int)
+        class Fill:
+            def __call__(self): return BUFFER.fill(2) or int(BUFFER.sum())
+        report([6] * 3, lambda: [call(run, it) for it in (Fill(), tenure.put(Fill()), made(Fill))])
+    """,
+    "a per-worker object and an argument hold one global": """
+        import os
+        def build(): return Holder(), os.urandom(8).hex()
+        use, built = tenure.remote(lambda built, it: (built[0](), it(), built[1])), tenure.per_worker(build)
+        for way in Holder, lambda: tenure.put(Holder()), lambda: made(Holder):
+            found = [tenure.get(use.remote(built, way())) for _ in range(3)]
+            report([[2, 3]] * 3, lambda: [it[:2] for it in found])
+            report(1, lambda: len({it[2] for it in found}))
+        use = tenure.remote(lambda built, it: (built[0](), it()))
+        report([[2, 3]] * 3, lambda: [tenure.get(use.remote(built, made(Holder))) for _ in range(3)])
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})
@@ -349,3 +367,26 @@ def test_the_builder_of_a_methods_argument_changes_the_actors_own_global(check, 
         report(12 if IS_LOCAL else "StateError", lambda: tenure.get(blind.total.remote(five, seven)))
     """
     check(f"if IS_LOCAL := {is_local}: tenure.local('__main__.FLOWS')", source, may_refuse=False)
+
+
+def test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global(check):
+    source = """
+        import threading
+        @tenure.remote(max_concurrency=2)
+        class Pair:
+            def __init__(self): self.both = threading.Barrier(2)
+            def run(self, function):
+                try:
+                    self.both.wait(3)
+                except threading.BrokenBarrierError:
+                    pass
+                return function()
+        pair, handles = Pair.remote(), []
+        for day in 1, 2:
+            handles.append(pair.run.remote(lambda: day))
+        report([1, 2], lambda: tenure.get(handles))
+    """
+    check(source, may_refuse=False)
+
+
+OPEN_CASES = {"test_overlapping_calls_of_an_actor_each_have_their_own_value_of_a_global": "names-3"}

@@ -47,4 +47,5 @@ def per_worker(builder: Callable[..., T], /, *args: Any, **kwargs: Any) -> Objec
     # The recipe is put as if it were the inner handle, so calls follow the globals that the builder uses.
     handle = puts.put(lambda call: session.client().put(Recipe(name, call)), put((builder, args, kwargs)))
     handle._mark_as_recipe()
+    puts.note_recipe(handle)
     return handle

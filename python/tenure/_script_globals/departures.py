@@ -54,6 +54,7 @@ class Departure:
         """The classes whose instances the pickler has met."""
         self._is_in_pickle, self._time_of_parts = False, 0
         self._authors: dict[str, int] = {}
+        self._arrays, self._searched_count = set[int](), 0
 
     @property
     def definitions(self) -> list[Any]:
@@ -108,6 +109,16 @@ class Departure:
             found = versions.of(new, self.namespace)
             if self._manifest is not None:
                 self._manifest.versions.update(found)
+
+    def is_in_a_variable(self, array: object) -> bool:
+        """Whether one of the variables that the pickle has met so far has this array."""
+        omitted = () if self._brought is None else self._brought.names
+        for variable in [*self.mentioned][self._searched_count :]:
+            if variable not in omitted:
+                contents = shared_parts.contents_of(variable, self.namespace)
+                self._arrays.update(map(id, shared_parts.arrays_among(shared_parts.objects_of(contents))))
+        self._searched_count = len(self.mentioned)
+        return id(array) in self._arrays
 
     def write(self, pickler: Any, file: io.BytesIO, dump: Callable[[object], None], value: object) -> None:
         """Writes the whole pickle. `dump` is the pickler's plain method."""
@@ -243,6 +254,7 @@ class Departure:
             self._manifest.variables.update(sharers)
             shared = reach.objects_in(it.value for group in self._parts for it in group)
             self._manifest.shared = {*self._manifest.shared, *shared}
+            self._manifest.held = {*self._manifest.held, *(it for it in sharers if isinstance(it, str))}
             if scripts.current is None:
                 self._manifest.versions.update(versions.of(sharers, self.namespace))
         self._time_of_parts = self._now()

@@ -21,9 +21,9 @@ import warnings
 import tenure
 from tenure.exceptions import StateError
 
-KINDS = Reader, Reader, Reader, Hike, Alias, Shift, Holder, Memo, Logger, Lazy, Counted, Seeded
-STATELESS_KINDS = [kind for kind in KINDS if kind is not Holder]
-"""A pipe would give a `Holder` a copy of its table, so the forks that outlive a call get none."""
+KINDS = Reader, Reader, Reader, Hike, Alias, Shift, Holder, Row, Memo, Logger, Lazy, Counted, Seeded
+STATELESS_KINDS = [kind for kind in KINDS if kind not in (Holder, Row)]
+"""A pipe would give those a copy of what they hold, so the forks that outlive a call get none."""
 CHANGES = raise_rate, raise_fx, shift_market
 IS_IN_A_MODULE = Reader.__module__ != "__main__"
 TIMEOUT_S = 120
@@ -315,11 +315,11 @@ def executors_of_one_process(oracle):
 
 
 def pool_calls(oracle, run_all, length=3):
-    """As in the pools that are replaced, an argument has a private copy of what it shares with a module."""
+    """As in the pools that are replaced, a pickle parts an argument from a module, and a view from its array."""
     while True:
         oracle.change_sometimes()
         calls = [(oracle.runner(), oracle.new_steps()) for _ in range(length)]
-        calls = [*map(copy.deepcopy, calls)] if IS_IN_A_MODULE else calls
+        calls = [copy.deepcopy(it, {} if IS_IN_A_MODULE else {id(FX): FX}) for it in calls]
         yield (
             str([describe(*call) for call in calls]),
             [in_a_fork(function, *steps) for function, steps in calls],

@@ -5,6 +5,8 @@ The oracle uses this text both as a module and as the first part of its script.
 
 import random
 
+import numpy
+
 RATE, FX, MEMO, ROWS, LOADED = 1, {"EUR": 1}, {}, [], None
 
 
@@ -16,7 +18,7 @@ class Market:
         self.spot += 1
 
 
-MARKET = Market()
+MARKET, GRID = Market(), numpy.zeros((2, 2), int)
 
 
 def load():
@@ -55,6 +57,15 @@ class Holder:
     def __call__(self):
         self.fx["EUR"] += 10
         return FX["EUR"]
+
+
+class Row:
+    def __init__(self):
+        self.cells = GRID[1]
+
+    def __call__(self):
+        self.cells += 1
+        return int(GRID.sum())
 
 
 class Memo:
