@@ -195,32 +195,33 @@ def _has_own_state(function: Any) -> bool:
 
 
 def _run_calls(function: Any, rows: Sequence[Any], start: int, stop: int) -> tuple[list[Any], float]:
+    began = time.perf_counter()
+    due = began + 2 * sizes.PART_S
+
     def call(row: Any) -> object:
         with pool_worker.carrying_exit():
             own = _load_again(loader(function[0])) if type(function) is list else function
             return own(*row if type(row) is tuple else loader(row)())
 
-    values: list[Any] = []
-    began = time.perf_counter()
-    try:
-        for value in pool_worker.call_each([functools.partial(call, it) for it in rows[start:stop]]):
-            values.append(value)
-            if time.perf_counter() - began > 2 * sizes.PART_S:
-                break
-    except errors_of_items() as error:
-        is_the_tasks = (
-            not values if isinstance(error, GetTimeoutError) else isinstance(error, ERRORS_OF_THE_TASK)
-        )
-        # A confined attempt's error may be the doing of the attempt that it overlaps.
-        if stop - start == 1 or is_the_tasks or loaded.attempt.is_confined:
-            raise
-        values.append(Failure.of(error))  # Later tasks make the other calls.
-    return values, time.perf_counter() - began
+    def call_or_fail(row: Any) -> object:
+        nonlocal due
+        try:
+            return pool_worker.detached(call(row))  # A value that cannot be pickled fails alone.
+        except errors_of_items() as error:
+            # A confined attempt's error may be the doing of the attempt that it overlaps.
+            is_timeout = isinstance(error, GetTimeoutError)
+            if loaded.attempt.is_confined or (isinstance(error, ERRORS_OF_THE_TASK) and not is_timeout):
+                raise
+            due = 0 if is_timeout else due  # It may have left a table half filled, so the task ends here.
+            return Failure.of(error)
+
+    calls = [functools.partial(call if stop - start == 1 else call_or_fail, it) for it in rows[start:stop]]
+    return pool_worker.call_each(calls, lambda: time.perf_counter() > due), time.perf_counter() - began
 
 
 def _run_chunk(calls: Calls, start: int, stop: int) -> tuple[list[Any], float]:
     """As in the standard pool, an error ends the chunk, and none of its values is returned."""
-    return [*pool_worker.call_each([functools.partial(it, *args) for it, args, _ in calls[start:stop]])], 0
+    return pool_worker.call_each([functools.partial(it, *args) for it, args, _ in calls[start:stop]]), 0
 
 
 def _load_again(deferred: Any) -> Any:

@@ -66,7 +66,7 @@ def _copy_of(array: ObjectRef[Any]) -> Any:
 def _run_batch(batch: Any) -> list[object]:
     """It may stop early. The batch itself makes the call, since it sets joblib's configuration for that."""
     calls = [functools.partial(function, *args, **kwargs) for function, args, kwargs in batch.items]
-    batch.items = [(list, (pool_worker.call_each(calls),), {})]
+    batch.items = [(pool_worker.call_each, (calls,), {})]
     values: list[object] = batch()[0]
     return values
 

@@ -6,6 +6,7 @@ if neither value would be right for all the code that uses it. `_takes` is that 
 pools alike. A driver has no such namespace, so there a value's functions keep their copies.
 """
 
+import functools
 from collections.abc import Mapping
 from types import CodeType, FunctionType
 from typing import Any, NoReturn, cast
@@ -435,6 +436,10 @@ def _are_equal(one: object, other: object) -> bool:
 # What the pickles call
 
 
+_globals_of = functools.lru_cache(maxsize=1024)(cloudpickle._extract_code_globals)
+"""Cloudpickle forgets a code object's names when that is freed, and each load makes a new, equal one."""
+
+
 def arrive(script_id: int) -> Arrival:
     return Arrival(scripts.current and scripts.current.of_job(script_id))
 
@@ -443,7 +448,7 @@ def make_function(arrival: Arrival, code: CodeType, copy: Namespace, *rest: Any)
     """`copy` is the dict that the pickle gives to each of its functions."""
     if (script := arrival.script) is None:
         return classes.function_of_a_result(code, copy, *rest)
-    classes.note_loaded(cloudpickle._extract_code_globals(code))
+    classes.note_loaded(_globals_of(code))
     script.namespace.update({name: it for name, it in copy.items() if name not in script.namespace})
     return cloudpickle._make_function(code, script.namespace, *rest)
 
