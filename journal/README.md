@@ -13,6 +13,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [one-namespace-for-the-script](one-namespace-for-the-script.md) | All the script's code in a task shares one copy of its globals. |
 | [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
 | [calling-functions-again](calling-functions-again.md) | A checkpoint's function is skipped only if it changed nothing. |
+| [nights-tried](nights-tried.md) | A new tester's killed and resumed nights, against unbroken runs. |
 | [a-worker-ends-as-python-does](a-worker-ends-as-python-does.md), [drafts-are-only-a-place-to-write](drafts-are-only-a-place-to-write.md), [history-outlives-its-head](history-outlives-its-head.md) | Exit handlers, threads, drafts and unsaved records. |
 | [side-effects-of-lost-attempts](side-effects-of-lost-attempts.md), [guards-that-stay-partial](guards-that-stay-partial.md) | The proofs about files, and the guards that were not rebuilt. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job on 2,000 nodes with a core each: its limit, its tails, and what the machines waited for. |

@@ -113,6 +113,12 @@ def price():
 name("price", price)
 print(trace.count("fallback"))
 """,
+    "a_function_returns_the_name_that_it_is_given": """
+base = tenure.checkpoint("base", same.remote, 3)
+def shocked(handle, shock):
+    return square.remote(handle) if shock else handle
+print([name(f"shock {it}", shocked, base, it) for it in (0, 1)], trace.count("square"))
+""",
 }
 
 OPEN_CASES = {
@@ -131,8 +137,9 @@ OPEN_CASES = {
         ("a_function_logs_the_elapsed_time", "nights-57"),
         ("results_come_in_another_order", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
+        ("a_function_returns_the_name_that_it_is_given", "nights-59"),
     ]
-}
+} | {"test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it": "nights-60"}
 
 
 @pytest.mark.parametrize("case", NIGHTS)
@@ -142,3 +149,11 @@ def test_a_relaunch_prints_what_an_unbroken_run_does(night, case):
     if "False" in unbroken:  # A failed assertion would count as the open bug.
         raise ValueError("The first launch is wrong.")
     assert answer(night, DAY="Tue", DESPITE="__main__.BEGAN") == unbroken
+
+
+def test_a_saved_path_leads_into_the_folder_of_the_launch_that_loads_it(night):
+    """Each launch of a submitted script has a folder of its own."""
+    night.write(START + 'print(name("path", same.remote, Path(__file__)).exists())')
+    unbroken = night.succeed()
+    night.folder = night.folder.rename(night.folder.with_name("second"))
+    assert night.succeed() == unbroken
