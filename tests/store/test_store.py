@@ -201,17 +201,20 @@ def test_a_damaged_spill_file_is_detected_and_the_result_rebuilt(cluster, trace,
     node.check_running()
 
 
-def test_a_damaged_put_is_an_error_and_never_a_wrong_value(tmp_path):
+@pytest.mark.parametrize("has_parity", [True, False])
+def test_a_damaged_put_is_mended_or_an_error_and_never_a_wrong_value(tmp_path, has_parity):
     tenure.init(num_cpus=1, object_store_memory=STORE_BYTES)
     handles = [tenure.put(noise(seed, RESULT_BYTES)) for seed in range(RESULTS)]
     flip_a_bit(spill_file(tmp_path))
+    if not has_parity:
+        os.truncate(spill_file(tmp_path).with_suffix(".parity"), 0)
     lost = 0
     for seed, handle in enumerate(handles):
         try:
             assert digest(get(handle)) == digest(noise(seed, RESULT_BYTES))
         except ObjectLostError:
             lost += 1
-    assert lost == 1
+    assert lost == (0 if has_parity else 1)
 
 
 @pytest.mark.privileged

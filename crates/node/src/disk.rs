@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tenure_core::{CopyId, DiskError, DiskOp, Event, Extent};
-use tenure_store::{Arena, WriteBack};
+use tenure_store::{Arena, Parity, WriteBack};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// Spills that lie within this much of the file wait for the device together.
@@ -32,13 +32,14 @@ enum Order {
 }
 
 impl Disk {
-    pub fn new(arena: Arena, spill_path: &Path) -> io::Result<Self> {
+    pub fn new(arena: Arena, spill_path: &Path, parity_path: &Path) -> io::Result<Self> {
         let write_back = WriteBack::open(spill_path)?;
+        let parity = Parity::create(parity_path)?;
         let (orders, queued) = mpsc::channel();
         let (finished, done) = unbounded_channel();
         thread::Builder::new()
             .name("tenure-disk".into())
-            .spawn(move || work(&arena, write_back, &queued, &finished))?;
+            .spawn(move || work(&arena, &parity, write_back, &queued, &finished))?;
         Ok(Self { orders, done })
     }
 
@@ -65,12 +66,13 @@ pub fn read(arena: &Arena, copy: CopyId, extent: Extent) -> Event {
 
 fn work(
     arena: &Arena,
+    parity: &Parity,
     mut write_back: WriteBack,
     queued: &mpsc::Receiver<Order>,
     finished: &UnboundedSender<Event>,
 ) {
     let free_at_start_bytes = arena.free_disk_bytes().unwrap_or(0);
-    let mut reporter = Reporter { arena, finished, free_at_start_bytes, last_failure: None };
+    let mut reporter = Reporter { arena, parity, finished, free_at_start_bytes, last_failure: None };
     let mut gauge = Gauge { arena, finished, due: Instant::now(), reported_bytes: None };
     let mut next = None;
     while let Some(order) =
@@ -84,11 +86,11 @@ fn work(
             }
         };
         let Some((_, mut span)) = kept_spill(order) else {
-            reporter.report(op, arena.perform(op).as_ref().copied());
+            reporter.report(op, parity.perform(arena, op).as_ref().copied());
             continue;
         };
         // Waiting for the device after each small value would be a hundred times slower.
-        let mut batch = vec![(op, arena.perform(op))];
+        let mut batch = vec![(op, parity.perform(arena, op))];
         while let Ok(order) = queued.try_recv() {
             let wider =
                 kept_spill(order).map(|(op, to)| (op, span.start.min(to.start)..span.end.max(to.end)));
@@ -97,7 +99,7 @@ fn work(
                 break;
             };
             span = wider;
-            batch.push((op, arena.perform(op)));
+            batch.push((op, parity.perform(arena, op)));
         }
         let written_back = write_back.wait(arena, Extent { offset: span.start, len: span.end - span.start });
         for (op, written) in batch {
@@ -146,6 +148,7 @@ impl Gauge<'_> {
 
 struct Reporter<'a> {
     arena: &'a Arena,
+    parity: &'a Parity,
     finished: &'a UnboundedSender<Event>,
     free_at_start_bytes: u64,
     last_failure: Option<io::ErrorKind>,
@@ -166,9 +169,9 @@ impl Reporter<'_> {
                 _ => None,
             };
             let outcome = outcome.map_err(|error| {
-                if written
-                    .is_some_and(|bytes| self.arena.has_filled_disk(error, bytes, self.free_at_start_bytes))
-                {
+                if written.is_some_and(|bytes| {
+                    self.arena.has_filled_disk(error, bytes, self.free_at_start_bytes, self.parity)
+                }) {
                     DiskError::Full
                 } else {
                     tenure_store::classify(error)

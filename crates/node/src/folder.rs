@@ -24,6 +24,7 @@ use tenure_store::{Team, Trusted, checksum};
 use crate::places;
 
 pub const SPILL_FILE: &str = "tenure.spill";
+const PARITY_FILE: &str = "tenure.parity";
 const CODE_FOLDER: &str = "tenure.code";
 const SCRIPTS_FOLDER: &str = "tenure.scripts";
 const OLD_SCRIPTS_FOLDER: &str = "tenure.old-scripts";
@@ -112,6 +113,10 @@ impl Folder {
         self.opened.by_descriptor().join(SPILL_FILE)
     }
 
+    pub fn parity_path(&self) -> PathBuf {
+        self.opened.by_descriptor().join(PARITY_FILE)
+    }
+
     /// The first worker that needs it makes it.
     pub fn code_path(&self) -> PathBuf {
         self.for_code.as_deref().unwrap_or(self).path.join(CODE_FOLDER)
@@ -136,7 +141,9 @@ impl Folder {
         {
             tracing::warn!(%error, path = %self.path.display(), "cannot remove the files of earlier jobs");
         }
-        unless_missing(fs::remove_file(self.spill_path()))
+        [self.parity_path(), self.spill_path()]
+            .into_iter()
+            .try_for_each(|it| unless_missing(fs::remove_file(it)))
     }
 }
 

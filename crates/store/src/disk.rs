@@ -11,7 +11,7 @@ use rustix::io::{Errno, retry_on_intr};
 use tenure_core::{ALIGNMENT_BYTES, BLOCK_BYTES, Checksum, DiskError, DiskOp, Extent};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::Arena;
+use crate::{Arena, Parity};
 
 /// Small enough that bytes that were just read are still in the cache for the checksum.
 const CHUNK_BYTES: u64 = 256 * 1024;
@@ -46,13 +46,19 @@ pub fn classify(error: &io::Error) -> DiskError {
 }
 
 impl Arena {
-    /// Whether a write failed because the spill file itself has used up the disk. It has not if other files take most
+    /// Whether a write failed because the store's own files have used up the disk. It has not if other files take most
     /// of the disk, and have left it under half of the room that there was when the store was made, unless
     /// the `bytes` would not fit even without them.
-    pub fn has_filled_disk(&self, error: &io::Error, bytes: u64, free_at_start_bytes: u64) -> bool {
+    pub fn has_filled_disk(
+        &self,
+        error: &io::Error,
+        bytes: u64,
+        free_at_start_bytes: u64,
+        parity: &Parity,
+    ) -> bool {
         let file = self.spill_file();
         let (Ok(disk), Ok(metadata)) = (fstatvfs(file), file.metadata()) else { return false };
-        let own = metadata.blocks() * 512;
+        let own = metadata.blocks() * 512 + parity.bytes();
         let others = (disk.f_blocks.saturating_sub(disk.f_bfree) * disk.f_frsize).saturating_sub(own);
         match error.kind() {
             io::ErrorKind::StorageFull => {

@@ -199,7 +199,8 @@ pub enum DiskOp {
     Spill { from: Extent, to: Extent, is_kept: bool },
     /// Allocate blocks, so that a later write does not find the disk full.
     Reserve(Extent),
-    /// Read an extent of either tier. It fails if the bytes are missing or differ.
+    /// Read an extent of either tier. It fails if the bytes are missing or differ, and cannot be mended from their parity.
+    /// Only a copy that was spilled as kept, or has been flushed, has any.
     Verify(Extent, Checksum),
     /// The same for an extent of the spill file, but it waits for the device to take the bytes, and reads them from there.
     Flush(Extent, Checksum),
