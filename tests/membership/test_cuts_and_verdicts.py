@@ -537,9 +537,11 @@ def task_polls_with_no_head():
                 tell("begun")
                 hear("headless")
                 began = time.monotonic()
-                while not tenure.wait(handles, timeout=0)[0]:
-                    time.sleep(0.5)
-                tell("seconds", str(time.monotonic() - began))
+                try:
+                    while not tenure.wait(handles, timeout=0)[0]:
+                        time.sleep(0.5)
+                except tenure.exceptions.OwnerLostError:
+                    tell("seconds", str(time.monotonic() - began))
                 time.sleep(1000)
 
             polling = tenure.remote(poll).remote([pickle.loads(bytes.fromhex(hear("name")))])
@@ -570,9 +572,12 @@ def driver_polls_with_no_head(has_verdict):
             tell("loaded")
             hear("headless")
             deadline = time.monotonic() + 15
-            while not (ready := tenure.wait([curve], timeout=0)[0]) and time.monotonic() < deadline:
-                time.sleep(1)
-            tell("outcome", "told" if ready else "not told")
+            try:
+                while not tenure.wait([curve], timeout=0)[0] and time.monotonic() < deadline:
+                    time.sleep(1)
+                tell("outcome", "not told")
+            except tenure.exceptions.OwnerLostError:
+                tell("outcome", "told")
         """)  # fmt: skip
         hear("loaded")
         lender.pause()
