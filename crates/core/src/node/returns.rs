@@ -2,7 +2,7 @@
 //!
 //! Their old copies could not be told from new ones. So the news of such a return waits, and so does whatever that node sends,
 //! as if the network had delayed them. Other nodes are answered meanwhile, unless they announce that return.
-//! Their next messages may have handles of the new node, whose owners would be taken for dead.
+//! Their next messages may have handles of the new node, whose owners would be taken for dead. Only their pings and pongs go ahead.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -36,14 +36,25 @@ impl Backlog {
     pub fn add_news(&mut self, news: Member) {
         self.news.push(news);
     }
-
-    pub fn add_batch(&mut self, from: Peer, to: Incarnation, messages: Vec<Message>) {
-        self.batches.push_back((from, to, messages));
-        self.new_batches += 1;
-    }
 }
 
 impl Node {
+    /// Adds a batch to its sender's backlog, if there is one. A live sender and this node must not come to suspect each other meanwhile.
+    pub(super) fn postpone(&mut self, from: Peer, to: Incarnation, mut messages: Vec<Message>) {
+        let node = from.incarnation.node;
+        let is_heard =
+            self.services.cx.roster.peer(node) == Some(from) && !self.admission.is_fenced(from.incarnation);
+        let Some(backlog) = self.returns.postponed.get_mut(&node) else { return };
+        let urgent: Vec<_> =
+            messages.extract_if(.., |it| is_heard && matches!(it, Message::Ping | Message::Pong)).collect();
+        backlog.batches.push_back((from, to, messages));
+        backlog.new_batches += 1;
+        for message in urgent {
+            self.on_heard(node);
+            self.on_message(node, message);
+        }
+    }
+
     pub(super) fn is_verdict_unfinished(&self, node: NodeId) -> bool {
         self.owners.is_losing(node) || self.services.store.is_orphaning(node)
     }

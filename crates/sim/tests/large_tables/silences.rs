@@ -1,5 +1,7 @@
 //! Nodes that fall silent with large tables, and may come back at any point of the work that follows.
 
+use tenure_core::{Effect, Event, Message};
+
 use super::*;
 
 #[test]
@@ -62,4 +64,28 @@ fn a_borrower_falls_silent_with_no_head() {
     scene.world.set_paused(borrower.node, true);
     scene.world.wait_until(|world| world.core(scene.runner).usage().store_bytes == 0);
     assert_eq!(scene.stored_on(scene.runner), COUNT);
+}
+
+#[test]
+fn a_node_that_announces_a_return_has_its_pings_answered_while_the_verdict_is_carried_out() {
+    let mut scene = Scene::new(LARGE_STORE);
+    scene.make(Work::ReturnStored);
+    let (driver, other) = (scene.driver.node, scene.world.start(2, LARGE_STORE));
+    scene.world.wait_until(|world| world.core(driver).knows_of(other));
+    let peer = |node| scene.world.core(driver).runners().find(|it| it.incarnation.node == node).unwrap();
+    let (from, mut returned) = (peer(other), peer(scene.runner));
+    returned.incarnation.number += 1;
+    scene.world.set_paused(scene.runner, true);
+    scene.world.wait_until(|world| world.core(driver).is_dead(scene.runner));
+
+    let (mut core, now, mut effects) = (scene.world.core(driver).clone(), scene.world.now, Vec::new());
+    let messages = vec![Message::Rejoined(vec![returned]), Message::Ping, Message::Hold(Vec::new())];
+    core.handle(now, Event::Received { from, to: core.incarnation(), messages });
+    core.poll(now, &mut effects);
+    let answers = effects.into_iter().flat_map(|effect| match effect {
+        Effect::Send { to, messages, .. } if to == from => messages,
+        _ => Vec::new(),
+    });
+    let answers: Vec<_> = answers.filter(|it| matches!(it, Message::Pong | Message::Listed { .. })).collect();
+    assert!(matches!(answers[..], [Message::Pong]), "{answers:?}");
 }
