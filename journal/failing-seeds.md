@@ -23,6 +23,39 @@ Each correction has a case in `cases/found.rs` that failed before it.
 
 A task could also wait behind the tasks of another submitter that its node was holding back (known-68). It now passes them.
 
+## Traced in the second stage
+
+Each was replayed on 68729a50. The kinds are model-labelled.
+
+| Seeds | The runtime was wrong | Mend |
+|---|---|---|
+| 51000102, and 2025 with `--generators` | A nested task had beaten its confined attempt, and its outcome waited for a driver that had been declared dead. Its inputs and outputs stayed in memory for an hour, against promise 3. | The task sleeps like any other of that job, and runs again if the driver returns. |
+| 42011414 | A task with no retries waited for a restarting node, as it should. It was first in a queue that it shared with tasks that need not wait. | Such tasks have their own queue. |
+| 530 with `--generators` | A generator never left a node that fell silent while it drained, since only a node in the fleet had its silence timed. | Such a node counts as long silent. |
+| 2236 with `--generators` | A restore waited for mirrors at the head of its store's line. | [It waits for 200 ms.](needed-copies.md) |
+| 43004914 | A result waited for its second copy on a node whose disk had taken 19 s over one write. | A store whose line has not moved for 3 s refuses a second copy, so the next node is asked. |
+| 51010665 | A read of a dead owner's handle failed after 10.04 s, against promise 4. The reader's node was behind, and took the owner's last messages, which were 2 s old, as proof of life. | While a node is behind, only the answer to a ping ends a watch. |
+| 51011290 | A value whose spill had failed went on lingering, and so was never parked. That came with the mend of seeds-2, and was found before it landed. | Lingering does not count as use. |
+| 44257 | A new mirror stayed in memory until its owner's `Park` came back. | Its node sends it to the disk at once. |
+
+In these the oracle was wrong about what had happened. No exemption was added, but the conditions of four now match what the guarantees already said.
+
+| Seeds | What the oracle missed |
+|---|---|
+| 678, 2792, 42680, 43031 with `--generators` | A generator starts again for an item that it has passed. The oracle saw only the loss of the item's own node. In three a result that was made from a freed item was lost, and in 42680 the item's source was stuck (`GeneratorStopped`). |
+| 48414, and 45653 with `--writers` | A verdict was due, and the head waited because too few members had answered. That is a minority. The oracle now counts it as one, if it finds those members missing itself. |
+| 42221 with `--writers` | A cut held up a dead node's last heartbeats, which then made it late. |
+| 66007458 | The task was isolated on its owner's node, where no link shows it (`TaskAwaitsIsolation`). |
+| 42007758 | A pending task held the value, and its last try waited for a restarting node. The check at rest assumed that no such task is pending (`NodeFailedTasks`). |
+| 2601 with `--generators`, and K35 | The task had been on a node behind a cut until a moment before. The oracle looked only at its latest node (`TaskAwaitsNode`). |
+| 43000366, 43000505, 51002061 with `--small-drivers` | An input had lost both copies. The oracle took freed bytes, or another owner's copy under another name, for that input. |
+| 51002027 with `--small-drivers` | The node that had room for a copy had joined 0.35 s before. |
+
+The two corrections that [the review](review-of-the-core.md) found too broad are narrower. `awaits_relisting` now ends 1 s after the returned driver could reach the owner. `has_outlasted_rivals` needs every other run of the task to have ended, by the oracle's own record.
+
+42015683, 42016060, 43000557, 43000759 and 80651 pass, and were not traced to the end, so their timing may be all that has changed.
+65008736 and 42001129 still fail. In each a task brings down one node, and is blamed for three more that died under it. That is L8.
+
 ## Still failing at 01d2fc6b
 
 | Seeds | What is known |

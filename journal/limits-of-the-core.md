@@ -1,7 +1,7 @@
 # The core's limits, with their proofs
 
-Five rows of the known issues claim that no runtime could do better. Each proof shows two histories that look alike to the runtime and need different answers.
-The last section lists what those rows also covered, and is no limit.
+These rows claim that no runtime could do better. Each proof shows two histories that look alike to the runtime and need different answers.
+What the rows also covered, and was no limit, is mended in [the copies that a value needs](needed-copies.md).
 
 ## A result that does not repeat
 
@@ -35,15 +35,32 @@ Until now such a result became ready with one copy if no node had room for a sec
 In a cluster of one node it is still ready with one copy, which is the proof's case of n = 1. At first it waited there too, and three tests of ordinary programs on one node then hung.
 Its owner's store is asked last, even beyond its share. Without that, 11 of 400 seeds with `--small-drivers` failed. The test is `a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes`.
 
+## No room for a second copy
+
+This was seeds-7. A job holds more results that may not repeat than its cluster has room to copy, counting every node's disk. The last ones wait for 270 s, and then fail with `ObjectStoreFullError`. b2aa64cc finished such a job.
+A `put` or a task that needs the room of second copies fails too, if no other node can take them. The same proof covers that, since giving one up leaves its result with one copy.
+
+Such a result has one copy, and no room exists for another. The runtime either calls it ready or does not.
+If it does, take the history in which that copy's node dies next. The rebuild may differ, and the runtime cannot know that beforehand, as in the first proof. A ready result is then lost with one machine, which promise 1 forbids.
+The history in which no node dies is the same up to that moment. So a runtime that finishes the job in that one loses data in the other. Waiting helps only if room comes, and it waits for that.
+Parity across nodes would need less room than a whole copy, but more than none, so it only moves the size at which a job fails.
+
+The rules put lost data before a refusal, so it refuses, and the error names `keep=False`. A cluster of one node takes the other course, as above, since ordinary programs met the refusal there.
+The tests are the simulator's `a_result_waits_until_some_node_has_room_for_its_second_copy` and `it_fails_if_no_node_has_room_for_minutes`.
+
 ## One disk has the only bytes
 
-This is what stays of known-4. A `put` does not fit in memory, no other node has room, and the owner's disk damages it. Reads raise `ObjectLostError`.
+This is what stays of known-4 and seeds-2. A value with no recipe does not fit in memory and has no mirror, and its owner's disk damages more of it than its parity can mend. Reads raise `ObjectLostError`.
 
-When `put` returns, the history in which the disk will fail looks like the one in which it will not. The runtime must accept the value in both or in neither.
-To refuse it would fail every program that spills on one machine. Once it is accepted, its only bytes are on that disk, and nothing can restore what the disk destroys.
-A second file on the same disk would survive some damage, and would halve the room. So the proof covers a disk that loses everything, and for lesser damage one file is a choice.
+**Why it may have no mirror.** There are two cases.
 
-The test is `a_put_that_has_returned_outlives_damage_to_its_owners_disk`.
+- No other node is in reach and has room. When `put` returns, the history in which the disk will fail looks like the one in which it will not. To refuse the value, or to wait for a node, would fail every program that spills on one machine.
+- Nothing holds it, and its mirror is still on its way. Promise 3 takes it out of memory within 30 s of its last live reference. Its owner may learn of that only after 23 s, and cannot tell such a release from a prompt one when it comes through another owner. A link can be too slow for any time that is left.
+  It takes a second fault to lose a held result in this way, since that result still has its own copy.
+
+**Why parity has a limit.** A code that adds r blocks to a value cannot survive every loss of r + 1 blocks, and none survives the loss of the disk. More parity only moves that number, as more copies do above.
+
+The test is `a_put_that_has_returned_outlives_damage_to_its_owners_disk[whole]`.
 
 ## A stuck source
 
@@ -53,14 +70,3 @@ In one history the source's link recovers just after the limit. In the other it 
 Promise 1 needs a rebuild in the second, so there is one in the first. Promise 5 allows the repeat. The test is the simulator's `download_is_stuck_is_rebuilt`.
 
 The other part of known-18 is gone with [the hedges](no-hedges.md).
-
-## What is not a limit
-
-**seeds-1.** No node has room, and one needs some. A kept result's second copy then gives way. So does the last copy of a dropped input or of a silent driver's result.
-The old row called this impossible to fix, since either the bytes go or a running task fails. But the task could wait and then fail, as it does for any other full store.
-That means deleting the giving up in `seconds::on_adopted` and `crowd_out_first`. It was not tried, and it would let an idle driver's copies stop other jobs.
-
-**seeds-2.** A `put` is only on its owner's disk while its mirror is on its way, if it could not stay in memory. A dropped value that is only inside another dropped value has no mirror at all.
-Such a `put` could wait for its mirror, and the inner value could get one. Neither was tried.
-
-The simulator's `second_copy_stays_though_a_put_needs_its_room` and `put_that_goes_straight_to_disk` are expected to panic.

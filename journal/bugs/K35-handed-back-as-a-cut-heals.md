@@ -1,4 +1,4 @@
-# K35: a task that had just been handed back counted as starved (open)
+# K35: a task that had just been handed back counted as starved (mended)
 
 No value was wrong.
 

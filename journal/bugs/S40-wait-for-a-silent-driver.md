@@ -1,4 +1,4 @@
-# S40: the oracle finds no cause for a loss that a task met in a `wait` (open)
+# S40: the oracle finds no cause for a loss that a task met in a `wait` (mended)
 
 No value was wrong.
 

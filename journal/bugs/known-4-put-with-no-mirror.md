@@ -1,5 +1,7 @@
 # known-4: a `put` with no mirror is lost with its owner's disk
 
+The parts that could be mended [have been](../needed-copies.md), and the rest is [a limit](../limits-of-the-core.md#one-disk-has-the-only-bytes).
+
 Found by the check of the promises, as [K40](K40-put-on-a-damaged-disk.md) tells.
 
 **How it showed.** A driver put values in a burst, and its disk was damaged just then. Reads of some raised `ObjectLostError`.

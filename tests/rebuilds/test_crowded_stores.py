@@ -19,7 +19,8 @@ pytestmark = [pytest.mark.trusts_local_users, *REPRODUCTION]
 
 @pytest.mark.parametrize("owner", ["stalls", "control"])
 def test_small_outputs_wait_for_the_room_of_another_jobs_second_copies(site, owner):
-    """The first job's results take half of what the nodes can hold, and their second copies take the rest."""
+    """The first job's results take half of what the nodes can hold, and their second copies take the rest.
+    No copy gives way, so the second job waits until the first has dropped half of them."""
     nodes = site.cluster.add_nodes(2, store_bytes=20_000_000)
     site.cluster.wait_for_nodes()
     for node in nodes:
@@ -30,6 +31,9 @@ def test_small_outputs_wait_for_the_room_of_another_jobs_second_copies(site, own
         load = tenure.remote(scheduling_strategy="SPREAD")(lambda: defaultdict(int, data=bytes(1_000_000)))
         refs = [tenure.wait([load.remote()], fetch_local=False)[0][0] for _ in range(50)]
         report("loaded")
+        pause()
+        del refs[25:]
+        report("dropped")
         pause()
         """)
     first.read()
@@ -48,6 +52,7 @@ def test_small_outputs_wait_for_the_room_of_another_jobs_second_copies(site, own
     second.go_on()
     time.sleep(10)
     first.resume()
+    first.go_on()
     assert second.read() == 0, second.output()[-400:]
 
 

@@ -83,16 +83,23 @@ def test_owner_with_no_room_has_second_copies_made_elsewhere_and_can_still_put(s
     assert driver.output().count("has no room for its copies") == 1
 
 
-def test_dropped_values_leave_a_full_owner_room_to_put(site, start, runs):
+def test_a_full_owner_has_room_to_put_once_no_result_needs_its_dropped_values(site, start, runs):
+    """With one node, the second copies of those values have nowhere else to go."""
     site.add_nodes(1)
     driver = start("""
         init_with_little_room()
         dense = tenure.remote(lambda it: (it[0] + 0,))
         refs = [dense.remote(tenure.remote(make).remote(n, 2_000_000)) for n in range(40)]
         report(firsts(refs))
+        try:
+            tenure.put(np.zeros(1_500_000))
+        except tenure.exceptions.ObjectStoreFullError as error:
+            report(str(error))
+        del refs
         report(outcome(lambda: len(tenure.get(tenure.put(np.zeros(1_500_000))))))
         """)
     assert driver.read() == list(range(40))
+    assert "keep=False" in driver.read()
     assert driver.read() == 1_500_000
     assert len(runs.read_text()) == 40
 

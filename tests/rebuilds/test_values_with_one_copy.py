@@ -10,19 +10,25 @@ from support.tasks import finish, get
 from support.trace import eventually
 
 
-def test_a_put_that_has_returned_outlives_damage_to_its_owners_disk(cluster, script):
-    """No node has joined yet, so it has no mirror. It would also be right for `put` to raise."""
+@pytest.mark.parametrize("damage", ["blocks", "whole"])
+def test_a_put_that_has_returned_outlives_damage_to_its_owners_disk(cluster, script, damage):
+    """No node has joined yet, so it has no mirror. Views fill the store, so the last value goes straight to the disk."""
     program = script(f"""
-        import glob, os, tenure
+        import glob, os, numpy, tenure
         tenure.init(address={cluster.address!r}, object_store_memory=50_000_000)
-        try:
-            refs = [tenure.put(bytes([n]) * 10_000_000) for n in range(10)]
-        except tenure.exceptions.ObjectStoreFullError:
-            raise SystemExit
+        refs = [tenure.put(numpy.full(10_000_000, n, "u1")) for n in range(10)]
+        views = tenure.get(refs[-4:])
+        refs.append(tenure.put(numpy.full(10_000_000, 10, "u1")))
         links = (os.path.realpath(link) for link in glob.glob("/proc/self/fd/*"))
-        os.truncate(next(link for link in links if link.endswith("tenure.spill")), 0)
+        with open(next(link for link in links if link.endswith("tenure.spill")), "r+b") as spill:
+            size = os.path.getsize(spill.name)
+            assert size >= 70_000_000
+            for offset in range(0, size - 8192, 1 << 20):
+                os.pwrite(spill.fileno(), b"x" * 8192, offset)
+            if {damage!r} == "whole":
+                spill.truncate(0)
         for n, ref in enumerate(refs):
-            assert tenure.get(ref, timeout=30) == bytes([n]) * 10_000_000
+            assert (tenure.get(ref, timeout=30) == n).all()
         """)
     program.succeed()
 
@@ -76,7 +82,7 @@ def test_a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes(cluster
 
 OPEN_CASES = {
     "test_a_kept_result_that_its_owner_has_no_room_for_outlives_two_nodes": "known-3",
-    "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk": "known-4",
+    "test_a_put_that_has_returned_outlives_damage_to_its_owners_disk[whole]": "known-4",
     "test_a_handle_that_a_task_has_returned_outlives_the_tasks_worker": "known-14",
     "test_a_ready_result_of_plain_data_outlives_its_node_though_it_does_not_repeat[default]": "known-7",
 }

@@ -290,7 +290,7 @@ pub fn store_full(what_failed: &str, full: &StoreFull) -> PyErr {
         format!(
             "{what_failed}: it takes {size}, and the store ({capacity}) and its disk are both full of held \
              results. The largest holders: {holders}. Drop handles and views that are no longer needed, or \
-             make room on the disk."
+             make room on the disk. A deterministic task with keep=False needs no room for a second copy."
         )
     })
 }

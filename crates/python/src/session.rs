@@ -170,19 +170,11 @@ impl Session {
                 Ok(written) => return Ok(written),
                 Err(_) if room.is_some() && DISK_REST * tries < limit => tries += 1,
                 Err(error) => {
-                    let node = self.owner.node;
-                    let error = ObjectStoreFullError::new_err(format!(
-                        "The store of node {node} is full, and writing to its disk failed: {error}. Check that disk."
+                    return Err(self.disk_failed(
+                        py,
+                        extent.len,
+                        &format!("writing to its disk failed: {error}"),
                     ));
-                    let full = StoreFull {
-                        size: extent.len,
-                        capacity: extent.len,
-                        largest: Vec::new(),
-                        is_disk_at_fault: true,
-                        awaits_owners: false,
-                        is_for_second_copy: false,
-                    };
-                    return Err(errors::for_want_of_room(py, error, &full));
                 }
             }
             // The node does not see these writes, so it gives no warning.
@@ -208,8 +200,22 @@ impl Session {
         })?;
         let (value, _inner) = unsent.send();
         let seq = self.number(1);
+        let written = if let Payload::Written(extent) = value.payload { Some(extent) } else { None };
         self.channel.post_paced(py, Request::Put { seq, site, value });
-        Ok(self.first_handle(seq))
+        let handle = self.first_handle(seq);
+        if let Some(extent) = written.filter(|extent| extent.is_on_disk())
+            && let Reply::Waited { ready, .. } =
+                self.channel.ask(py, None, |id| Request::ConfirmPut(id, seq))?
+            && ready.is_empty()
+        {
+            return Err(self.disk_failed(py, extent.len, &format!("its disk did not give {what} back")));
+        }
+        Ok(handle)
+    }
+
+    fn disk_failed(&self, py: Python<'_>, size: u64, how: &str) -> PyErr {
+        let text = format!("The store of node {} is full, and {how}. Check that disk.", self.owner.node);
+        errors::for_want_of_room(py, ObjectStoreFullError::new_err(text), &StoreFull::for_disk_fault(size))
     }
 
     /// Writes a value once: into the request if it has at most `carried_bytes`, and otherwise into the store.

@@ -26,7 +26,7 @@ pub enum Rule {
     RunsOnce,
     /// Two attempts of a task overlap, or their descendants do, only if one is confined or the task has asked for backups.
     OneAttemptAtATime,
-    /// A deterministic task's result is never refused as different, unless its owner's disk was full or damaged.
+    /// A deterministic task's result is never refused as different, unless no node had room for a copy, or its owner's disk was damaged.
     DoubtedResultsAreKept,
     /// A recipe is in one pack at a time.
     PackedOnce,

@@ -337,7 +337,7 @@ impl<'plan> World<'plan> {
             Effect::Kill(process) => {
                 ensure!(process != ProcessId::DRIVER, ShellContract, None, "{node:?} kills its driver");
                 machine.kill(process, kills, env);
-                oracle.killed(OwnerId { node, process }, kills, &self.machines, env)?;
+                oracle.killed(OwnerId { node, process }, kills, &self.machines, &self.transfers, env)?;
             }
             Effect::KillAllAt(time) => machine.set_kill_timer(time, env),
             Effect::SetYielding(..) => {} // A simulated task takes its time whatever else runs.

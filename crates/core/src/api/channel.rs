@@ -151,6 +151,9 @@ pub enum Request {
     ExitReport(crate::ExitReport),
     /// Comes just before `Done`, if the task returns an item's error as a value. That counts only if no other attempt overlapped it.
     ItemRaised,
+    /// Follows a `Put` that was written straight to the disk. The answer is a `Waited`, which comes once the value has a
+    /// mirror or no node takes one. It lists nothing if the disk has failed meanwhile, or the request has expired.
+    ConfirmPut(RequestId, Seq),
 }
 
 /// What a worker has to do before it ends: handlers and finalizers to run, and files to close.

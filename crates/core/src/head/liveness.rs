@@ -484,9 +484,12 @@ impl Liveness {
         self.lasting_overload.is_overloaded(self.ticked)
     }
 
+    pub fn awaits_quorum(&self, now: Time) -> bool {
+        self.quorum_check.as_ref().is_some_and(|check| check.is_late(now))
+    }
+
     pub fn gives_verdicts(&self, now: Time) -> bool {
-        let is_late = self.quorum_check.as_ref().is_some_and(|check| check.is_late(now));
-        !self.quorum.withholds_verdicts() && !self.inbound_lag.is_behind(now) && !is_late
+        !self.quorum.withholds_verdicts() && !self.inbound_lag.is_behind(now) && !self.awaits_quorum(now)
     }
 
     /// Whether a read may wait for this node: the head hears it, or would give its verdict on time. After a lapse that

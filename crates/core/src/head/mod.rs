@@ -297,6 +297,11 @@ impl Head {
         self.liveness.withholds_verdicts()
     }
 
+    /// Whether a verdict is overdue because too few members have said that they would hear it.
+    pub fn awaits_quorum(&self, now: Time) -> bool {
+        self.liveness.awaits_quorum(now)
+    }
+
     fn on_message(&mut self, connection: ConnectionId, message: ToHead, now: Time) {
         let sender = self.listeners.get(&connection).copied();
         match (message, sender) {

@@ -159,8 +159,11 @@ impl Suspicion {
         // Answers may be waiting unread, behind this.
         if self.inbound_lag.is_behind(now) {
             self.isolation.iter_mut().for_each(|isolation| isolation.on_runner_answered(now));
+            // The message may be older than the watch, so only the answer to a ping can end that.
+            self.watches.entry(node).and_modify(|watch| watch.silent_since = now);
+        } else {
+            self.reassure(node);
         }
-        self.reassure(node);
         let Some(Watch {
             silent_since,
             talking_until,

@@ -39,6 +39,10 @@ impl Node {
                 self.vet_values(worker, std::slice::from_ref(value))?;
                 self.vet_new_results(worker, *seq, 1, *site)
             }
+            Request::ConfirmPut(_, seq) => {
+                let is_held = self.owners.of(process).is_some_and(|owner| owner.is_held(*seq));
+                require(is_held, "a put that it does not hold")
+            }
             Request::Create { size, .. } => require(*size > 0, "room for nothing"),
             Request::Hold { results, .. } => self.vet_names(worker, results),
             Request::Get { request, .. }

@@ -241,6 +241,8 @@ impl QueueId {
     pub fn of(template: &Template, constraints: &Constraints) -> Self {
         let mut hasher = FxHasher::default();
         round_down(template.needs.cpu).hash(&mut hasher);
+        // A task with no retries keeps away from nodes that others may use, and must not hold those up.
+        (template.max_retries == Some(0)).hash(&mut hasher);
         template.home.inspect(|home| home.hash(&mut hasher));
         template.node_affinity.inspect(|affinity| affinity.hash(&mut hasher));
         if constraints != Constraints::NONE {

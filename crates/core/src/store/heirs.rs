@@ -1,8 +1,7 @@
 //! Handing a silent driver's [irreplaceable](super::irreplaceable) copies to other nodes, when this one drains or needs the room.
 //!
 //! The owner cannot choose an heir, so this node does. **It removes its copy only once the heir has one**, and looks for the heir
-//! on another machine than its *partner's*, which is the node with the other copy. The exception is a copy that no node will
-//! take while a live job waits for its room. The driver is probably dead, so that copy is given up.
+//! on another machine than its *partner's*, which is the node with the other copy.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -125,7 +124,6 @@ fn send(to: NodeId, message: IrreplaceableMessage, cx: &mut Context) {
 impl Store {
     /// Asks other nodes to take the next copies.
     pub(super) fn find_heirs(&mut self, cx: &mut Context) {
-        let is_crowded = self.is_crowded(cx);
         let (mut count, mut bytes) = (self.heirs.asked.len(), self.heirs.bytes_in_flight());
         for (owner, expiry) in self.irreplaceable.silent_owners().collect::<Vec<_>>() {
             let mut cursor = Cursor::default();
@@ -140,8 +138,6 @@ impl Store {
                 bytes += self.objects.copies.get(copy).expect("it was just found").extent.len;
                 if let Some(heir) = self.heirs.choose(copy, self.objects.copies.partner(copy), cx) {
                     self.ask_heir(heir, copy, Transfer::Move, expiry, cx);
-                } else if is_crowded {
-                    self.leave_to(None, copy, cx);
                 }
             }
         }
@@ -171,9 +167,9 @@ impl Store {
     }
 
     /// Removes the copy, and tells its partner who has one instead.
-    fn leave_to(&mut self, heir: Option<NodeId>, copy: CopyId, cx: &mut Context) {
+    fn leave_to(&mut self, heir: NodeId, copy: CopyId, cx: &mut Context) {
         if let Some(partner) = self.live_partner(copy, cx) {
-            send(partner, IrreplaceableMessage::Mark { copy, partner: heir }, cx);
+            send(partner, IrreplaceableMessage::Mark { copy, partner: Some(heir) }, cx);
         }
         self.objects.remove(copy);
     }
@@ -193,7 +189,7 @@ impl Store {
             _ if transfer == Transfer::Share => self.on_shared(heir, copy, cx),
             // An owner that is back may have come to rely on this copy.
             _ if cx.roster.peer(copy.result.owner.node).is_some() => {}
-            HeirAnswer::Taken => self.leave_to(Some(heir), copy, cx),
+            HeirAnswer::Taken => self.leave_to(heir, copy, cx),
             HeirAnswer::IsPartner => self.objects.copies.mark_irreplaceable(copy, Some(heir)),
         }
     }

@@ -19,7 +19,7 @@ const SEARCH_LIMIT: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Restored {
     entries: Map<CopyId, Entry>,
-    /// Each entry once, with the end of its period, earliest first.
+    /// The entries with the ends of their periods, earliest first. One that has been taken stays until its turn.
     queue: VecDeque<(Time, CopyId)>,
 }
 
@@ -28,12 +28,13 @@ struct Entry {
     /// The entry has one pin on it.
     extent: Extent,
     was_used: bool,
+    due: Time,
 }
 
 impl Restored {
     /// The entry takes over the caller's pin.
     pub fn insert(&mut self, copy: CopyId, extent: Extent, now: Time) {
-        let replaced = self.entries.insert(copy, Entry { extent, was_used: false });
+        let replaced = self.entries.insert(copy, Entry { extent, was_used: false, due: now + PERIOD });
         assert!(replaced.is_none(), "{copy:?} was restored twice");
         self.queue.push_back((now + PERIOD, copy));
     }
@@ -46,9 +47,7 @@ impl Restored {
 
     /// Removes an entry, whose pin passes to the caller.
     pub fn take(&mut self, copy: CopyId) -> Option<Extent> {
-        let entry = self.entries.remove(&copy)?;
-        self.queue.retain(|&(_, queued)| queued != copy);
-        Some(entry.extent)
+        self.entries.remove(&copy).map(|entry| entry.extent)
     }
 
     /// Drops an entry that nobody is reading. Returns whether it found one.
@@ -68,11 +67,12 @@ impl Restored {
 
     /// Drops the first entry, or else begins its next period. Returns whether it dropped it.
     fn drop_first(&mut self, needs_room: bool, extents: &mut Extents, now: Time) -> bool {
-        let (_, copy) = self.queue.pop_front().expect("the queue is not empty");
-        let entry = self.entries.get_mut(&copy).expect("the queue names only entries");
+        let (due, copy) = self.queue.pop_front().expect("the queue is not empty");
+        let Some(entry) = self.entries.get_mut(&copy).filter(|it| it.due == due) else { return false };
         let was_used = std::mem::take(&mut entry.was_used);
         if extents.pins(entry.extent) > 1 || was_used && !needs_room {
-            self.queue.push_back((now + PERIOD, copy));
+            entry.due = now + PERIOD;
+            self.queue.push_back((entry.due, copy));
             return false;
         }
         extents.unpin(entry.extent);

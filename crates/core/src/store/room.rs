@@ -24,7 +24,7 @@ use super::object_table::ObjectTable;
 use super::space::padded;
 use crate::context::Context;
 use crate::timing::{DISK_OUTAGE_LIMIT, WORKER_DISK_OUTAGE_LIMIT};
-use crate::{CopyId, Extent, ProcessId, RequestId, StoreFull, Time};
+use crate::{CopyId, Extent, OwnerId, ProcessId, RequestId, StoreFull, Time};
 
 const HOLD_BACK: Duration = Duration::from_millis(200);
 
@@ -34,7 +34,7 @@ const SUSTAINED_WITHIN: Duration = Duration::from_secs(1);
 /// How long an applicant waits with both memory and disk full. It is refused if the disk still refuses after that.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// The same while second copies take some of the room, since they have to be sent to other nodes first.
+/// The same while second copies or lingering values take some of the room, since they have to be sent to other nodes first.
 const PATIENCE_WITH_OWNERS: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Debug)]
@@ -84,6 +84,7 @@ pub(super) struct Room {
     pub budget: u64,
     line: VecDeque<Applicant>,
     last_spill: Option<Time>,
+    pub last_decision: Time,
     crowding: Crowding,
     pub lingering: Lingering,
     /// Those that have begun to wait for a disk that is at fault, and whose drivers have yet to be told.
@@ -96,6 +97,7 @@ impl Room {
             budget,
             line: VecDeque::new(),
             last_spill: None,
+            last_decision: Time::default(),
             crowding: Crowding::default(),
             lingering: Lingering::default(),
             unwarned: Vec::new(),
@@ -135,9 +137,10 @@ impl Room {
             } else if can_fit && self.evict_for(size, objects, cx) {
                 Ok(objects.extents.allocate_memory(size))
             } else if let Purpose::Restore(_) = purpose {
-                if can_fit
-                    && (self.spill_for(size, objects, cx) || self.lingering.awaited_bytes(self.budget) > 0)
-                {
+                // Mirrors may take any time, and its readers can load the value for themselves.
+                let awaits_mirrors =
+                    self.lingering.awaited_bytes(self.budget) > 0 && cx.now - since < HOLD_BACK;
+                if can_fit && (self.spill_for(size, objects, cx) || awaits_mirrors) {
                     return None;
                 }
                 Err(StoreFull {
@@ -150,9 +153,9 @@ impl Room {
                 })
             } else if can_fit && (self.holds_back(since, cx.now) || self.spill_for(size, objects, cx)) {
                 return None;
-            } else if can_fit && !objects.is_disk_full(cx.now) && self.awaits_mirrors(&self.line[0]) {
+            } else if can_fit && !objects.is_disk_full(cx.now) && self.awaits_mirrors(purpose, cx) {
                 // Otherwise two nodes that wait so would not take each other's mirrors.
-                let later = self.line.iter().position(|it| !self.awaits_mirrors(it))?;
+                let later = self.line.iter().position(|it| !self.awaits_mirrors(it.purpose, cx))?;
                 self.move_to_front(later);
                 continue;
             } else if !objects.is_disk_full(cx.now) {
@@ -238,10 +241,16 @@ impl Room {
         self.line.push_front(applicant);
     }
 
-    /// The process's next value would otherwise go straight to the disk, where it would have no mirror for a while.
-    fn awaits_mirrors(&self, applicant: &Applicant) -> bool {
-        !applicant.is_timed
-            && matches!(applicant.purpose, Purpose::Create(process, _) if self.lingering.has_value_of(process))
+    /// The process's next value would otherwise go straight to the disk, and could not linger.
+    fn awaits_mirrors(&self, purpose: Purpose, cx: &Context) -> bool {
+        let has_values = |process| self.lingering.first_of(OwnerId { node: cx.me.node, process }).is_some();
+        matches!(purpose, Purpose::Create(process, _) if has_values(process))
+    }
+
+    /// Whether the line has not moved for long, because the disk is slow.
+    pub fn is_held_up(&self, objects: &ObjectTable, now: Time) -> bool {
+        objects.is_spilling()
+            && self.line.front().is_some_and(|it| now - it.since.max(self.last_decision) >= PATIENCE)
     }
 
     pub fn waiting(&self) -> usize {
@@ -251,7 +260,7 @@ impl Room {
     /// Has second copies moved elsewhere. Returns how long an applicant should wait for room.
     fn ask_owners_for(&mut self, size: u64, objects: &ObjectTable, cx: &mut Context) -> Duration {
         self.crowding.ask_for(size + self.margin(), objects, cx);
-        if self.crowding.has_hope() { PATIENCE_WITH_OWNERS } else { PATIENCE }
+        if self.crowding.has_hope() || !self.lingering.is_empty() { PATIENCE_WITH_OWNERS } else { PATIENCE }
     }
 
     /// Drops discarded, restored, archived and cached copies until `size` fits, and returns whether it does.

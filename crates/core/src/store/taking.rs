@@ -13,22 +13,37 @@ impl Store {
         let has_room = match purpose {
             CopyPurpose::Replica => self.objects.extents.memory_bytes() + size <= self.room.budget / 4 * 3,
             CopyPurpose::Mirror if !self.shares.admit_mirror(copy, size) => false,
+            // A result waits for this copy, and another node may be quicker.
+            CopyPurpose::Second if self.room.is_held_up(&self.objects, cx.now) => self.has(copy),
             _ => self.has(copy) || self.has_room_to_spare(size, cx),
         };
         if !has_room {
-            self.on_copy_fetched(purpose, copy, job, None, cx);
+            self.keep_and_answer(purpose, copy, job, None, cx);
         }
         // An heir still tries, since no other may have room either. But the owner should not wait for that.
         if (has_room || purpose == CopyPurpose::First)
             && let Some(extent) =
                 self.acquire(location, Taker::Asked { purpose, copy, job, has_refused: !has_room }, cx)
         {
-            self.on_copy_fetched(purpose, copy, job, Some(extent), cx);
+            self.keep_and_answer(purpose, copy, job, Some(extent), cx);
         }
     }
 
-    /// Keeps the copy if it has come, and answers its owner. Ends the caller's pin.
+    /// The copy was not at hand. Nobody here has a use for a new mirror, so that goes on to the disk. Ends the caller's pin.
     pub fn on_copy_fetched(
+        &mut self,
+        purpose: CopyPurpose,
+        copy: CopyId,
+        job: JobId,
+        extent: Option<Extent>,
+        cx: &mut Context,
+    ) {
+        self.keep_and_answer(purpose, copy, job, extent, cx);
+        self.park_unused(extent.and((purpose == CopyPurpose::Mirror).then_some(copy)), cx);
+    }
+
+    /// Keeps the copy if it has come, and answers its owner. Ends the caller's pin.
+    fn keep_and_answer(
         &mut self,
         purpose: CopyPurpose,
         copy: CopyId,

@@ -291,6 +291,20 @@ impl Warning {
     }
 }
 
+impl StoreFull {
+    /// A value of this size had to go straight to the disk, which has failed under it.
+    pub fn for_disk_fault(size: u64) -> Self {
+        Self {
+            size,
+            capacity: size,
+            largest: Vec::new(),
+            is_disk_at_fault: true,
+            awaits_owners: false,
+            is_for_second_copy: false,
+        }
+    }
+}
+
 impl Failure {
     /// Whether a result that shows this is still to be made by its owner, whose task for it has stalled.
     pub fn holds_up(&self, result: ResultId) -> bool {

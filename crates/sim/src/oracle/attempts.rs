@@ -46,7 +46,7 @@ pub(super) struct Run {
     pub met_passing_failure: bool,
     pub is_confined: bool,
     pub is_backup: bool,
-    /// It is confined, but its owner freed its descendants before any attempt had ended. It then stands for an ordinary one.
+    /// It is confined, but its owner freed its descendants when every other run had ended and none had won. It then stands for an ordinary one.
     pub has_outlasted_rivals: bool,
     /// It has returned or raised...
     pub has_finished: bool,
@@ -74,7 +74,9 @@ impl Attempts {
         };
         let sent = self.runs[number].sent;
         let has_lost = self.runs.iter().any(|run| run.was_heard && !run.has_failed && run.heard_at >= sent);
-        self.runs[number].has_outlasted_rivals |= !has_lost;
+        let is_alone =
+            self.runs.iter().enumerate().all(|(other, run)| other == number || run.ended.is_some());
+        self.runs[number].has_outlasted_rivals |= !has_lost && is_alone;
     }
 
     pub fn last_run_on(&mut self, worker: OwnerId) -> Option<&mut Run> {

@@ -83,15 +83,18 @@ impl Oracle {
         Ok(())
     }
 
-    /// Whether the hold comes of one that a driver's verdict ended, and its node has had no chance to be listed again.
+    /// Whether the hold comes of one that a driver's verdict ended, and neither that one's node since the driver's return,
+    /// nor its own since it began, has had a chance to be listed.
     fn awaits_relisting(&self, result: ResultId, hold: Hold, env: &Env) -> bool {
-        let holder = hold.process.node;
         let submitter = self.running.get(&hold.process).map_or(hold.process, |task| task.owner);
         let driver = self.history.life(hold.process).job.driver();
-        let in_touch_since =
-            env.troubles.hindered_until(&[Site::Node(holder), Site::Node(result.owner.node)]);
-        (self.history.outlawed_until(driver).is_some() || self.was_suspended(submitter))
-            && hold.since.max(in_touch_since) > env.ago(HICCUP)
+        let Some(returned) = self.history.outlawed_until(driver) else { return false };
+        let has_had_no_chance =
+            |since: Time, sites: &[Site]| since.max(env.troubles.hindered_until(sites)) > env.ago(HICCUP);
+        let [holder, submitter, driver, owner] =
+            [hold.process.node, submitter.node, driver, result.owner.node].map(Site::Node);
+        has_had_no_chance(returned, &[Site::Head, driver, submitter, owner])
+            && has_had_no_chance(hold.since, &[holder, owner])
     }
 
     /// A node's effects have been carried out.

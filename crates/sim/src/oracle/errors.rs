@@ -10,7 +10,7 @@ use tenure_core::{Cause, Exit, Failure, NodeId, OwnerId, ResultId, ResultKind, S
 use super::audit::AFTERMATH;
 use super::{Call, Exemption, Fate, Oracle, Read};
 use crate::env::Env;
-use crate::troubles::Site;
+use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure, violation};
 use crate::{driver_of, is_driver};
 
@@ -237,6 +237,20 @@ impl Oracle {
         ]);
         let is_allowed = env.exemptions.grant(exemption, (result, node, since));
         ensure!(is_allowed, ErrorsHaveCause, result, "{full:?}, though the disk of {node:?} was not full");
+        Ok(())
+    }
+
+    /// A `put` has raised because the disk did not give its bytes back.
+    pub fn put_failed(&self, result: ResultId, env: &mut Env) -> Checked {
+        env.coverage.count("put: not confirmed");
+        let failing = Trouble::DiskFailing(result.owner.node);
+        let has_failed = env.troubles.end_of(|it| it == failing) > env.ago(2 * DISK_REST);
+        ensure!(
+            has_failed || self.has_rotted_with(result, result.owner),
+            ErrorsHaveCause,
+            result,
+            "its put fails"
+        );
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use super::{Call, Exemption, Oracle};
 use crate::driver_of;
 use crate::env::Env;
 use crate::process::Death;
-use crate::shell::Machines;
+use crate::shell::{Machines, Transfers};
 use crate::troubles::{Site, Trouble};
 use crate::violation::{Checked, ensure};
 
@@ -19,9 +19,17 @@ const LOCAL_REFUSAL: Duration = Duration::from_secs(1);
 impl Oracle {
     /// Its node has decided to kill a worker. The reason must concern this worker, whatever else has gone
     /// wrong.
-    pub fn killed(&mut self, worker: OwnerId, death: Death, machines: &Machines, env: &mut Env) -> Checked {
+    pub fn killed(
+        &mut self,
+        worker: OwnerId,
+        death: Death,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &mut Env,
+    ) -> Checked {
         if !self.history.is_dead(worker) {
-            let is_allowed = env.exemptions.grant(self.why_killed(worker, death, machines, env), worker);
+            let is_allowed =
+                env.exemptions.grant(self.why_killed(worker, death, machines, transfers, env), worker);
             let last_task = self.history.life(worker).ran.last().copied();
             ensure!(
                 is_allowed,
@@ -68,7 +76,14 @@ impl Oracle {
         Ok(())
     }
 
-    fn why_killed(&self, worker: OwnerId, death: Death, machines: &Machines, env: &Env) -> Option<Exemption> {
+    fn why_killed(
+        &self,
+        worker: OwnerId,
+        death: Death,
+        machines: &Machines,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> Option<Exemption> {
         let life = self.history.life(worker);
         let is_gone =
             |process: OwnerId| self.history.is_dead(process) || self.was_outlawed(process, life.born);
@@ -112,7 +127,7 @@ impl Oracle {
             ),
             (
                 Exemption::GeneratorStopped,
-                tasks.clone().any(|call| self.may_stop_generator(call, worker, env)),
+                tasks.clone().any(|call| self.may_stop_generator(call, worker, transfers, env)),
             ),
             (Exemption::AttemptGivenUp, tasks.any(|call| self.may_be_given_up(call, worker, env))),
         ])

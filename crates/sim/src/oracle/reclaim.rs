@@ -227,11 +227,13 @@ impl Oracle {
 
     /// Whether the node has nothing in memory, and all that it has on disk is of tables that are kept for a silent driver.
     pub fn keeps_replicas_of_loans(&self, machine: &Machine, machines: &Machines) -> bool {
-        let has_recipes = |it: &Machine| it.core.leftovers().iter().any(|(table, _)| *table == "tasks");
+        let has_copies_elsewhere =
+            |it: &Machine| it.core.leftovers().iter().any(|(table, _)| ["tasks", "mirrors"].contains(table));
         let is_kept = |owner: OwnerId| {
             self.was_suspended(owner)
                 || self.history.taken_for_silent_drivers.contains(&owner.node)
-                || self.may_keep_loans(owner.node) && machines.get(owner.node).is_some_and(has_recipes)
+                || self.may_keep_loans(owner.node)
+                    && machines.get(owner.node).is_some_and(has_copies_elsewhere)
         };
         matches!(machine.core.leftovers()[..], [("copies", _), ("extents", _)])
             && machine.core.usage().store_bytes == 0
@@ -298,6 +300,16 @@ impl Oracle {
         }
         if let Some(call) = pending.iter().find(|call| self.may_be_held_back(call, machines, env)) {
             env.exemptions.grant(Exemption::TaskHeldBack, call.id);
+            self.active_at = env.now();
+            return Ok(());
+        }
+        // A last try waits for a node that is restarting. Whether it may is for `starvation.rs` to judge.
+        let awaits_last_try = |call: &&Rc<Call>| {
+            call.attempts.borrow().last_failure().is_some()
+                && machines.running().any(|it| self.may_be_kept_from(call, it.id, machines, env))
+        };
+        if let Some(call) = pending.iter().find(awaits_last_try) {
+            env.exemptions.grant(Exemption::NodeFailedTasks, call.id);
             self.active_at = env.now();
             return Ok(());
         }

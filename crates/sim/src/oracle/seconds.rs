@@ -63,6 +63,7 @@ impl Oracle {
 
     /// At rest, each value that needs it has a lasting copy on its owner's node or on two others, unless no further node has room.
     pub(super) fn check_copies_at_rest(&self, plan: &Plan, machines: &Machines, env: &mut Env) -> Checked {
+        let settled = env.ago(REPLACED_WITHIN);
         for owner in machines.running() {
             for copy in owner.core.doubted_values() {
                 let (keepers, others): (Vec<_>, Vec<_>) =
@@ -71,6 +72,7 @@ impl Oracle {
                 let has_room = |it: &&Machine| {
                     (it.id == owner.id || plan.nodes[it.slot].resources.cpu > 0)
                         && !self.history.with_full_disks.contains_key(&it.id)
+                        && self.history.joined_at(it.id).is_some_and(|at| at <= settled)
                 };
                 env.coverage.add(
                     "audit: of a doubted value that its owner lacks",
@@ -100,7 +102,8 @@ impl Oracle {
         let is_doubted = call.task.nature == Nature::Doubted
             || (call.task.nature != Nature::Random && call.inputs.iter().any(is_unverified));
         let owner = origin.owner.node;
-        let has_disk_failed = self.history.with_full_disks.contains_key(&owner)
+        let has_disk_failed = (self.history.with_full_disks.contains_key(&owner)
+            && !self.had_room_elsewhere(call, env))
             || self.results.values().any(|entry| entry.rotten_on.contains(&owner));
         let is_excused = || {
             let between =
@@ -115,6 +118,21 @@ impl Oracle {
             "it relied on its recipe"
         );
         Ok(())
+    }
+
+    /// Whether some node could have taken a copy of the task's output at any time since it was submitted.
+    fn had_room_elsewhere(&self, call: &Call, env: &Env) -> bool {
+        let (history, owner) = (&self.history, call.id.owner.node);
+        history.plans.iter().any(|(&node, plan)| {
+            node != owner
+                && plan.resources.runs_tasks()
+                && plan.store_bytes >= self.largest_value(call)
+                && history.was_described(node, owner, call.submitted)
+                && !history.stopped.contains_key(&node)
+                && !history.with_full_disks.contains_key(&node)
+                && !self.results[&call.id.first_output()].rotten_on.contains(&node)
+                && env.troubles.hindered_until(&[Site::Node(node), Site::Node(owner)]) < call.submitted
+        })
     }
 
     /// The result, and all that it was made from.
@@ -150,8 +168,7 @@ impl Oracle {
                 && second - first <= REPLACED_WITHIN + env.troubles.worst_delay(&path, first, second)
         };
         // A damaged copy is found only when it is read, which may be when the other is lost.
-        let is_lost_unseen =
-            |node| entry.rotten_on.contains(&node) || self.may_have_dropped_orphans(node, owner, env);
+        let is_lost_unseen = |node| entry.rotten_on.contains(&node) || self.have_orphans_expired(owner, env);
         let are_lost = |one, other| {
             is_lost_unseen(one) && (is_lost_unseen(other) || lost_at(other).next().is_some())
                 || lost_at(one).any(|first| lost_at(other).any(|second| is_too_soon(first, second)))
@@ -159,11 +176,9 @@ impl Oracle {
         keepers.iter().any(|&one| keepers.iter().any(|&other| one != other && are_lost(one, other)))
     }
 
-    /// A node keeps a silent driver's values only for a time, and only while it has room.
-    fn may_have_dropped_orphans(&self, node: NodeId, driver: NodeId, env: &Env) -> bool {
-        let history = &self.history;
-        history.first_declared_at(driver).zip(history.outlawed_until(driver)).is_some_and(|(from, until)| {
-            until.min(env.now()) - from >= ORPHANS_KEPT_FOR || history.disk_was_full(node, from)
-        })
+    /// Nodes keep a silent driver's values only for a time.
+    fn have_orphans_expired(&self, driver: NodeId, env: &Env) -> bool {
+        let absence = self.history.first_declared_at(driver).zip(self.history.outlawed_until(driver));
+        absence.is_some_and(|(from, until)| until.min(env.now()) - from >= ORPHANS_KEPT_FOR)
     }
 }

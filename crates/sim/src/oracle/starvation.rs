@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_core::timing::{CATCH_UP, EXPECTED_BACK_FOR, HEAD_SILENCE, LEASE, VERDICT_AFTER};
 use tenure_core::{
-    INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, ResultKind, TaskId, Time, UNIT,
+    CopyId, INLINE_BYTES, JobId, NodeId, OwnerId, Resources, ResultId, ResultKind, TaskId, Time, UNIT,
 };
 
 use super::{Call, Exemption, Oracle, Value};
@@ -218,13 +218,19 @@ impl Oracle {
     }
 
     fn is_ready(&self, call: &Call, machines: &Machines) -> bool {
-        let is_intact = |value: &Rc<Value>| {
-            value.size < INLINE_BYTES || machines.running().any(|it| it.store.has(value.checksum))
+        // Freed bytes are of no use, though nothing has overwritten them. Only a rebuild reads its owner's own copy of an input.
+        let is_intact = |input: ResultId, value: &Rc<Value>| {
+            let is_named = |it: &Machine| {
+                it.core.has_copy(CopyId { result: input, checksum: value.checksum })
+                    || (call.runs.get() > 0 && input.owner != call.id.owner)
+            };
+            value.size < INLINE_BYTES
+                || machines.running().any(|it| it.store.has(value.checksum) && is_named(it))
         };
         let is_available = |&input: &ResultId| {
             !self.history.is_dead(input.owner)
                 && self.call(input).is_none_or(|maker| !machines.is_pending(maker.id))
-                && self.values_that_stand(input).any(is_intact)
+                && self.values_that_stand(input).any(|value| is_intact(input, value))
         };
         let driver = crate::driver_of(call.job.driver());
         let is_away =
@@ -346,7 +352,16 @@ impl Oracle {
         let has_input = |it: &&Machine| self.input_values(call).any(|value| it.store.has(value.checksum));
         let sources: Vec<_> = machines.running().filter(has_input).map(|machine| machine.id).collect();
         let lenders = self.lenders(call);
-        let nodes: Vec<_> = sources.iter().chain(&runners).chain(&lenders).copied().chain([idle]).collect();
+        let sent = &call.attempts.borrow().sent;
+        let left_lately = sent.windows(2).filter(|pair| pair[1].at > since).map(|pair| pair[0].to);
+        let nodes: Vec<_> = sources
+            .iter()
+            .chain(&runners)
+            .chain(&lenders)
+            .copied()
+            .chain(left_lately)
+            .chain([idle])
+            .collect();
         let is_new_to =
             |node, to| node != to && self.history.introduced(to, node).is_none_or(|at| at > since);
         let was_tried = call.runners.borrow().contains(&idle);
@@ -388,6 +403,11 @@ impl Oracle {
                 && machines.running().any(|it| has_it(&it))
                 && machines.running().filter(has_it).all(is_failing)
         };
+        let is_on_owners_node = machines.get(owner).is_some_and(|it| it.core.has_attempt_of(call.id));
+        let isolator = match call.attempts.borrow().sent.last() {
+            _ if is_on_owners_node && self.count_strikes(call, machines, env) > 1 => Some(owner),
+            sent => sent.filter(|sent| sent.is_isolated).map(|_| runners[0]),
+        };
         let has_started_worker = |&node: &NodeId| self.history.worker_started(node, call.job, since);
         Exemption::first_of([
             (
@@ -412,8 +432,7 @@ impl Oracle {
             ),
             (
                 Exemption::TaskAwaitsIsolation,
-                call.attempts.borrow().sent.last().is_some_and(|sent| sent.is_isolated)
-                    && self.waits.isolated_at.get(&runners[0]) > Some(&since),
+                isolator.is_some_and(|node| self.waits.isolated_at.get(&node) > Some(&since)),
             ),
             (Exemption::TaskHeldBack, self.may_be_held_back(call, machines, env)),
             (Exemption::TaskAwaitsLease, self.may_await_lease(call, WAIT_LIMIT, env)),
@@ -550,7 +569,7 @@ impl Oracle {
 
     /// Whether the job's tasks have failed on the node often and lately enough for this one to keep away, and it has
     /// another node to go to.
-    fn may_be_kept_from(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
+    pub(super) fn may_be_kept_from(&self, call: &Call, node: NodeId, machines: &Machines, env: &Env) -> bool {
         let has_failed = |least, within| {
             let failures = self.history.failures.get(&(call.job, node));
             failures.is_some_and(|&(count, last)| count >= least && last > env.ago(within + WAIT_LIMIT))

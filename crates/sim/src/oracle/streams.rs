@@ -5,8 +5,9 @@
 
 use tenure_core::{Got, OwnerId, ResultId, StreamEnd, TaskId, Time};
 
-use super::{Call, Oracle};
+use super::{Call, Entry, Oracle};
 use crate::env::Env;
+use crate::shell::Transfers;
 use crate::violation::{Checked, ensure};
 
 /// What a generator's reader has seen and done.
@@ -58,23 +59,37 @@ impl Oracle {
 
     /// Whether the generator's stream may have failed under this worker, or it may have to start again for an item that it has
     /// passed.
-    pub(super) fn may_stop_generator(&self, call: &Call, worker: OwnerId, env: &Env) -> bool {
+    pub(super) fn may_stop_generator(
+        &self,
+        call: &Call,
+        worker: OwnerId,
+        transfers: &Transfers,
+        env: &Env,
+    ) -> bool {
         let owner = call.id.owner.node;
         let was_disturbed = |node| {
             self.history.disturbed_at.get(&node) >= Some(&call.submitted)
                 || env.troubles.late_until(node) > call.submitted
+                || transfers.was_slow(node, call.submitted, env.now())
+        };
+        // The rebuild of a lost result needs the items that it was made from, though they have been freed.
+        let is_made_from_an_item = |(&result, entry): (&ResultId, &Entry)| {
+            entry.makers.iter().any(|&(node, _)| was_disturbed(node))
+                && self
+                    .lineage_of(result)
+                    .into_iter()
+                    .any(|it| call.has_item(it) && call.outputs().any(|own| own == it))
         };
         let mut items = call.outputs().filter(|&it| call.has_item(it)).map(|item| &self.results[&item]);
         (call.task.verify && self.has_item_differed(call))
             || (call.task.stream.is_some() && was_disturbed(worker.node))
+            || (call.task.stream.is_some() && self.results.iter().any(is_made_from_an_item))
             || items.any(|item| {
                 let lacks_room = |size| {
                     size > self.history.store_bytes[&owner]
                         || self.may_have_had_no_room(owner, call.submitted)
                 };
-                item.values.iter().any(|value| lacks_room(value.size))
-                    || !item.rotten_on.is_empty()
-                    || item.makers.iter().any(|&(node, _)| was_disturbed(node))
+                item.values.iter().any(|value| lacks_room(value.size)) || !item.rotten_on.is_empty()
             })
     }
 

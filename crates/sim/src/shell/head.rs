@@ -196,7 +196,7 @@ impl HeadServer {
         let mut effects = Vec::new();
         let next = core.poll(env.now(), &mut effects).max(Time { micros: env.now().micros + 1 });
         self.alarm.set(next, &mut env.agenda, Action::PollHead);
-        let withholds_verdicts = core.withholds_verdicts();
+        let (withholds_verdicts, awaits_quorum) = (core.withholds_verdicts(), core.awaits_quorum(env.now()));
         for effect in effects {
             env.note(Site::Head, format_args!("-> {effect:?}"));
             match effect {
@@ -240,13 +240,16 @@ impl HeadServer {
         }
         if withholds_verdicts {
             self.check_has_cause_to_withhold(machines, &oracle.history, env)?;
+        }
+        // It finds that it is in a minority sooner if a verdict is due, since it then asks every member to answer.
+        if withholds_verdicts || (awaits_quorum && self.missing_members(machines, env).1) {
             env.troubles.prolong(Trouble::HeadInMinority, env.now(), next + env.pace.poll);
         }
         Ok(())
     }
 
-    /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
-    fn check_has_cause_to_withhold(&mut self, machines: &Machines, history: &History, env: &Env) -> Checked {
+    /// The members that the head may not have heard lately, and whether that leaves it in a minority.
+    fn missing_members(&self, machines: &Machines, env: &Env) -> (Vec<Peer>, bool) {
         let is_missing = |peer: &Peer| {
             let sites = [Site::Head, Site::Node(peer.incarnation.node)];
             !machines.is_running(peer.incarnation.node)
@@ -254,9 +257,16 @@ impl HeadServer {
         };
         let (missing, heard): (Vec<_>, Vec<_>) = self.living().into_iter().partition(is_missing);
         let is_isolated = missing.len() > 1 && heard.iter().all(|peer| peer.address.ip() == HEAD_HOST);
+        let is_minority = missing.len() > heard.len() || is_isolated;
+        (missing, is_minority)
+    }
+
+    /// Other checks are lenient while the head withholds its verdicts, so it must have cause all the while.
+    fn check_has_cause_to_withhold(&mut self, machines: &Machines, history: &History, env: &Env) -> Checked {
+        let (missing, is_minority) = self.missing_members(machines, env);
         let is_overloaded =
             self.core.as_ref().is_some_and(Head::is_fleet_overloaded) && self.were_many_late(history, env);
-        if missing.len() > heard.len() || is_isolated || is_overloaded {
+        if is_minority || is_overloaded {
             self.last_in_minority = Some(env.now());
         }
         // A node that joins can end a minority, and the head sees that at its next count.
@@ -278,8 +288,12 @@ impl HeadServer {
                 Trouble::Behind(behind, _) => behind == site,
                 _ => trouble.parts(Site::Head, site),
             };
-            // Nothing that happens after its death makes it late.
-            let lived_until = history.stopped.get(&peer.incarnation.node).copied().unwrap_or(env.now());
+            // A trouble that begins after its death does not make it late. One that holds up its last heartbeats does.
+            let was_held_up = |at: Time| {
+                !env.troubles.total(Time { micros: at.micros.saturating_sub(1) }, at, delays_it).is_zero()
+            };
+            let died = history.stopped.get(&peer.incarnation.node).copied();
+            let lived_until = died.filter(|&at| !was_held_up(at)).unwrap_or(env.now());
             (!env.troubles.total(since, lived_until, delays_it).is_zero()).then(|| peer.address.ip())
         };
         // A member that only a lost folder had has never answered this head.

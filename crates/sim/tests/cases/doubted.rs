@@ -192,12 +192,14 @@ fn a_put_that_waits_for_a_failing_disk_takes_no_second_copy() {
 }
 
 #[test]
-fn second_copies_give_way_in_the_end_to_a_put_whose_disk_stays_at_fault() {
+fn a_put_fails_in_the_end_rather_than_take_the_room_of_second_copies() {
     let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
-    let steps = made.chain([sleep(10.0), put(LARGE, &[])]).chain((0..3).map(release));
-    with_a_small_store(1, steps).at(8.0, fail_disk(0, 400)).check(|report| {
+    let steps = made.chain([sleep(10.0), put(LARGE, &[]), sleep(20.0), get(0), get(1)]);
+    let script = with_a_small_store(1, steps).at(8.0, fail_disk(0, 400));
+    script.at(320.0, crash(1, Manner::Plain)).check(|report| {
         is_read(report);
-        assert!(report.took < Duration::from_secs(310), "{:?}", report.took);
+        assert!(report.exemptions.contains_key(&tenure_sim::Exemption::DiskFull), "the put has not failed");
+        assert!(report.took < Duration::from_secs(350), "{:?}", report.took);
     });
 }
 
@@ -267,9 +269,8 @@ fn it_does_not_wait_if_there_is_no_other_node() {
     });
 }
 
-/// Open: seeds-1. The driver's two second copies give way to its `put` values, and the only other node then dies.
+/// The driver's `put` values need the room of its two second copies, and the only other node then dies.
 #[test]
-#[should_panic(expected = "seeds-1")]
 fn a_second_copy_stays_though_a_put_needs_its_room() {
     let is_lost = |puts: usize| {
         let made = (0..2).flat_map(|place| [submit(doubted(leaf(1)), &[], &[]), finish(place)]);
@@ -284,5 +285,5 @@ fn a_second_copy_stays_though_a_put_needs_its_room() {
         passes(&script.at(15.0, crash(1, Manner::Plain)).0).coverage.total("error: nondeterministic") > 0
     };
     assert!(!is_lost(2));
-    assert!(!is_lost(4), "seeds-1: a ready result was lost with one node");
+    assert!(!is_lost(4), "a ready result was lost with one node");
 }

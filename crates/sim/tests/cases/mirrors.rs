@@ -131,10 +131,9 @@ fn puts_that_are_spilled_for_a_download_outlast_damage_while_their_mirrors_are_o
     reads_all_after_damage(script.at(0.9, Fault::Pause(Place::Node(1), Duration::from_secs(1))), 1.8);
 }
 
-/// Open: seeds-2. Views fill the store, so the last `put` goes straight to the disk, which damages it while the only other
+/// Views fill the store, so the last `put` goes straight to the disk, which damages it while the only other
 /// node is paused.
 #[test]
-#[should_panic(expected = "seeds-2")]
 fn a_put_that_goes_straight_to_disk_outlasts_damage_before_it_has_a_mirror() {
     let is_lost = |damaged_at| {
         let viewed = [put(LARGE, &[]), put(LARGE, &[]), get(0), get(1), sleep(1.0)];
@@ -145,5 +144,5 @@ fn a_put_that_goes_straight_to_disk_outlasts_damage_before_it_has_a_mirror() {
         passes(&script.0).coverage.total("error: corrupt") > 0
     };
     assert!(!is_lost(15.0));
-    assert!(!is_lost(1.5), "seeds-2: the put had returned, and was lost");
+    assert!(!is_lost(1.5), "the put had returned, and was lost");
 }

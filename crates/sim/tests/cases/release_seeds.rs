@@ -33,23 +33,11 @@ fn a_task_that_has_brought_down_one_node_is_not_blamed_for_four() {
     passes(&Plan::from_seed(65008736));
 }
 
-/// Open: known-61.
+/// `journal/failing-seeds.md` explains each.
 #[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_task_that_awaits_isolation_on_its_own_node_has_not_starved() {
-    passes(&Plan::from_seed(66007458));
-}
-
-/// Open: known-61. A pack of recipes gets a new mirror, which is in memory for a moment.
-#[test]
-#[should_panic(expected = "Reclaimed")]
-fn a_value_that_only_lingers_is_not_copied_again() {
-    passes(&Plan::from_seed(44257));
-}
-
-/// Open: known-61.
-#[test]
-#[should_panic(expected = "NoStarvation")]
-fn a_generator_soon_leaves_a_dead_node_with_no_head() {
-    passes(&Plan::with_generators(530));
+fn the_seeds_that_were_traced_later_keep_every_promise() {
+    let plain = [44257, 48414, 42007758, 51000102, 51010665, 51011290, 66007458].map(Plan::from_seed);
+    let generators = [530, 678, 2236, 2601, 2792].map(Plan::with_generators);
+    let writers = [42221, 45653].map(Plan::with_writers);
+    plain.iter().chain(&generators).chain(&writers).for_each(|plan| drop(passes(plan)));
 }

@@ -629,16 +629,12 @@ fn what_a_dead_driver_borrowed_is_reclaimed_in_time_even_if_the_head_goes_during
             .driver(lend.clone())
             .at(3.0, crash(0, Silent))
     };
-    script().check(|report| saw(report, "disk: spilled", 1..=1));
+    // The value goes to disk, and so does its mirror.
+    script().check(|report| saw(report, "disk: spilled", 2..=2));
     for at in [8.0, 15.0, 21.4] {
         let no_head =
             Fault::CrashHead { manner: Silent, restart_after: seconds(60.0), folder: Folder::Current };
-        script().at(at, no_head).check(|report| {
-            // With no verdict it is still held when it goes to disk, so it gets a mirror, which goes to disk too.
-            let mirrors = report.coverage.total("message: spare");
-            assert!(mirrors <= 1);
-            saw(report, "disk: spilled", 1 + mirrors..=1 + mirrors);
-        });
+        script().at(at, no_head).check(|report| saw(report, "disk: spilled", 2..=2));
     }
 }
 

@@ -1,7 +1,6 @@
 //! The copies of a doubted value that only recipes need, and that its owner's node does not keep (`results/doubted.rs`).
 //!
-//! **Such a value keeps its two copies, and `seconds` looks after them as it did while it was held.** They move to disk. Either
-//! of them gives way to a value that is held, but only if no other node will take it.
+//! **Such a value keeps its two copies, and `seconds` looks after them as it did while it was held.** They move to disk.
 
 use super::seconds;
 use crate::owner::state::OwnerState;

@@ -2,8 +2,11 @@
 //!
 //! Such a *mirror* is asked for as the value starts for the disk. If that disk damages the value, `copies` repairs it from there.
 //!
-//! The value stays in memory meanwhile (`store/lingering.rs`). **Nothing is refused for a mirror.** It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
-//! Another node is then asked, as it is when the mirror's node dies or drains. A mirror lasts while the value is held, or a rebuild may need it.
+//! **While some node takes mirrors, no held value is only on its owner's disk.** It stays in memory until its mirror is made
+//! (`store/lingering.rs`), and a `put` that had to be written straight to the disk does not return before that.
+//!
+//! Nothing is refused for a mirror. It is a spare copy, which its node drops when its disk runs low (`store/shares.rs`).
+//! Another node is then asked, as it is when the mirror's node dies or drains. A mirror lasts for as long as the owner keeps the value.
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
@@ -14,8 +17,8 @@ use super::requests::{self, Search, share_a_machine};
 use crate::context::Context;
 use crate::owner::state::OwnerState;
 use crate::services::Services;
-use crate::timing::DISK_REST;
-use crate::{CopyId, CopyPurpose, Map, Message, NodeId, Seq, Time};
+use crate::timing::{DISK_REST, WORKER_DISK_OUTAGE_LIMIT};
+use crate::{CopyId, CopyPurpose, Map, Message, NodeId, Reply, RequestId, Seq, Time};
 
 /// Mirrors share their owner's link with the job. One that is larger than this goes alone.
 const BYTES_IN_FLIGHT: u64 = 32 << 20;
@@ -34,6 +37,8 @@ pub(in crate::owner) struct Mirrors {
     holders: Map<Seq, NodeId>,
     /// The values that have lingered for their turns since the link was last idle.
     in_line: Vec<CopyId>,
+    /// The `put` calls that wait for their mirrors, and since when.
+    puts: Vec<(RequestId, Seq, Time)>,
     /// The nodes that are not asked, and until when.
     resting: Map<NodeId, Time>,
     /// When the mirrors on this machine may next be given up.
@@ -45,8 +50,6 @@ struct Request {
     node: NodeId,
     copy: CopyId,
     size: u64,
-    /// Whether the node had a copy already, which its tasks may be reading.
-    was_listed: bool,
 }
 
 impl Mirrors {
@@ -90,6 +93,46 @@ pub(in crate::owner) fn on_spilled(state: &mut OwnerState, seq: Seq, services: &
     }
 }
 
+/// A `put` has been written straight to the disk, and its process waits to be told whether it may rely on it.
+pub(in crate::owner) fn confirm(
+    state: &mut OwnerState,
+    request: RequestId,
+    seq: Seq,
+    services: &mut Services,
+) {
+    if let Some(copy) = kept_copy(state, seq, services) {
+        services.store.flush(copy, &mut services.cx);
+    }
+    on_spilled(state, seq, services);
+    state.mirrors.puts.push((request, seq, services.cx.now));
+    answer_puts(state, services);
+}
+
+pub(in crate::owner) fn stop_confirming(state: &mut OwnerState, request: RequestId, cx: &mut Context) {
+    if state.mirrors.puts.extract_if(.., |put| put.0 == request).next().is_some() {
+        cx.reply(state.results.owner.process, Reply::Waited { request, ready: Vec::new() });
+    }
+}
+
+/// A `put` is confirmed once it has a mirror, or no node takes one and it has been read back. It is not if the disk has damaged it, or still cannot read it.
+fn answer_puts(state: &mut OwnerState, services: &mut Services) {
+    for (request, seq, since) in std::mem::take(&mut state.mirrors.puts) {
+        let Mirrors { asked, waiting, holders, .. } = &state.mirrors;
+        let is_coming = asked.contains_key(&seq) || (waiting.contains(&seq) && !asked.is_empty());
+        let is_unproven = |copy| services.store.is_suspect(copy) || services.store.awaits(copy);
+        let is_unproven = kept_copy(state, seq, services).map(is_unproven);
+        let is_safe = holders.contains_key(&seq) || (!is_coming && is_unproven == Some(false));
+        let has_failed = services.cx.now - since >= WORKER_DISK_OUTAGE_LIMIT
+            && kept_copy(state, seq, services).is_some_and(|copy| services.store.is_suspect(copy));
+        if !is_safe && (is_coming || (is_unproven.is_some() && !has_failed)) {
+            state.mirrors.puts.push((request, seq, since));
+        } else {
+            let ready = is_safe.then_some(0).into_iter().collect();
+            services.cx.reply(state.results.owner.process, Reply::Waited { request, ready });
+        }
+    }
+}
+
 /// Nothing holds the value. A mirror that is no longer wanted, and is still on its way, is freed when it arrives.
 pub(super) fn on_released(state: &mut OwnerState, seq: Seq, cx: &mut Context) {
     let OwnerState { mirrors, results, .. } = state;
@@ -109,7 +152,7 @@ pub(in crate::owner) fn on_answer(
     services: &mut Services,
 ) {
     let seq = copy.result.seq;
-    let Request { node, was_listed, .. } = state.mirrors.asked.remove(&seq).expect("it is awaited");
+    let Request { node, .. } = state.mirrors.asked.remove(&seq).expect("it is awaited");
     if is_taken {
         services.store.stop_lingering(copy);
         state.results.add_copy(copy, node, &mut services.cx);
@@ -126,9 +169,6 @@ pub(in crate::owner) fn on_answer(
         state.mirrors.holders.insert(seq, node);
         state.results.stored_as(copy).expect("it is kept").copies.sort_by_key(|&each| each != cx.me.node);
         cx.send(node, Message::Spare(copy));
-        if !was_listed {
-            cx.send(node, Message::Park(vec![copy]));
-        }
     }
     advance(state, services);
 }
@@ -175,6 +215,7 @@ fn advance(state: &mut OwnerState, services: &mut Services) {
     if state.mirrors.asked.is_empty() {
         state.mirrors.in_line.drain(..).for_each(|copy| services.store.stop_lingering(copy));
     }
+    answer_puts(state, services);
 }
 
 /// Asks for mirrors in turn, while there is a node to ask and room on the link.
@@ -194,13 +235,14 @@ fn ask_in_turn(state: &mut OwnerState, services: &mut Services) {
             }
             let Some(node) = choose_node(state, seq, services) else { return };
             let size = state.results.stored_as(copy).expect("it is kept").size;
-            state
-                .mirrors
-                .asked
-                .insert(seq, Request { node, copy, size, was_listed: is_listed(state, copy, node) });
+            state.mirrors.asked.insert(seq, Request { node, copy, size });
             bytes += size;
             services.store.linger(copy, services.cx.now);
             requests::ask(state, seq, CopyPurpose::Mirror, node, &mut services.cx);
+        } else if !state.mirrors.asked.contains_key(&seq)
+            && let Some(copy) = state.results.copy_on(seq, services.cx.me.node)
+        {
+            services.store.stop_lingering(copy);
         }
         state.mirrors.waiting.remove(&seq);
     }

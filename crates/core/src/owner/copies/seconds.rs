@@ -7,9 +7,8 @@
 //! The second copy belongs on the owner's node, where no other node's death can touch it. It goes to another machine only
 //! while the owner is [short of room](Shortage), and the owner then [fetches it later](super::fetching).
 //!
-//! A node that drains, or needs the room, keeps its second copy until another has taken one. If none will, the copy is
-//! given up, so that a precaution does not fail a task. But that is only once the first copy's node has said that it still has it,
-//! and never for a fault of the disk that may pass.
+//! **No copy that a value needs is given up for room** ([`may_leave`]). A node that needs the room keeps its copy until another
+//! has taken one, and whoever wants that room waits or fails, as for any other full store.
 //!
 //! **New outputs wait for room for their second copy**, and their task fails if none comes. They do not wait for a machine:
 //! in a cluster of one node, they are ready with one copy.
@@ -82,7 +81,7 @@ pub(in crate::owner) enum Goal {
     Secure(TaskSeq, AttemptId),
     /// The result is ready, and its second copy is lost or is on the first one's machine.
     Replace,
-    /// This node's second copy has to go, even if no other node takes one.
+    /// This node drains, or needs the room of its second copy.
     Vacate(NodeId),
     /// The owner's own copy is to go, but only once two other nodes have theirs.
     HandOn,
@@ -156,7 +155,7 @@ fn proceed(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     };
     let (Services { cx, store, .. }, size) = (&*services, *size);
     let is_here = store.has(state.results.copy(seq, *checksum));
-    let may_leave = may_go_elsewhere(state, seq) && !super::is_first(state, seq, cx.me.node);
+    let may_move = may_go_elsewhere(state, seq) && !super::is_first(state, seq, cx.me.node);
     let shortage = if effort.goal == Goal::HandOn {
         Some(Shortage::Share)
     } else if effort.was_refused
@@ -165,7 +164,7 @@ fn proceed(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     {
         Some(Shortage::Room)
     } else {
-        (may_leave && !fetching::has_share_for(state, size, services)).then_some(Shortage::Share)
+        (may_move && !fetching::has_share_for(state, size, services)).then_some(Shortage::Share)
     };
     if shortage.is_some() && !is_another_nodes_need(effort, services) {
         warn_once(state, seq, services);
@@ -250,9 +249,11 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
     match effort.goal {
         Goal::Secure(..) => stop_waiting_if_in_vain(state, seq, services),
         Goal::Replace => draining::resume(state, seq, services),
-        Goal::Vacate(_) => {
+        Goal::Vacate(leaving) => {
             let first = state.results.get(seq).and_then(Entry::stored).expect("it is stored").copies[0];
-            requests::ask(state, seq, CopyPurpose::First, first, &mut services.cx);
+            if may_leave(leaving, first, services) {
+                requests::ask(state, seq, CopyPurpose::First, first, &mut services.cx);
+            }
         }
         Goal::HandOn => {
             state.handing_on.rest(services.cx.now);
@@ -261,6 +262,14 @@ fn give_up(state: &mut OwnerState, seq: Seq, services: &mut Services) {
         }
     }
     set_due(state, seq, Some(services.cx.now + PATIENCE));
+}
+
+/// Whether a second copy that no node will take may go, once the first copy's node has confirmed its own. It may if the
+/// value does not need it, or if its node is about to go in any case.
+fn may_leave(leaving: NodeId, first: NodeId, services: &Services) -> bool {
+    leaving != first
+        && !services.placement.is_draining(first)
+        && (first == services.cx.me.node || services.placement.is_draining(leaving))
 }
 
 /// A rebuild's outputs have been ready before, and have just come out the same. Refusing them would lose them, so they
@@ -460,7 +469,7 @@ pub(in crate::owner) fn on_crowded(
     }
 }
 
-/// A dropped value's first copy changes places with its second, so that it can move. If no node has taken a second, it is given up.
+/// A dropped value's first copy changes places with its second, so that it can move. If it has no second, it first gets one.
 fn crowd_out_first(state: &mut OwnerState, node: NodeId, copy: CopyId, services: &mut Services) {
     let seq = copy.result.seq;
     if let Some(second) = state.results.second(seq).filter(|&second| second != node) {
@@ -471,9 +480,7 @@ fn crowd_out_first(state: &mut OwnerState, node: NodeId, copy: CopyId, services:
         state.results.stored_as(copy).expect("it is listed").copies.sort_by_key(|&each| each != second);
         state.results.set_second(seq, node);
         relocate(state, seq, services);
-    } else if state.seconds.efforts.get(&seq).is_some_and(|effort| effort.is_resting) {
-        services.cx.send(node, Message::Spare(copy));
-    } else if !state.seconds.is_at_work_on(seq) {
+    } else if !state.seconds.efforts.contains_key(&seq) {
         let goal = if node == services.cx.me.node { Goal::Vacate(node) } else { Goal::Replace };
         begin(state, seq, goal, None, services);
     }
@@ -502,9 +509,7 @@ pub(super) fn on_adopted(state: &mut OwnerState, heir: NodeId, copy: CopyId, ser
     }
     if let Some(&Effort { goal: Goal::Vacate(leaving), is_resting: true, .. }) =
         state.seconds.efforts.get(&seq)
-        && leaving != heir
-        && !services.placement.is_draining(heir)
-        && (leaving != me || !services.store.may_fault_pass(&services.cx))
+        && may_leave(leaving, heir, services)
     {
         state.results.free_copies(seq, |node| node == leaving, &mut services.cx);
     }

@@ -183,7 +183,7 @@ pub(in crate::owner) fn undo(state: &mut OwnerState, seq: TaskSeq, services: &mu
     followers::take_back(state, attempt, services);
 }
 
-/// Outputs that wait only for a silent driver to confirm a revocation may do so for an hour, and need their runner no longer.
+/// Outputs that wait only for a silent driver to confirm a revocation may do so until its verdict, and need their runner no longer.
 pub(in crate::owner) fn settle_if_secured(state: &mut OwnerState, seq: TaskSeq, cx: &mut Context) {
     if let Some(Phase::Securing { runner, attempt, pending: 1 }) = state.tasks.phase(seq)
         && state.tasks.run(seq).awaits_revocations

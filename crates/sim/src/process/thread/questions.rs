@@ -40,6 +40,8 @@ pub enum Question {
     /// A round trip, so that the node knows of a result before anybody else can know its name.
     Publish(ResultId),
     RoomForPut(Rc<Value>),
+    /// Whether a `put` that went straight to the disk may return.
+    ConfirmPut(Handle, u64),
     RoomForOutput,
     RoomForItem(Rc<Value>),
     RoomToDiscard,
@@ -74,7 +76,13 @@ impl Thread {
         let sealed = client.seal(value, extent, scene.store);
         client
             .send(Request::Put { seq: value.result.seq, site: SiteId::default(), value: sealed }, scene.env);
-        self.row.extend([client.adopt(value.result, false, scene)]);
+        let handle = client.adopt(value.result, false, scene);
+        if extent.is_some_and(|extent| extent.is_on_disk()) {
+            let request = client.ask(|request| Request::ConfirmPut(request, value.result.seq), scene.env);
+            self.questions.push((request, Question::ConfirmPut(handle, value.size)));
+        } else {
+            self.row.extend([handle]);
+        }
     }
 
     pub(super) fn create(&mut self, size: u64, question: Question, client: &mut Client, env: &mut Env) {
@@ -214,6 +222,14 @@ impl Thread {
             (Question::Items, Reply::Stream(_, StreamReply::Items { values, end })) => {
                 self.on_items(&values, end, client, scene)?
             }
+            (Question::ConfirmPut(handle, size), Reply::Waited { ready, .. }) if ready.is_empty() => {
+                if !may_expire {
+                    scene.oracle.put_failed(handle.result, scene.env)?;
+                }
+                self.keep(vec![handle], Keep::Nothing, client, scene);
+                self.abort(Abort::NoRoom(StoreFull::for_disk_fault(size)));
+            }
+            (Question::ConfirmPut(handle, _), Reply::Waited { .. }) => self.row.extend([handle]),
             (Question::Publish(result), Reply::Waited { .. }) => scene.oracle.names.push(result),
             (Question::Hold(results, cover, keep, asked), Reply::Held { refused, .. }) => {
                 for &(result, why) in &refused {
