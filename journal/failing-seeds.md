@@ -49,6 +49,7 @@ In these the oracle was wrong about what had happened. No exemption was added, b
 | 42007758 | A pending task held the value, and its last try waited for a restarting node. The check at rest assumed that no such task is pending (`NodeFailedTasks`). |
 | 2601 with `--generators`, and K35 | The task had been on a node behind a cut until a moment before. The oracle looked only at its latest node (`TaskAwaitsNode`). |
 | 43000366, 43000505, 51002061 with `--small-drivers` | An input had lost both copies. The oracle took freed bytes, or another owner's copy under another name, for that input. |
+| 51011049 with `--small-drivers` | A pending task whose handle had been dropped held its input, while it waited for a lost node to come back with a copy. The check at rest took it for no reference. |
 | 51002027 with `--small-drivers` | The node that had room for a copy had joined 0.35 s before. |
 
 The two corrections that [the review](review-of-the-core.md) found too broad are narrower. `awaits_relisting` now ends 1 s after the returned driver could reach the owner. `has_outlasted_rivals` needs every other run of the task to have ended, by the oracle's own record.

@@ -503,8 +503,10 @@ def test_a_task_is_not_failed_by_the_read_of_an_earlier_tasks_thread(sandboxed):
 def leaves_a_waiter(handles):
     def wait():
         wait_until(flag("begun").exists, 60, "the next task")
-        tenure.wait(handles)
-        flag("told").touch()
+        try:
+            tenure.wait(handles)
+        except tenure.exceptions.OwnerLostError:
+            flag("told").touch()
 
     threading.Thread(target=wait, daemon=True).start()
 

@@ -86,7 +86,7 @@ struct Read {
     /// The items whose tasks show a failure and have not ended, and when to ask for them again.
     stalled: Vec<u32>,
     ask_for_stalled_at: Time,
-    /// The loss of an owner that a `wait` cannot do without. Even a poll is told of that (promise 4).
+    /// The loss of an owner of one of a `wait`'s results. Even a poll is told of that, unless it has enough without it (promise 4).
     silent_owner: Option<Arc<Failure>>,
     has_state: bool,
     /// When it first went on through a failure.
@@ -667,13 +667,14 @@ impl Read {
             return self.on_ready(item, Err(failure));
         }
         self.stalled.push(item.index);
-        let is_needed = self.items.len() + self.unseen.len() - self.stalled.len() < self.enough;
+        // Promise 4 holds however many other results the `wait` has.
+        let is_needed = is_silent || self.items.len() + self.unseen.len() - self.stalled.len() < self.enough;
         let due = self.opened + if is_silent { SILENT_OWNER_AWAITED_FOR } else { PRESUME_LOST_AFTER };
         if cx.now >= due {
             return if is_needed { Err(failure) } else { Ok(()) };
         }
         self.ask_for_stalled_at = self.ask_for_stalled_at.min(due);
-        if is_silent && is_needed {
+        if is_silent {
             self.silent_owner = Some(failure);
         }
         Ok(())

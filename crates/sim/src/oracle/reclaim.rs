@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_core::timing::EXPECTED_BACK_FOR;
 use tenure_core::{Extent, NodeId, OwnerId, ResultId, ResultKind, Time};
 
 use super::{Call, Exemption, Oracle};
@@ -265,7 +266,13 @@ impl Oracle {
             with_inside(self.holds.held_since(since).chain(self.items_open_since(since)).collect());
         // A task is submitted after those that make its inputs.
         for call in pending.iter().rev() {
-            if call.outputs().any(|output| live.contains(&output)) {
+            // One that nobody has read is to run all the same, and waits for a node that may come back with its input.
+            let awaits_copy = || {
+                let inputs = call.inputs.iter().flat_map(|&input| self.lineage_of(input));
+                self.history.stopped.values().any(|&at| since - at < EXPECTED_BACK_FOR)
+                    && inputs.filter_map(|it| self.call(it)).any(|maker| self.has_differed(maker))
+            };
+            if call.outputs().any(|output| live.contains(&output)) || awaits_copy() {
                 live.extend(with_inside(call.handles().collect()));
                 live.extend(self.input_snapshots_of(std::slice::from_ref(call)));
             }
