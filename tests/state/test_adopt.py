@@ -149,6 +149,18 @@ DATA = {
         "desk.DB.execute('pragma user_version = 7')\nprices(1)",
         None,
     ),
+    "a database that the driver fills through its module": (
+        "import sqlite3\nDB = sqlite3.connect(':memory:', check_same_thread=False)\n"
+        "def load(): DB.execute('pragma user_version = 7')\n"
+        "def price(_): return DB.execute('pragma user_version').fetchone()",
+        "desk.load()\nprices(1)",
+        None,
+    ),
+    "a function that compiles itself": (
+        "def price(_):\n    price.__code__ = (lambda _: 7).__code__\n    return 7",
+        "desk.price(0)\nprint(prices(1), end='')",
+        "[7]",
+    ),
     "an array that tasks scale": (
         "import numpy\nGRID = numpy.ones(2_000_000)\ndef price(_):\n    GRID[:] *= 2\n    return GRID[0]",
         "prices(1, 2)",
@@ -188,3 +200,9 @@ def test_writing_keeps_what_the_file_has(folder, case):
 def test_a_missing_script_is_an_error(folder):
     listing = folder.adopt()
     assert listing.returncode == 1 and "there is no script at" in listing.stderr
+
+
+OPEN_CASES = {
+    "test_no_line_is_written_that_would_change_the_answers[a database that the driver fills through its module]": "desk-57",
+    "test_no_line_is_written_that_would_change_the_answers[a function that compiles itself]": "desk-60",
+}

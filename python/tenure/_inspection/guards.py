@@ -9,7 +9,7 @@ it, or that both reads and changes it. A wrong "yes" only costs a worker.
 from collections.abc import Container, Iterable
 from types import CodeType, FunctionType
 
-from tenure._inspection.digests.ledger import Change
+from tenure._inspection.digests.ledger import Change, Trace
 from tenure._inspection.memo_shapes import shapes_in
 from tenure._inspection.uses import Uses
 from tenure._interpreter import bytecode, data_flow
@@ -47,13 +47,13 @@ class Guards:
             )
         return self._answers[key]
 
-    def may_follow(self, lasting: Iterable[str], changes: list[Change]) -> bool:
+    def may_follow(self, lasting: Iterable[str], changes: set[Trace]) -> bool:
         """Whether a variable that is never undone may say that one of these changes has been made."""
         for word in self._users.keys() & lasting:
             if word not in self._behind:
                 is_filled = any(word in data_flow.words_written_by(code) for code, _ in self._users[word])
                 self._behind[word] = _uses_of(self._testers_of(word, ("flag",)) if is_filled else [])
-            if self._behind[word].covers(it.trace for it in changes):
+            if self._behind[word].covers(changes):
                 return True
         return False
 
