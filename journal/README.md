@@ -11,7 +11,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [the-fork-oracle](the-fork-oracle.md) | Random calls are compared with real forks of their caller. |
 | [undoing-a-tasks-changes](undoing-a-tasks-changes.md), [memos](memos.md) | A task's changes are undone in place, and caches last. |
 | [one-namespace-for-the-script](one-namespace-for-the-script.md) | All the script's code in a task shares one copy of its globals. |
-| [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
+| [random-numbers-in-tasks](random-numbers-in-tasks.md), [imports-and-their-values](imports-and-their-values.md), [adopt](adopt.md), [ordinary-programs-tried](ordinary-programs-tried.md) | Each task's own stream, what an import may make differently, and the tool that finds declarations. |
 | [calling-functions-again](calling-functions-again.md) | A checkpoint's function is skipped only if it changed nothing. |
 | [nights-tried](nights-tried.md) | A new tester's killed and resumed nights, against unbroken runs. |
 | [a-worker-ends-as-python-does](a-worker-ends-as-python-does.md), [drafts-are-only-a-place-to-write](drafts-are-only-a-place-to-write.md), [history-outlives-its-head](history-outlives-its-head.md) | Exit handlers, threads, drafts and unsaved records. |

@@ -29,3 +29,5 @@ With both lines, that job took 7.6 s, beside 8.4 s for a plain loop and 73 s wit
 - An unreadable object that the driver has changed, such as a SQLite table that it has filled, looks like one that it has not. It gets `local`, with a sentence that asks for a check.
 - A variable that each task fills again and that is undone at no cost in workers is listed only if the ledger reports it.
 - The place of a change is found by name in the script and the variable's own module.
+
+A new tester's runs changed two things: a variable that costs workers goes on trial during the run, and one that looks like data is never `local`. [That page](ordinary-programs-tried.md#tenure-adopt) has the numbers.
