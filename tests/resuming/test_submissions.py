@@ -8,12 +8,13 @@ import signal
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 from cluster import kill_all, program
 
 from support.processes import Program, command, is_running
 from support.trace import eventually
-from tenure._resume.run import LEASE_S, Claim, Run
+from tenure._resume.run import LINGERING_S, Claim, Run
 from tenure._storage import open_address
 from tenure._submit.agents import Agents
 from tenure._submit.submission import Job, Outcome, Submission
@@ -228,19 +229,51 @@ def test_a_launch_that_meets_a_damaged_checkpoint_is_followed_by_another(desk, n
     assert command("wait", job).returncode == 0 and printed_by(job)[-1] == "second 81"
 
 
-def test_a_job_is_not_started_again_while_only_its_lease_cannot_be_written(desk, night, trace):
-    desk.start(2)
-    job = desk.submit("trace.stop_at('gate')")
+def break_lease(night):
     [lease] = eventually(lambda: [*Path(night.address).glob("submission-*/1-*/lease")], "the lease")
     while not lease.is_symlink():  # A broken link in place of its folder makes every write fail.
         with contextlib.suppress(OSError):
             shutil.rmtree(lease.parent)
             lease.parent.symlink_to("absent")
             lease = lease.parent
-    time.sleep(LEASE_S + 3)
+    return lease
+
+
+def test_a_job_is_not_started_again_while_only_its_lease_cannot_be_written(desk, night, trace):
+    desk.start(2)
+    job = desk.submit("trace.stop_at('gate')")
+    lease = break_lease(night)
+    time.sleep(LINGERING_S + 1)
     lease.unlink()
     trace.open("gate")
     assert (command("wait", job).returncode, trace.count("gate")) == (0, 1)
+
+
+def test_a_script_that_reaches_neither_storage_nor_cluster_ends_before_the_next_begins(desk, night, trace):
+    desk.start(2)
+    job = desk.submit("trace.stop_at('gate')")
+    old = psutil.Process(trace.wait_for("gate").pid)
+    lease = break_lease(night)
+    desk.cluster.head.kill()
+    eventually(lambda: trace.count("gate") > 1 or not old.is_running(), "the script's end", LINGERING_S)
+    assert trace.count("gate") == 1
+    lease.unlink()
+    desk.cluster.head.start()
+    trace.open("gate")
+    eventually(lambda: trace.count("gate") == 2, "the next launch", RESTART_LIMIT_S)
+    assert command("wait", job).returncode == 0
+
+
+def test_a_job_says_while_it_runs_that_its_files_cannot_be_saved(desk, night, trace):
+    desk.start(1)
+    job = desk.submit("trace.stop_at('gate'); open('report', 'w').close(); trace.stop_at('end')")
+    trace.wait_for("gate")
+    (obstacle := Path(night.address, f"submission-{job}", "files")).touch()
+    trace.open("gate")
+    desk.in_background("logs", "-f", job).wait_for_output("are not being saved as it runs")
+    obstacle.unlink()
+    trace.open("end")
+    assert command("wait", job).returncode == 0
 
 
 @pytest.mark.parametrize(

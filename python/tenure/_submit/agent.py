@@ -78,6 +78,11 @@ class Agent:
     def is_running(self, id: str, folder: str) -> bool:
         return any((launch := it.launch) and launch.claim.folder == folder for it in self._of(id))
 
+    def launch_number(self, address: str, id: str) -> int:
+        """That of the launch which this node is running, or 0."""
+        supervisor = self._supervisors.get(_key(address, id))
+        return launch.claim.number if supervisor and (launch := supervisor.launch) else 0
+
     def _of(self, id: str, run: str | None = None) -> list[Supervisor]:
         return [it for it in self._in(run) if it.job.id == id]
 

@@ -2,9 +2,10 @@
 
 **The outcome is recorded before anything acts on it, and the first to record one wins.** So a run is closed
 only after a success that no kill has come before.
+
+**A script that another node may replace runs only while its lease is renewed, or all its standbys answer.**
 """
 
-import contextlib
 import functools
 import math
 import os
@@ -19,9 +20,10 @@ from tenure._api import job_notes
 from tenure._code import cache, parcels
 from tenure._native import make_private_folder
 from tenure._resume import mounts
-from tenure._resume.run import LEASE_S, Claim, Run
+from tenure._resume.run import LEASE_S, LINGERING_S, Claim, Run
 from tenure._storage import Storage, open_address
 from tenure._submit import folders
+from tenure._submit.agents import QUICK_S
 from tenure._submit.driver import Driver, Output
 from tenure._submit.outages import TICK_S, despite_outages
 from tenure._submit.submission import KILLED, Job, Outcome, Submission
@@ -30,6 +32,10 @@ from tenure._submit.written_files import WrittenFiles
 _KILL_GRACE_S = 5.0
 _LONGEST_PAUSE_S = LEASE_S - TICK_S - 1.25
 """A lease may be a tick old as a pause begins, and the kernel's kill comes up to 1.1 s late."""
+_UNRENEWED_S = LINGERING_S - 4
+"""The next script starts no sooner than `LINGERING_S` after the last renewal."""
+_UNHEARD_S = LINGERING_S - LEASE_S - QUICK_S - 1
+"""Nor does it start sooner than this, and a second, after a standby has given up on this node's answer."""
 _POLL_S = 0.25
 _NOTES_POLL_S = 0.02
 _EARLY_FILES_BYTES = 100 << 20
@@ -40,8 +46,17 @@ _RUN_PATIENCE_S = 300.0
 
 
 class Launch:
-    def __init__(self, submission: Submission, job: Job, claim: Claim, scratch: Path) -> None:
-        self.claim = claim
+    def __init__(
+        self,
+        submission: Submission,
+        job: Job,
+        claim: Claim,
+        scratch: Path,
+        ask_standbys: Callable[[], int | None],
+    ) -> None:
+        """`ask_standbys` gives the number of the latest launch that they run, or `None` if one is silent."""
+        self.claim, self._ask_standbys = claim, ask_standbys
+        self._renewed_at = self._heard_at = time.monotonic()
         self._submission, self._job, self._scratch = submission, job, scratch
         self._output = Output(functools.partial(submission.write_output, claim))
         self._writing = threading.Lock()
@@ -105,9 +120,23 @@ class Launch:
         self._heed_later_claim()
         with self._writing:
             if not self._is_over.is_set():
+                began = time.monotonic()
                 self._submission.launches.renew(self.claim, 0)
+                self._renewed_at = began
                 self._save_notes()
                 self._output.save()
+
+    def _keep_in_touch(self) -> None:
+        """While the storage fails, only the standbys can say that none of them has taken over."""
+        if (began := time.monotonic()) > self._renewed_at + LEASE_S:
+            latest = self._ask_standbys()
+            if latest is not None and latest > self.claim.number:
+                self._stop_within(0)
+            elif latest is not None:
+                self._heard_at = began
+
+    def _is_cut_off(self) -> bool:
+        return time.monotonic() > max(self._renewed_at + _UNRENEWED_S, self._heard_at + _UNHEARD_S)
 
     def _keep_notes(self) -> None:
         """A driver that has opened a run saves no name until then."""
@@ -143,8 +172,12 @@ class Launch:
         except Exception as error:  # Such as a full disk, which the next machine may not have.
             return Outcome(1, f"could not be started: {error}"), True
         _repeat(self._keep_notes, until=self._has_script_ended, pause_s=_NOTES_POLL_S)
+        _repeat(self._keep_in_touch, until=self._has_script_ended)
         (saver := threading.Thread(target=self._keep_files, args=[files], daemon=True)).start()
         while (status := driver.status(within_s=_POLL_S)) is None:
+            if may_be_replaced and self._is_cut_off():
+                self._output.say("This node can reach neither the storage nor its standbys, so it stops.")
+                self._stop_within(0)
             if time.monotonic() >= self._stop_at:
                 driver.kill()
         self._has_script_ended.set()
@@ -174,12 +207,17 @@ class Launch:
         return open_address(f"{tempfile.gettempdir()}/tenure-files-{os.urandom(8).hex()}")
 
     def _keep_files(self, files: WrittenFiles) -> None:
-        """It rests for a tick, or for ten times as long as a save took."""
-        rest_s = TICK_S
+        """It rests for a tick, or for ten times as long as a save took. The script goes on if that fails."""
+        rest_s, failing_since, has_warned = TICK_S, math.inf, False
         while not self._has_script_ended.wait(rest_s):
             began = time.monotonic()
-            with contextlib.suppress(Exception):  # The script goes on while the storage fails.
-                self._save(files, _EARLY_FILES_BYTES)
+            try:
+                failures = [f"{name!r}, {it}" for name, it in self._save(files, _EARLY_FILES_BYTES).items()]
+            except Exception as error:
+                failures = [str(error)]
+            failing_since = min(failing_since, began) if failures else math.inf
+            if not has_warned and (has_warned := began > failing_since + _FILE_PATIENCE_S):
+                self._output.say(f"The script's files are not being saved as it runs: {failures[0]}")
             rest_s = max(TICK_S, 10 * (time.monotonic() - began))
 
     def _save(self, files: WrittenFiles, limit_bytes: float) -> dict[str, Exception]:

@@ -20,6 +20,7 @@ from tenure.exceptions import ClusterConnectionError
 _STANDBYS = 4
 """If 30% of a fleet goes at once, one job in 400 loses all of these together with its driver's machine."""
 _POLL_S = 0.05
+_ANSWER_S = 3
 _RECRUIT_EVERY_S = 5.0
 _OTHERS_FIRST_S = 3.0
 """After a launch has died here, the standbys have this long to take the next."""
@@ -38,7 +39,10 @@ class Supervisor:
         self.is_done = False
         """The job has an outcome, its last launch is over, and the runs of a success are closed."""
         self._cluster, self._node, self._launches, self._scratch = cluster, node, submission.launches, scratch
+        self._address = submission.run.storage.address
         self._standbys: list[int] = []
+        self._recruited = set[int]()
+        """All that have been standbys. One that was out of reach for a while still stands by."""
         self._is_abandoned = False
         self._killed: Outcome | None = None
 
@@ -85,13 +89,11 @@ class Supervisor:
                 first_of_each[it.machine] != it,
             )
         )
-        request: agents.Request = (
-            "stand_by",
-            {"address": self.submission.run.storage.address, "id": self.job.id},
-        )
+        request: agents.Request = "stand_by", {"address": self._address, "id": self.job.id}
         self._standbys = [
             *self._cluster.ask_all([it.node for it in others[:_STANDBYS]], request, int(LEASE_S)).by_node
         ]
+        self._recruited = self._recruited.union(self._standbys)
         return len(self._standbys)
 
     def _keep_standbys(self) -> None:
@@ -132,7 +134,8 @@ class Supervisor:
         return False
 
     def _run(self, claim: Claim, not_before: float) -> bool:
-        self.launch = launch = Launch(self.submission, self.job, claim, self._scratch / claim.folder)
+        scratch = self._scratch / claim.folder
+        self.launch = launch = Launch(self.submission, self.job, claim, scratch, self._latest_elsewhere)
         try:
             if self._killed is not None:
                 launch.kill(self._killed)
@@ -144,6 +147,15 @@ class Supervisor:
             return self._take_a_turn()
         time.sleep(_OTHERS_FIRST_S if self._standbys else 0)
         return False
+
+    def _latest_elsewhere(self) -> int | None:
+        """The latest launch that another node is running, or 0. `None` if a live standby has not said."""
+        request: agents.Request = "launch_number", {"address": self._address, "id": self.job.id}
+        with contextlib.suppress(ClusterConnectionError):
+            alive = [it.node for it in self._cluster.hosts() if it.node in self._recruited]
+            numbers = self._cluster.ask_all(alive, request, _ANSWER_S).by_node
+            return max(numbers.values(), default=0) if len(numbers) == len(alive) else None
+        return None
 
     def _settle(self, end: Claim, outcome: Outcome) -> bool:
         """The last launch may still be stopping its script, or have died before closing its runs."""
@@ -161,8 +173,11 @@ class Supervisor:
         return not (lease and lease.is_released) and self._is_vouched_for(launch)
 
     def _is_vouched_for(self, launch: Claim) -> bool:
-        """A lease also runs out while the storage is full, and that is no reason to stop the script."""
-        with contextlib.suppress(AgentError, ClusterConnectionError):
+        """A lease also runs out while the storage is full, and that is no reason to stop the script.
+
+        With no head it raises, since a launch goes on while all the standbys that the head knows can hear it.
+        """
+        with contextlib.suppress(AgentError):
             request: agents.Request = "is_running", {"id": self.job.id, "folder": launch.folder}
             return bool(self._cluster.ask(int(launch.manifest["node"]), request, patience_s=agents.QUICK_S))
         return False
