@@ -1,4 +1,4 @@
-"""Versions 2 and 3 are frozen. Never make these samples again: a new format gets new ones beside them.
+"""Versions 2 to 4 are frozen. Never make these samples again: a new format gets new ones beside them.
 
 A `draft` was saved by e592424b, before the last amendments of version 2.
 """
@@ -23,6 +23,7 @@ COMPUTED = {
     "format-2-draft": ["error", "half batch"],
     "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer"],
     "format-3": ["error", "half batch"],
+    "format-4": ["actor", "command", "lost"],
 }
 
 
@@ -62,10 +63,18 @@ def test_each_field_of_format_3_is_used_in_its_sample():
         "old"
     }
     assert {it.kind for it in entries} == {"", "put", "record"}
-    assert {name for it in segments for name, value in it.items() if value} == set(vars(Segment()))
+    assert {name for it in segments for name, value in it.items() if value} == {*vars(Segment())} - {
+        "outputs"
+    }
     assert any("\0" in it.name for it in entries)
     pickles = b"".join(it.read_bytes() for it in SAMPLES.glob("format-3/run/*/values/*"))
     assert b"\x03set" in pickles and b"\x06global" in pickles
+
+
+def test_each_kind_of_output_is_in_the_sample_of_format_4():
+    files = [it for each in documents("format-4/run/*/index/*") for it in each["outputs"].values()]
+    kinds = {state and state[0] for it in files for state in it.values()}
+    assert kinds == {None, "written", "appended", "updated", "container"}
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():

@@ -63,6 +63,8 @@ pub struct Method<'a> {
 pub struct Arguments<'a> {
     /// Names a call that a task made. Unlike the call's id, it is the same each time that task is run.
     pub lineage: Option<u64>,
+    /// The number of the checkpoint for which the call or one of its ancestors was made, or 0.
+    pub checkpoint: u32,
     /// The positional arguments, then one for each keyword.
     #[serde(borrow)]
     pub slots: SmallVec<[Slot<'a>; 8]>,
@@ -96,11 +98,16 @@ impl<'a> Arguments<'a> {
         postcard::from_bytes(args).ok().flatten()
     }
 
+    /// Reads only the first two fields. It is 0 if those are malformed.
+    pub fn read_checkpoint(args: &[u8]) -> u32 {
+        postcard::from_bytes(args).map_or(0, |(_, it): (Option<u64>, u32)| it)
+    }
+
     /// For showing a call whose encoding may have been cut short. If it was, `rest` is empty.
     pub fn read_start(start: &'a [u8]) -> Option<Self> {
         postcard::from_bytes(start).ok().or_else(|| {
-            let (lineage, slots, keywords) = postcard::from_bytes(start).ok()?;
-            Some(Self { lineage, slots, keywords, mentions: Vec::new(), rest: Rest::Empty })
+            let (lineage, checkpoint, slots, keywords) = postcard::from_bytes(start).ok()?;
+            Some(Self { lineage, checkpoint, slots, keywords, mentions: Vec::new(), rest: Rest::Empty })
         })
     }
 
@@ -125,7 +132,7 @@ mod tests {
         let read = |keywords, input_count| {
             let slots = smallvec![Slot::NextInput];
             let (mentions, rest) = (Vec::new(), Rest::LastInput);
-            let arguments = Arguments { slots, keywords, mentions, rest, lineage: None };
+            let arguments = Arguments { slots, keywords, mentions, rest, lineage: None, checkpoint: 0 };
             Arguments::read(&postcard::to_stdvec(&arguments).unwrap(), input_count).err()
         };
         assert_eq!(read(vec!["a"], 2), None);

@@ -3,6 +3,9 @@
 //! Plain ones are written as they are, and handles become the task's inputs. The rest are pickled together,
 //! so that what they share stays shared.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -18,6 +21,14 @@ use crate::{errors, holds};
 
 /// Arguments larger than this go through the store, rather than in every message and recipe.
 const MAX_INLINE_BYTES: u64 = 64 * 1024;
+
+thread_local! {
+    /// In a driver, the number of the checkpoint that this thread is in, or 0. Calls take it to their workers.
+    pub static CHECKPOINT_OF_THREAD: Cell<u32> = const { Cell::new(0) };
+}
+
+/// In a worker, that of its latest task.
+pub static CHECKPOINT_OF_TASK: AtomicU32 = AtomicU32::new(0);
 
 pub struct Encoded {
     pub args: Blob,
@@ -86,7 +97,8 @@ pub fn encode(
         };
     }
     let carried = handle::live(&mentions).collect();
-    let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()? };
+    let checkpoint = CHECKPOINT_OF_THREAD.get().max(CHECKPOINT_OF_TASK.load(Relaxed));
+    let arguments = Arguments { slots, keywords, mentions, rest, lineage: lineage()?, checkpoint };
     let args = postcard::to_extend(&arguments, Vec::with_capacity(64)).expect("a Vec takes any arguments");
     Ok(Encoded { args: args.into(), inputs, carried, recipes, handles })
 }

@@ -322,6 +322,11 @@ impl Client {
         DORMANT_GROUP.set(group.map(DormantGroup));
     }
 
+    /// In a driver: this thread's next tasks are for the checkpoint with this number, or for none. Returns the last one.
+    fn work_for(&self, checkpoint: u32) -> u32 {
+        crate::arguments::CHECKPOINT_OF_THREAD.replace(checkpoint)
+    }
+
     fn wake(&self, group: u64) -> PyResult<()> {
         self.open_session()?.channel.post(Request::Dormant(DormantRequest::Wake(DormantGroup(group))));
         Ok(())

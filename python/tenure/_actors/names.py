@@ -6,7 +6,7 @@ from typing import Any
 
 from tenure import _native
 from tenure._actors.handles import ActorHandle
-from tenure._api import session
+from tenure._api import runs, session
 from tenure._api.options import check_name
 from tenure.exceptions import ActorUnavailableError
 
@@ -27,6 +27,7 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
             f"Failed to look up actor with name {name!r} in {where(namespace)}. It has not been created, has "
             "died, or is in another namespace. An actor dies when its last handle is dropped."
         )
+    runs.note_effect(runs.ACTOR)
     return found
 
 

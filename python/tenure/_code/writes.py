@@ -49,7 +49,8 @@ def watch_all(before_change: Callable[[str, str], None], *, tells_appends: bool 
     """Calls `before_change` with a real path and the audit event, wherever that path is.
 
     The event is "update" for an `open` that may be only to read, as with "r+". With `tells_appends`, it is
-    "update" for any `open` that keeps what the file has, even if there is none: another process may make it.
+    "append" or "update" for any `open` that keeps what the file has, even if there is none: another process
+    may make it.
     """
 
     not_updating = os.O_TRUNC if tells_appends else os.O_TRUNC | os.O_APPEND | os.O_EXCL
@@ -58,9 +59,10 @@ def watch_all(before_change: Callable[[str, str], None], *, tells_appends: bool 
         for path, dir_fd in _CHANGED_PATHS[event] if event != "open" or args[2] & _WRITING_FLAGS else ():
             if real := _real_path(args[path], None if dir_fd is None else args[dir_fd], event):
                 is_update = event == "open" and not args[2] & not_updating
-                before_change(
-                    real, "update" if is_update and (tells_appends or os.path.exists(real)) else event
-                )
+                if is_update and (tells_appends or os.path.exists(real)):
+                    before_change(real, "append" if args[2] & os.O_APPEND else "update")
+                else:
+                    before_change(real, event)
 
     add_audit_hook(list(_CHANGED_PATHS), on_audit_event)
 

@@ -24,7 +24,6 @@ from tenure.exceptions import ResumeError, TaskError, TenureError
 
 NOT_READY = Digest("", unread="a handle whose result was not ready")
 FAILED = Digest("", unread="a handle whose result has failed")
-NAMES_A_FILE = Digest("", unread="the path of a file that its launch has written")
 
 _MOST_REMEMBERED = 10_000
 

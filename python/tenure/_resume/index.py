@@ -26,6 +26,9 @@ Items = tuple[int, int, int]
 Written = tuple[str, int]
 """The checksum of what a function has written, and the last launch in which that differed, or 0."""
 
+Files = dict[str, Any]
+"""By path, the fields of a `FileState`, or `None` for a file that a task has removed."""
+
 Stored = dict[str, Any]
 """Digests, as JSON has them."""
 
@@ -136,6 +139,8 @@ class Segment:
     """Whether the launch has turned out to differ from its run."""
     writes: dict[str, dict[str, Written]] = dataclasses.field(default_factory=dict)
     """By name and path. See `rewrites`."""
+    outputs: dict[str, Files] = dataclasses.field(default_factory=dict)
+    """By name, what its tasks have left. See `outputs`."""
 
     def count(self) -> int:
         return sum(_is_the_scripts(it.name) for file in self.files for it in file.entries)
@@ -152,12 +157,13 @@ class Segment:
         self.late_inputs |= later.late_inputs
         self.age_s = max(self.age_s, later.age_s)
         self.is_refused |= later.is_refused
-        _add_writes(self.writes, later.writes)
+        _add_files(self.writes, later.writes)
+        _add_files(self.outputs, later.outputs)
 
 
-def _add_writes(writes: dict[str, dict[str, Written]], later: dict[str, dict[str, Written]]) -> None:
+def _add_files(files: dict[Any, Files], later: dict[Any, Files]) -> None:
     for name, paths in later.items():
-        writes[name] = writes.get(name, {}) | paths
+        files.setdefault(name, {}).update(paths)
 
 
 def _is_the_scripts(name: str) -> bool:
@@ -189,6 +195,8 @@ class Index:
         self.called_names = set[str]()
         """Those that have a saved value, of their own or of one of their stages."""
         self.writes: dict[str, dict[str, Written]] = {}
+        self.outputs: dict[tuple[str, str], Files] = {}
+        """By launch and name."""
         self.refused_launches = set[str]()
         self.longest_launch_s = 0.0
         self.ran_s: list[float] = []
@@ -252,7 +260,8 @@ class Index:
             self._note_generation(unsaved)
             self.unsaved.setdefault(unsaved.name, []).append((unsaved, stamp))
         self.late_inputs |= {(stamp.launch, name): it for name, it in segment.late_inputs.items()}
-        _add_writes(self.writes, segment.writes)
+        _add_files(self.writes, segment.writes)
+        _add_files(self.outputs, {(stamp.launch, name): it for name, it in segment.outputs.items()})
         self.has_format_1 |= stamp.version == 1
         self.has_old_formats |= stamp.version < 3
         self.refused_launches |= {stamp.launch} if segment.is_refused else set()
@@ -274,7 +283,7 @@ class Index:
             except DamagedError:
                 raise error from None
             self.warnings.append(f"{error}, so its copy is used.")
-        version = 3 if "writes" in fields else 2 if "unsaved" in fields else 1
+        version = 4 if "outputs" in fields else 3 if "writes" in fields else 2 if "unsaved" in fields else 1
         entry_of: Any = Entry.of_old_format if version < 3 else lambda row: Entry(*row)
         files = [File(path, classes, list(map(entry_of, rows))) for path, classes, rows in fields["files"]]
         unsaved = [Unsaved(*it[:4]) for it in fields.get("unsaved", ())]

@@ -11,39 +11,24 @@ import functools
 import inspect
 import io
 import pickle
-import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
-from types import CodeType, FunctionType, ModuleType
+from collections.abc import Callable, Sequence
+from types import CodeType, FunctionType
 from typing import Any
 
 from tenure._batches.batch import Batch
-from tenure._interpreter.bytecode import names_in
 from tenure._resume import generators, handles, long_lists
 from tenure._resume.comparison import AFTERWARDS, ITEMS, Adaptation, OutdatedError, remedy
-from tenure._resume.digests import Digest, Digester, Handle, Marked, is_own
+from tenure._resume.digests import Digest, Digester, Handle, Marked
 from tenure._resume.index import Found, Index, OldCall
 from tenure._resume.inputs import CODE, GENERATOR, HANDLES, NO_INPUTS, Reach
 from tenure._resume.purity import Changed
 from tenure._resume.stages import Stages, Tools, Value, is_whole
 from tenure._resume.submissions import Recorder, Stage
-from tenure._resume.uses import uses_in
 
 _ANYTHING = ""
 """The state before the call of a variable that the call only assigns."""
 _NO_VARIABLES = "the import of ", "warnings.filters", "sys.path"
-_COMPUTING = (
-    "QuantLib abc argparse array bisect builtins calendar cmath collections contextlib copy copyreg csv "
-    "dataclasses datetime decimal enum fractions functools hashlib heapq io itertools json logging math "
-    "numba numbers numpy operator pandas pickle polars pyarrow pydantic random "
-    "re scipy secrets statistics string struct sys tenure thread threading time types typing uuid "
-    "warnings zoneinfo "
-)
-_REACHING_OUT = re.compile(
-    r"open|^(read|write|scan|sink)_|^(load|save|dump)(txt|z.*)?$|^to_(csv|p)|file|memmap|sql|database"
-    r"|^(Excel|FileIO$|HDF|genfromtxt$|to_(excel|feather|hdf)$)|^(get_actor|system)$"
-)
-"""What the packages above can do beyond computing has such a name."""
 
 
 def has_changed_nothing(found: Found, reach: Reach) -> bool:
@@ -85,31 +70,10 @@ def adaptation(found: Found, reach: Reach, index: Index) -> Adaptation:
     return Adaptation(ignored, implied | (code if all(map(_is_told_by_its_name, reach.functions)) else {}))
 
 
-def only_computes(reach: Reach) -> bool:
-    """Those releases kept the names after one that was computed again, if its code reached no file."""
-    functions = reach.functions
-    if reach.inputs.pending or any(
-        _REACHING_OUT.search(it) for each in functions for it in names_in(each.__code__)
-    ):
-        return False
-    survey = _Survey()
-    is_read = not survey.digest([it.value for it in reach.readings.values()]).unread
-    for it in functions:
-        survey.modules.update(uses_in(it.__code__).modules_imported_from(it.__globals__.get("__package__")))
-    packages = {it.partition(".")[0].lstrip("_") for it in survey.modules if not is_own(it)}
-    return is_read and packages <= {"None", *_COMPUTING.split()}
-
-
-class _Survey(Digester):
-    def __init__(self) -> None:
-        super().__init__("")
-        self.modules = set[str]()
-
-    def _parts(self, value: Any) -> Iterable[object]:
-        is_a_definition = isinstance(value, type | FunctionType | type(len))
-        owner = value if is_a_definition else type(value)
-        self.modules.add(value.__name__ if isinstance(value, ModuleType) else str(owner.__module__))
-        return super()._parts(value)
+def may_reach_an_actor(reach: Reach) -> bool:
+    """Its tasks could then write through that, and no worker would report it."""
+    common, own, pending = reach.inputs[1:]
+    return bool(pending) or any(it.unread for it in (*common.values(), *own.values()))
 
 
 class Acceptance:

@@ -9,7 +9,7 @@ had waited for**, since that name's tasks may have written the files which its o
 
 import itertools
 import threading
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Set
 from typing import Any, NamedTuple
 
 from tenure._native import ObjectRef
@@ -28,19 +28,19 @@ class Reruns:
         self,
         index: Index,
         marks: Marks,
+        writers: Set[str],
         has_outcome: Callable[[Mark, Digest], bool],
         becomes_ready: Callable[[ObjectRef[Any], Stamp], bool],
     ) -> None:
-        self._index, self._marks = index, marks
+        """`writers` gains each name whose tasks write something in this launch."""
+        self._index, self._marks, self._writers = index, marks, writers
         self._has_outcome, self._becomes_ready = has_outcome, becomes_ready
         self._lock = threading.RLock()
         self._computed = set[str]()
         self._set_aside = set[str]()
         """The names whose saved values this launch does not use."""
-        self._writers = set[str]()
-        """The names whose calls may have rewritten something, even if their values come out the same."""
-        self.harmless_to_old_formats = set[str]()
-        """Waiting for one of these costs no value that an earlier release saved."""
+        self._users_of_actors = set[str]()
+        """Their calls may have rewritten something, even if their values come out the same."""
         self._outcomes: dict[tuple[str, tuple[int, ...]], ObjectRef[Digest]] = {}
         self._reruns: list[_Rerun] = []
         """The names that have come up and may have other values, in order."""
@@ -55,7 +55,7 @@ class Reruns:
         self._numbers: dict[bytes, tuple[int, bool]] = {}
         """By handle, each with whether its tasks may wait for an earlier rerun."""
         self._known: dict[tuple[str, Stamp], bool] = {}
-        self._cleared: dict[Stamp, int] = {}
+        self._cleared: dict[tuple[Stamp, int], int] = {}
         """So many of the first awaited reruns have no bearing on what was saved there."""
         self._suspects: dict[frozenset[str], list[str]] = {}
 
@@ -79,7 +79,7 @@ class Reruns:
         result: Handle,
         has_tasks: bool,
         sources: list[frozenset[str]] | None,
-        may_write: bool = False,
+        uses_an_actor: bool = False,
     ) -> None:
         """`sources` has the names among its inputs. It is `None` if its tasks may wait for any other."""
         if not self._index.entries and not self._index.unsaved:
@@ -89,8 +89,8 @@ class Reruns:
             follows = sources is None or not all(map(self._downstream.isdisjoint, sources))
             if isinstance(result, ObjectRef) and sources is not None:
                 self._numbers[result.binary()] = self.count, follows
-            self._writers.update([name] if may_write else [])
-            if may_write or self.may_differ(name):
+            self._users_of_actors.update([name] if uses_an_actor else [])
+            if uses_an_actor or self._may_differ(name):
                 self._unawaited[self.count] = rerun = _Rerun(name, has_tasks)
                 self._reruns.append(rerun)
                 stamps = [*self._stamps_of(name), self._earliest]
@@ -113,14 +113,19 @@ class Reruns:
             self._awaited += map(self._unawaited.pop, sorted(numbers))
 
     def awaited_writer(self, stamp: Stamp) -> str | None:
-        """A name whose tasks may have rewritten what a value that was saved there has read."""
+        """A name whose tasks may have rewritten what a value that was saved there has read.
+
+        The releases of formats 1 and 2 kept their values unless that name's tasks wrote something.
+        """
+        is_old = stamp.version < 3
+        key = stamp, len(self._writers) * is_old  # A name that was cleared may have written since.
         with self._lock:
-            while (at := self._cleared.get(stamp, 0)) < len(self._awaited):
+            while (at := self._cleared.get(key, 0)) < len(self._awaited):
                 name, has_tasks = self._awaited[at]
-                is_harmless = not has_tasks or (stamp.version < 3 and name in self.harmless_to_old_formats)
-                if not is_harmless and (self._has_rewritten(name, stamp) or self._differs(name, stamp)):
+                may_write = has_tasks and (not is_old or name in self._writers)
+                if self._has_rewritten(name, stamp) or (may_write and self._differs(name, stamp)):
                     return name
-                self._cleared[stamp] = at + 1
+                self._cleared[key] = at + 1
         return None
 
     def has_any_before(self, stamp: Stamp) -> bool:
@@ -141,7 +146,7 @@ class Reruns:
                         return name
         return None
 
-    def may_differ(self, name: str) -> bool:
+    def _may_differ(self, name: str) -> bool:
         return name in self._set_aside or name in self._index.unsaved or name in self._index.generations
 
     def _suspects_among(self, names: frozenset[str]) -> list[str]:
@@ -154,7 +159,7 @@ class Reruns:
         return found
 
     def _has_rewritten(self, name: str, stamp: Stamp) -> bool:
-        return name in self._writers and any(it <= stamp for it in self._stamps_of(name))
+        return name in self._users_of_actors and any(it <= stamp for it in self._stamps_of(name))
 
     def _stamps_of(self, name: str) -> list[Stamp]:
         saved, unsaved = self._index.entries.get(name, ()), self._index.unsaved.get(name, ())
@@ -185,6 +190,7 @@ class Reruns:
             (now := self._outcomes.get((name, tuple(it.items or ())))) is not None
             and self._becomes_ready(now, at)
             and self._has_outcome(now, Digest.from_json(it.outcome))
+            and name not in self._writers  # An equal value does not show that its files are equal.
             for it, at in unsaved
             if at.launch == stamp.launch
         )

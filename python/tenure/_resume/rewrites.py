@@ -41,7 +41,7 @@ class Rewrites:
     def __init__(self, index: Index, launch: int, root: str, lease: LeaseKeeper) -> None:
         self._index, self._launch, self._root, self._lease = index, launch, root, lease
         self._first_good_launch, self._cause = 0, ""
-        self._began, self._destroyers = _start_of_launch(), set[str]()
+        self.began, self._destroyers = _start_of_launch(), set[str]()
 
     def __bool__(self) -> bool:
         return self._first_good_launch > 0
@@ -83,8 +83,12 @@ class Rewrites:
         if not (known or is_removed) and self._index.has_old_formats:
             return  # These have no record, so `note_contents` compares the file before and after.
         with contextlib.suppress(OSError):  # Native code has removed it already.
-            if os.stat(path).st_mtime >= self._began or (known and checksum_of(path) in known):
+            if os.stat(path).st_mtime >= self.began or (known and checksum_of(path) in known):
                 return
+        self.note_destruction(name, key)
+
+    def note_destruction(self, name: str, key: str) -> None:
+        """The call has removed or rewritten what a task of an earlier launch may have left at this path."""
         self._bar(name, _LOST + key, self._launch)
         self._lease.append(Segment(writes={name: {_LOST + key: ("", self._launch)}}))
         if not self._destroyers:  # If this launch died first, the next would find nothing amiss.

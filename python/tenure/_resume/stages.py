@@ -60,7 +60,7 @@ class Value(NamedTuple):
 class Stages:
     def __init__(self, tools: Tools, name: str, is_vouched_for: bool = False) -> None:
         """`resume_despite` may say that the saved values are right though an input differs."""
-        self._tools, self._name, self._is_vouched_for = tools, name, is_vouched_for
+        self._tools, self._name, self.is_vouched_for = tools, name, is_vouched_for
         self._computation = ""
         """That of the last stage, which is part of the next one's digest."""
         self._unsaved: list[Value] = []
@@ -169,7 +169,7 @@ class Stages:
         value: Value,
         is_skippable: bool = False,
         is_put: bool = False,
-        may_write: bool = False,
+        uses_an_actor: bool = False,
         sources: list[frozenset[str]] | None = None,
     ) -> None:
         """Has the new results saved. They replace all that the name had, unless they complete it."""
@@ -189,14 +189,14 @@ class Stages:
             for items, handle in parts.items():
                 tools.saver.add(named(handle, items))
             tools.reruns.note_computed(name, parts, sets_aside)
-        tools.reruns.note_name(name, value.handle, self.has_tasks, sources, may_write)
+        tools.reruns.note_name(name, value.handle, self.has_tasks, sources, uses_an_actor)
         tools.marks.name(value.handle, name, None)
 
     def _name_of(self, kept: Kept) -> str:
         return "{}\0{}.{}".format(self._name, *kept.position)
 
     def _check(self, stage: Stage, digest: Digest, saved: list[list[Found]]) -> None:
-        index, comparer, is_vouched_for = self._tools.index, self._tools.comparer, self._is_vouched_for
+        index, comparer, is_vouched_for = self._tools.index, self._tools.comparer, self.is_vouched_for
         if digest.unread and not is_vouched_for:
             raise OutdatedError(f"its tasks are given {digest.unread}, which cannot be compared")
         if len({it[0].entry.computation for it in saved if it}) > 1 or not all(saved):

@@ -207,6 +207,6 @@ replacements! {
     c"fdopendir" => |it| [Target::Listed(it[0])], 0;
     c"scandir" | c"scandir64" | c"ftw" | c"ftw64" | c"nftw" | c"nftw64" | c"glob" | c"glob64"
         => |it| [Target::Path(HERE, it[0], Use::List)], -1;
-    c"connect" => |_| [Target::Socket], -1;
+    c"connect" | c"send" | c"sendto" | c"sendmsg" => |_| [Target::Socket], -1;
     c"syscall" => |it| targets_of_system_call(it[0], &it[1..]), -1;
 }

@@ -108,7 +108,7 @@ impl NativeFiles {
         texts(begin().listed.replace(BTreeSet::new()).unwrap_or_default())
     }
 
-    /// How often a library has connected a socket.
+    /// How often a library has connected a socket, or sent on one.
     #[staticmethod]
     fn count_connections() -> u64 {
         CONNECTIONS.load(Ordering::Relaxed)

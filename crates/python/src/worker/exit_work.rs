@@ -11,11 +11,21 @@ use pyo3::types::PyType;
 use tenure_core::{ExitReport, ExitWork, Request};
 
 use super::{audit, c_files, footprint, process};
+use crate::arguments::CHECKPOINT_OF_TASK;
 use crate::client::Client;
 
 const MODULE: &str = "tenure._worker.exit_work";
 
 static RUNNING_CALLS: AtomicUsize = AtomicUsize::new(0);
+
+/// Call it before each task, with the number of the checkpoint that it is for, or 0.
+pub fn watch_outputs(py: Python<'_>, checkpoint: u32) -> PyResult<()> {
+    static BEGIN: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if CHECKPOINT_OF_TASK.swap(checkpoint, Relaxed) == 0 && checkpoint == 0 {
+        return Ok(());
+    }
+    BEGIN.import(py, "tenure._worker.outputs", "begin")?.call1((checkpoint,)).map(drop)
+}
 
 /// Call it when a task's function has returned or raised. It raises if the task's threads do not end.
 pub fn await_threads(py: Python<'_>) -> PyResult<()> {

@@ -1,0 +1,113 @@
+"""Tells the driver what a checkpoint's task has left outside its result, before that result counts.
+
+A relaunch does not run a saved task, so it must know which files to look for. See `_resume/outputs.py`.
+Logs, hidden folders, and what an import or tenure itself writes are left out.
+"""
+
+import contextlib
+import functools
+import os
+import sys
+import time
+import traceback
+from typing import Any
+
+from tenure._api import runs
+from tenure._code import cache, commands, folders, local, questions, writes
+from tenure._code.file_states import APPENDED, CONTAINER, UPDATED, WRITTEN, FileState, state_of
+from tenure._native import Client, NativeFiles, add_audit_hook
+from tenure._worker import threads
+
+_FILES_PER_QUESTION = 100
+_TICK_NS = 20_000_000
+"""The clock that stamps files lags by less."""
+_KINDS = {"open": WRITTEN, "os.rename": WRITTEN, "os.truncate": WRITTEN, "append": APPENDED}
+_NO_OUTPUTS = "/.", "/__pycache__/"
+_OF_SQLITE = "-journal", "-shm", "-wal"
+
+checkpoint = 0
+"""The driver's number for the one that the running task is for, or 0."""
+_began_ns = _connections = 0
+_written: dict[str, str] = {}
+"""The kind of each file."""
+_touched: set[str] = set()
+"""Those that have been written only if their times say so."""
+_removed: set[str] = set()
+"""Those that were there before the task."""
+_effects: set[str] = set()
+_databases: set[str] = set()
+"""Those that any task has opened, since a connection may outlast its task."""
+
+
+def begin(number: int) -> None:
+    global checkpoint, _began_ns, _connections
+    _watch()
+    NativeFiles.note_writes(bool(number))
+    checkpoint, _began_ns, _connections = number, time.time_ns() - _TICK_NS, NativeFiles.count_connections()
+    if _written or _touched or _removed or _effects:
+        for table in _written, _touched, _removed, _effects:
+            table.clear()
+
+
+def report(client: Client) -> None:
+    _touched.update(NativeFiles.note_writes(True))
+    if NativeFiles.count_connections() != _connections:
+        _effects.add(runs.ELSEWHERE)
+    if not (_written or _touched or _removed or _effects):
+        return
+    changed = filter(_has_changed, _touched.copy())
+    kinds = {it: CONTAINER if it in _databases else UPDATED for it in changed} | _written
+    states: dict[str, FileState | None] = dict.fromkeys(filter(_is_an_output, _removed.copy()))
+    states |= {it: state for it in filter(_is_an_output, kinds) if (state := state_of(it, kinds[it]))}
+    files = [(path, folders.identity(os.path.dirname(path)), it) for path, it in states.items()]
+    for at in range(0, len(files) or bool(_effects), _FILES_PER_QUESTION):
+        questions.ask(client, "outputs", checkpoint, files[at : at + _FILES_PER_QUESTION], sorted(_effects))
+
+
+@functools.cache
+def _watch() -> None:
+    writes.watch_all(_note_change, tells_appends=True)
+    add_audit_hook([*commands.EVENTS, "socket.connect", "socket.sendto", "http.client.send"], _note_event)
+    add_audit_hook(["sqlite3.connect"], _note_database)
+    runs.note_effect = _effects.add
+
+
+def _note_change(path: str, event: str) -> None:
+    if not checkpoint or not _is_the_tasks_doing():
+        return
+    is_new_here = path not in _written and path not in _touched
+    if event in ("os.remove", "os.rename") and is_new_here and os.path.isfile(path):
+        _removed.add(path)
+    if event in _KINDS and _written.get(path) != WRITTEN:
+        _written[path] = _KINDS[event]
+    elif event == "update":
+        _touched.add(path)
+
+
+def _note_event(event: str, args: tuple[Any, ...]) -> None:
+    """A command may write the files that it names."""
+    if checkpoint and _is_the_tasks_doing():
+        _effects.add(runs.ELSEWHERE)
+        for word in commands.words_of(event, args) if event in commands.EVENTS else ():
+            with contextlib.suppress(OSError, ValueError):
+                _touched.add(os.path.realpath(word))
+
+
+def _note_database(_event: str, args: tuple[Any, ...]) -> None:
+    _databases.add(path := os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
+    _touched.add(path)
+
+
+def _is_the_tasks_doing() -> bool:
+    modules = (str(it.f_globals.get("__name__")) for it, _ in traceback.walk_stack(sys._getframe()))
+    is_anothers = any(it.startswith(("logging", "tenure._storage.")) for it in modules)
+    return not is_anothers and not threads.is_importing(sys._getframe())
+
+
+def _has_changed(path: str) -> bool:
+    return os.path.isfile(path) and os.path.getctime(path) * 1e9 >= _began_ns
+
+
+def _is_an_output(path: str) -> bool:
+    is_anothers = path.startswith(("/dev/", "/proc/", "/sys/", *cache.roots())) or path.endswith(_OF_SQLITE)
+    return not is_anothers and local.is_local(path) and not any(it in path for it in _NO_OUTPUTS)

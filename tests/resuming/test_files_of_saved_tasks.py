@@ -1,0 +1,142 @@
+"""A saved value stands only while the files of its tasks are still there."""
+
+import pytest
+
+from support.scenes.nights import computed
+
+START = """
+import pathlib, shutil, sqlite3, subprocess
+OUT = pathlib.Path(RUN + "-out")
+OUT.mkdir(exist_ok=True)
+"""
+
+WRITERS = {
+    "plain": "(OUT / name).write_text(name)",
+    "output": "with tenure.output(OUT / name) as draft: draft.write_text(name)",
+    "native": "import pyarrow; pyarrow.OSFile(str(OUT / name), 'wb').write(name.encode())",
+    "command": "subprocess.run(f'printf {name} > {OUT}/{name}', shell=True)",
+    "child": "tenure.get(tenure.remote(lambda: (OUT / name).write_text(name)).remote())",
+    "shared": "with open(OUT / 'rows', 'a') as file: file.write(name)",
+}
+READ = "print(*sorted(''.join(it.read_text() for it in OUT.iterdir())))"
+
+
+@pytest.mark.parametrize("way", WRITERS)
+def test_a_name_is_computed_again_only_once_its_file_is_lost(night, way):
+    night.write(f"""{START}
+@tenure.remote
+def export(name):
+    {WRITERS[way]}
+for it in OUT.iterdir() if env("CLEAR") else ():
+    it.write_text("")
+init()
+tenure.get([tenure.checkpoint(it, export.remote, it) for it in "ab"])
+{READ}
+""")
+    assert [night.succeed(), night.succeed(), computed(night.address)] == ["a b", "a b", []]
+    assert [night.succeed(CLEAR="1"), computed(night.address)] == ["a b", ["a", "b"]]
+    assert [night.succeed(), computed(night.address)] == ["a b", []]
+
+
+def test_only_the_name_whose_file_a_plain_task_has_removed_is_computed_again(night):
+    night.write(f"""{START}
+export = tenure.remote(lambda name: (OUT / name).write_text(name))
+init()
+first = tenure.checkpoint("a", export.remote, "a")
+tenure.get(tenure.remote(lambda: (OUT / "c").unlink(missing_ok=True)).remote())
+batch = tenure.checkpoint("batch", lambda: export.map(["b", "c"]))
+tenure.get([first, tenure.checkpoint("d", export.remote, "d")]), tenure.get(batch)
+{READ}
+""")
+    assert [night.succeed(), night.succeed(), computed(night.address)] == ["a b c d", "a b c d", ["batch"]]
+
+
+def test_an_outer_name_answers_for_the_files_of_those_inside_it(night):
+    night.write(f"""{START}
+export = tenure.remote(lambda: (OUT / "a").write_text("a"))
+(OUT / "a").unlink(missing_ok=True)
+init()
+outer = lambda: tenure.remote(abs).remote(tenure.checkpoint("inner", export.remote))
+tenure.get(tenure.checkpoint("outer", outer))
+{READ}
+""")
+    assert [night.succeed(), night.succeed()] == ["a", "a"]
+
+
+SOUND = {
+    "status": "(OUT / 'status').write_text(name * 3)",
+    "log": "logging.basicConfig(filename=OUT / 'gone', force=True); logging.error(name)",
+    "cache": "(OUT / '.gone').write_text(name)",
+    "scratch": "(OUT / name).write_text(name); (OUT / name).unlink()",
+    "consumed": "(OUT / 'a').write_text(name) if name == 'a' else (OUT / 'a').unlink(missing_ok=True)",
+    "database": "with sqlite3.connect(OUT / 'db') as it: it.execute('insert into rows values (1)')",
+}
+
+
+@pytest.mark.parametrize("way", SOUND)
+def test_files_that_tasks_share_or_do_not_keep_cost_no_name(night, way):
+    night.write(f"""{START}
+import logging
+@tenure.remote
+def export(name):
+    {SOUND[way]}
+for it in OUT.glob("*gone"):
+    it.unlink()
+with sqlite3.connect(OUT / "db") as it:
+    it.executescript("create table if not exists rows (a); insert into rows values (0)")
+init()
+for it in env("NAMES"):
+    tenure.get(tenure.checkpoint(it, export.remote, it))
+""")
+    night.succeed(NAMES="abc")
+    night.succeed(NAMES="dabc")
+    assert computed(night.address) == ["d"]
+
+
+def test_later_names_follow_a_file_that_an_unfinished_name_has_drawn_again(night):
+    night.write(f"""{START}
+draw = tenure.remote(lambda: (OUT / "shock").write_text(os.urandom(8).hex()))
+read = tenure.remote(lambda: (OUT / "shock").read_text())
+def first():
+    tenure.get(draw.remote())
+    return tenure.remote(resources={{"absent": 1}})(int).remote()
+init()
+tenure.checkpoint("first", first)
+print(len(set(tenure.get([tenure.checkpoint(it, read.remote) for it in env("DESKS")]))))
+""")
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1"
+
+
+def test_a_name_whose_task_has_looked_up_an_actor_is_computed_again(night):
+    night.write("""
+        init()
+        @tenure.remote(num_cpus=0)
+        class Rows:
+            def add(self): self.row = 1
+            def count(self): return len(vars(self))
+        rows = Rows.options(name="rows").remote()
+        book = tenure.remote(lambda: tenure.get(tenure.get_actor("rows").add.remote()))
+        tenure.get(tenure.checkpoint("book", book.remote))
+        print(tenure.get(rows.count.remote()))
+    """)
+    assert [night.succeed(), night.succeed()] == ["1", "1"]
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_a_name_follows_an_unsaved_one_that_comes_out_the_same_with_another_file(night, is_awaited):
+    night.write(f"""{START}
+import numpy
+@tenure.remote
+def draw():
+    getattr(numpy, "sa" + "ve")(OUT / "shock", numpy.random.default_rng().random())
+    return object()
+read = tenure.remote(lambda *_: float(numpy.load(OUT / "shock.npy")))
+init()
+drawn = [tenure.checkpoint("shock", draw.remote)]
+if {is_awaited}:
+    tenure.wait([drawn.pop()])
+print(len(set(tenure.get([tenure.checkpoint(it, read.remote, *drawn) for it in env("DESKS")]))))
+""")
+    night.succeed(DESKS="a")
+    assert night.succeed(DESKS="ab") == "1"
