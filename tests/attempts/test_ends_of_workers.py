@@ -60,6 +60,10 @@ OWN_WORK = {
     "import": "atexit.register(print)\ndef work(): pass",
     "task": "def work(): atexit.register(print)",
     "finalizer": FAILING["finalizer"].replace('open(FOLDER / "absent")', "pass"),
+    "commit": """
+        import sqlite3
+        def work(): atexit.register(sqlite3.connect(FOLDER / "rows.db").commit)
+        """,
     "native_file": """
         import ctypes
         def work(): ctypes.CDLL(None).fopen(bytes(FOLDER / "rows"), b"w")
@@ -82,6 +86,12 @@ def test_a_worker_that_is_ended_for_a_later_task_loses_nothing(script, tmp_path,
 @pytest.mark.parametrize("options", ["", "max_calls=1"])
 def test_a_worker_that_ends_in_order_loses_nothing(script, tmp_path, kind, options):
     run(script, tmp_path, OWN_WORK[kind], options=options).succeed()
+
+
+@pytest.mark.xfail(reason="exits-42")
+def test_a_crash_does_not_fail_a_job_whose_own_function_only_closes_a_connection(script, tmp_path):
+    module = ORDINARY["database"] + "atexit.register(lambda: DATABASE.close())"
+    run(script, tmp_path, module, CRASH).succeed()
 
 
 def test_exit_work_that_a_node_has_taken_with_it_fails_the_job(pair):
@@ -135,6 +145,15 @@ ORDINARY = {
         import threading
         threading.Thread(target=threading.main_thread().join).start()
         def work(): pass
+        """,
+    "tidying_handlers": """
+        import concurrent.futures, sqlite3, tempfile
+        __tenure_local__ = ["DATABASE", "POOL", "SCRATCH"]
+        DATABASE, POOL = sqlite3.connect(FOLDER / "rows.db"), concurrent.futures.ThreadPoolExecutor()
+        SCRATCH = tempfile.mkdtemp(dir=FOLDER)
+        atexit.register(DATABASE.close), atexit.register(POOL.shutdown)
+        atexit.register(shutil.rmtree, SCRATCH)
+        def work(): DATABASE.executescript("create table rows as select 1")
         """,
     "passing_finalizer": """
         class Buffer:

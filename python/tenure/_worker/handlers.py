@@ -30,6 +30,11 @@ from tenure._worker import exit_guard, open_files, threads
 _SEARCH_EVERY_S, _SHARE_OF_SEARCHES = 1, 0.005
 """For the job's classes that have a `__del__`. A task that has imported a module causes a search too."""
 _LONGEST_REPORT = 8000
+_TIDYING = {
+    "concurrent.futures.thread": ("ThreadPoolExecutor.shutdown",),
+    "socket": ("socket.close",),
+    "tempfile": ("TemporaryDirectory.cleanup",),
+}
 
 
 @dataclasses.dataclass
@@ -52,6 +57,7 @@ class _Handler:
         self.is_the_jobs = threads.is_the_jobs(caller.f_code)
         self.finalizer: Any = None
         """The `weakref.finalize` that calls it, if it is not `atexit` that does."""
+        self.only_tidies = _only_tidies(function)
         if self.is_the_jobs or self.repeat is not None:
             (_own if self.is_the_jobs else _of_imports)[id(self)] = self
 
@@ -65,6 +71,19 @@ class _Handler:
             with _running(self.repeat, self.is_the_jobs):
                 return self.function(*args, **kwargs)
         return None
+
+
+def _only_tidies(function: Any) -> bool:
+    """Whether it can save nothing that a task has left. Python or PEP 249 says so of each of these."""
+    if (name := getattr(function, "__name__", None)) in ("remove", "rmdir", "rmtree", "unlink"):
+        return getattr(function, "__module__", "") in ("pathlib", "pathlib._local", "posix", "shutil")
+    if (code := getattr(function, "__code__", None)) is not None and threads.is_the_jobs(code):
+        return False
+    kind = type(getattr(function, "__self__", None))
+    is_a_connection = all(hasattr(kind, it) for it in ("commit", "cursor", "rollback"))
+    return (name == "close" and is_a_connection) or f"{kind.__name__}.{name}" in _TIDYING.get(
+        kind.__module__, ()
+    )
 
 
 def _is_called_at_exit() -> bool:
@@ -123,13 +142,13 @@ def watch(client: Client) -> None:
 
 def readers_of_variables() -> list[object] | None:
     """To undo a change to what these use might lose what they are to save. `None` if that may be anything."""
-    if any(it.finalizer is None for it in _alive(_of_imports)):
+    if any(it.finalizer is None and not it.only_tidies for it in _alive(_of_imports)):
         return None
-    if not has_any_of_the_jobs():
+    if not has_any_of_the_jobs(counts_tidying=False):
         return []
     if any(it.finalizer for it in _alive(_own)) or any(map(_has_instances, list(_own_classes.values()))):
         return None
-    return [(it.function, it.arguments) for it in _alive(_own)]
+    return [(it.function, it.arguments) for it in _alive(_own) if not it.only_tidies]
 
 
 def _alive(table: weakref.WeakValueDictionary[int, _Handler]) -> Iterator[_Handler]:
@@ -137,13 +156,14 @@ def _alive(table: weakref.WeakValueDictionary[int, _Handler]) -> Iterator[_Handl
     return (it for it in (reference() for reference in table.valuerefs()) if it is not None)
 
 
-def has_any_of_the_jobs() -> bool:
+def has_any_of_the_jobs(counts_tidying: bool) -> bool:
     global _next_search, _modules_at_search
     if (began := time.monotonic()) > _next_search or len(sys.modules) != _modules_at_search:
         _find_own_classes()
         pause_s = max(_SEARCH_EVERY_S, (time.monotonic() - began) / _SHARE_OF_SEARCHES)
         _next_search, _modules_at_search = began + pause_s, len(sys.modules)
-    if _own and any(it.finalizer is None or it.finalizer.atexit for it in _alive(_own)):
+    due = (it for it in _alive(_own) if it.finalizer is None or it.finalizer.atexit) if _own else ()
+    if any(counts_tidying or not it.only_tidies for it in due):
         return True
     return bool(_own_classes) and any(map(_has_instances, list(_own_classes.values())))
 
