@@ -36,6 +36,20 @@ and again when it is done. What is still owed at `shutdown` was lost.
 Only the job's own work counts. Nearly every worker has some library's handler, so counting those would turn each crash into a failed job. A class's `__del__` counts only while
 an instance lives, which the class's reference count shows. A class that a later function of the script brings may be found a second late.
 
+### Handlers that only tidy up
+
+That rule failed ordinary programs on spot nodes (exits-42). These ways to spare them were weighed, by reasoning alone.
+
+| Option | Outcome |
+|---|---|
+| Excuse a lost handler if its copies in other workers wrote nothing | Rejected. The lost worker may be the only one whose tasks left rows. |
+| Run the handlers in a fork after each task, with writes denied | Rejected. A fork takes milliseconds, and closing a connection to a server sends bytes too. |
+| Excuse every method of an installed package | Rejected. `producer.close` and `workbook.save` would be lost in silence. |
+| Run the lost worker's finished tasks again | Not built. It is right for every handler, but the owner would have to keep those tasks' recipes until the job's end. |
+| Excuse the handlers that a standard says can save nothing | Chosen. PEP 249 has a connection's `close` roll back. Closing a socket, removing files and shutting an idle thread pool down write nothing. |
+
+Such a handler still runs, and its failure is still reported. It no longer turns each undo into a new worker. A function of the job's that only calls one of these is not recognised, so the row stays for those.
+
 ### What a handler may destroy
 
 The study proposed Landlock. It was rejected by reasoning, for two ordinary programs:

@@ -82,6 +82,14 @@ Refusing both fails a sound job at night. Computing again gives what a launch gi
 A function that only moves a descriptor's offset, logs to a handler that collects rows, or changes a library's own state seems to have changed nothing, and is skipped.
 This was first offered as a limit. The second reader refuted that: calling the function again gives the right answer. So it is a bug, and the price of skipping at all.
 
+**Proof for a service behind a socket.** Two functions each send one request, read the answer, and submit a task with it. Their first launches make the same system calls, and change nothing that the driver holds.
+The first takes the night's one batch from a queue, whose next request blocks until tomorrow's batch comes, and then takes that. The second registers a desk with a server that the script starts afresh in each launch.
+Skipping gives the first the result of an unbroken run, and leaves the second's server without its desk. Calling again mends the second, and makes the first wait for ever, or prices tomorrow's batch and so takes it from tomorrow's run.
+A time limit on the repeated call does not help, since tomorrow's batch may be there already. Promise 5 lets a *task's* side effect repeat, but the released manual promised that this function is not called.
+The same holds for a native library's own state: one such function reads a message through it, and the other sets an option.
+
+**Way round:** make such a change outside the function.
+
 ### Names of versions 1 and 2 that are computed again (resume-43)
 
 Every name of the earlier samples that b2aa64cc loads is still loaded. Three kinds of function, in `samples/format-2-effects`, are not.

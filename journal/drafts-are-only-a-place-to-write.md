@@ -60,7 +60,19 @@ half written. Only `O_TMPFILE` has no name, and NFS lacks it. A folder that cann
 A draft on the node's own disk, copied in under a name with no suffix, would narrow this to readers that take every file. It writes each
 output twice, and fails for one that the node's disk cannot hold.
 
-The second reading agreed only for file systems that lack `O_TMPFILE`. On others, such a copy could have no name until it was whole.
+The second reading agreed only for file systems that lack `O_TMPFILE`. On others, a draft on the node's own disk could be copied in with no name until it was whole.
+
+**The second proof answers that.** `tenure.output` must give out its path before the block has done anything, so it cannot depend on what follows. Two programs make the same call, for a file in the top folder of a large
+volume. The first writes more than the node's other disks and its memory can hold, as a job on a small machine with a large shared volume does. The second writes a few bytes while a reader searches that volume.
+The first needs a path on that volume, and the second needs none that a search of the volume finds. These are the ways to try for both:
+
+| The draft is | What defeats it |
+|---|---|
+| A named file on the volume | The search finds it. A folder that cannot be listed hides nothing from its owner's `chmod` or from root, and made Arrow and Polars raise. |
+| A file elsewhere | The first program runs out of room. |
+| A link from elsewhere to a file with no name on the volume | A writer that creates with `"x"` fails, and SQLite cannot resolve the link. One that writes a scratch file and renames it to the draft fills the other disk. |
+| A file elsewhere, and one on the volume when the task is run again for lack of room | The second attempt's draft is found by the search, in a third program that does both. The driver's own blocks cannot be run again. |
+| A private mount | An unprivileged process may not have one. |
 
 **Way round:** skip hidden folders.
 

@@ -1,15 +1,34 @@
-# Three guards that stay partial
+# Three guards that were partial
 
-The study proposed a mechanism of the kernel's for each of these rows. None was built, for the reasons below, which come from reading and not from trials. Each row stays a bug, since a better runtime is possible.
+The study proposed a mechanism of the kernel's for each of these rows, and none was built. This page has why, and what was built instead. The rejections come from reasoning, and not from trials.
 
-| Row | Proposed | Why not |
-|---|---|---|
-| known-6 | Run a repeated import under Landlock | Landlock binds a thread for good, so the import needs a thread of its own. An SQLite connection, a `decimal` context and `signal.signal` all belong to the importing thread. A thread that the import starts would never be able to rotate a log, and SQLite could not remove its journal. The present guard would have to stay for kernels before 6.2, so nothing would be deleted. |
-| known-38 | Keep unpacked parcels in `/dev/shm` | Every job's data would take memory on each node. A container's `/dev/shm` is often small and `noexec`, so the disk stays as the fallback, and the row with it. |
-| callers-8 | Empty stand-ins, watched by inotify | It raises for any listing of a folder that stands for the driver's, where today's check knows the pattern. That refuses a task which lists its own outputs beside the driver's data. |
+## A repeated import empties a file (known-6)
 
-What might close them:
+| Option | Outcome |
+|---|---|
+| Run the import under Landlock | Rejected. Landlock binds a thread for good, so the import needs a thread of its own. An SQLite connection, a `decimal` context and `signal.signal` all belong to the importing thread. |
+| Ask the fork server's seccomp listener about each truncation, removal and rename | Rejected. A filter cannot be switched off, so every such call of every task would wait for the fork server. A signal would make it fail with `EINTR`, as in remains-6, and Python does not repeat `os.remove`. |
+| Give `ctypes` and `cffi` the guard's functions when they look one up, and guard `syscall` and `ftruncate` | Chosen. |
+| Spare a task's other threads by their ids, where the guard used to be off | Chosen. |
 
-- **known-6:** the fork server already has a seccomp listener. It could be asked about each truncation, removal and rename, and refuse them during a repeated import. That covers `ctypes`, direct system calls and commands, and would replace the patching of libraries. Each such call in a task would then wait for the fork server, which needs measuring.
-- **known-38:** checksum a data file after each task that has opened it. `FolderWatch` already reports those. It costs a read of the whole file for each task.
-- **callers-8:** have `NativeFiles` note `opendir`, and judge it as a listing with no pattern. It has the false errors above, and does not see a command.
+A command, and code that makes system calls without the C library, are still unguarded. The command was not in the row before. It was found while testing this.
+
+## A disk changes a job's data file (known-38)
+
+| Option | Outcome |
+|---|---|
+| Keep unpacked parcels in `/dev/shm` | Rejected. Every job's data would take memory on each node, and a container's is small. |
+| Checksum a file after each task that has opened it | Rejected. A lookup in a 100 MB database would cost a read of all of it, and a file that stays open gives no notice. |
+| Checksum it again only if a page has left the cache | Chosen. A task can see a bad disk only through a page that is read anew. |
+
+A worker maps each data file that has been opened, verifies it once more, and never touches the mapping. The kernel takes a page out of the mapping when it drops it, and nothing puts it back. So one read of
+`/proc/self/pagemap` after each task shows whether any was dropped. This does not see a bad page that is read and dropped again within one task, or anything where the page map cannot be read.
+
+## Native code lists data that was not sent (callers-8)
+
+| Option | Outcome |
+|---|---|
+| Empty stand-ins, watched by inotify | Rejected. It would raise for a listing by any process on the node. |
+| Note `opendir`, `glob` and their kin, and judge each as `os.listdir` is | Chosen. The readers of Arrow and Polars keep their patterns, so a task may still read its own files beside the driver's data. |
+
+A command's listing is still not seen.

@@ -1,5 +1,6 @@
 """Tasks get the files that their driver sent, whatever has happened to the node's copy."""
 
+import mmap
 import os
 import shutil
 
@@ -100,6 +101,36 @@ def test_damage_between_jobs_is_repaired(site, way):
         driver = start_job(site, way, "report(run(desk.words))")
         assert driver.read() == ["right"] * 3, driver.output()
         driver.finish()
+
+
+READS_AFTER_AN_EVICTION = """
+def read(is_evicted):
+    import ctypes
+    if not hasattr(ctypes, "file"):
+        ctypes.file = os.open(os.path.dirname(desk.__file__) + "/word.txt", os.O_RDONLY)
+    for line in open("/proc/self/maps") if is_evicted else ():
+        if line.endswith("/word.txt\\n"):
+            ctypes.CDLL(None).madvise(ctypes.c_void_p(int(line.partition("-")[0], 16)), 1, 4)
+    return os.pread(ctypes.file, 5, 0).decode()
+report(run(lambda: desk.FIRST)); pause()
+report([run(lambda: read(False)) for _ in range(3)]); pause()
+report(run(lambda: read(True), max_retries=0))
+"""
+
+
+def test_a_task_does_not_count_if_a_disk_has_changed_a_file_that_it_has_open(site):
+    """A write through a dirty mapping changes no status. The task drops the page as the kernel would."""
+    (node,) = site.add_nodes(cpus=1)
+    driver = start_job(site, "module", READS_AFTER_AN_EVICTION)
+    assert driver.read() == "right"
+    [path] = (node.folder / "tenure.code").rglob("word.txt")
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+        disk[:] = b"right"
+        driver.go_on()
+        assert driver.read() == ["right"] * 3
+        disk[:] = b"wrong"
+        driver.go_on()
+        assert driver.read() == "right", driver.output()
 
 
 @pytest.mark.parametrize("way", ["module", "working_dir"])

@@ -2,7 +2,8 @@
 
 **A task starts with the files that the driver sent, and its outcome counts only if they stayed so**, apart
 from those in the working directory that the job's own tasks have written (`writes`). The kernel says when to
-look (`FolderWatch`). Source and bytecode are also verified each time that they are read.
+look (`FolderWatch`). Source and bytecode are also verified each time that they are read, and
+any other file whenever a task may have read it from the disk.
 
 The files are always in a real folder, on the node's disk or else in its memory. A worker that can have
 neither gives up its task, whatever the task has made of the error.
@@ -147,10 +148,10 @@ class Guard:
         if copy.changed:  # A repair may have made new folders, which are not watched.
             raise OSError(f"Something keeps changing the files in {copy.folder}.")
 
-    def _on_change(self, task_was_running: bool, opened: set[str] | None) -> _Setback | None:
+    def _on_change(self, task_was_running: bool, has_changed: bool, opened: set[str]) -> _Setback | None:
         if self._failure is None:
             try:
-                return self._check(task_was_running, opened)
+                return self._check(task_was_running, has_changed, opened)
             except OSError as error:
                 self._give_up(error)
         return _Setback(self._report(str(self._failure)), is_node_at_fault=True)
@@ -160,8 +161,9 @@ class Guard:
         print(f"tenure: {text}", file=sys.stderr)
         return self._pack_error(OSError(text))
 
-    def _check(self, task_was_running: bool, opened: set[str] | None) -> _Setback | None:
-        if opened is not None and all(copy.is_unchanged(opened) for copy in self._copies):
+    def _check(self, task_was_running: bool, has_changed: bool, opened: set[str]) -> _Setback | None:
+        are_right = [it.is_unchanged(opened, self.watch.has_stayed_in_memory) for it in self._copies]
+        if all(are_right) and not has_changed:
             return None
         is_suspect = writes.write_activity() != self._write_activity
         changed = self._repair()

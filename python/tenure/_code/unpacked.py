@@ -10,6 +10,7 @@ import json
 import os
 import re
 import threading
+from collections.abc import Callable
 
 from tenure._code import cache, local, parcels
 from tenure._code.cache import Slot
@@ -49,10 +50,15 @@ class Unpacked:
         self.repair()
         self.changed.clear()
 
-    def is_unchanged(self, base_names: set[str]) -> bool:
+    def is_unchanged(self, base_names: set[str], has_stayed_in_memory: Callable[[str], bool]) -> bool:
         """Whether the files with these names, in whichever folder, have been right all along."""
-        names = (name for base_name in base_names for name in self._by_base_name.get(base_name, ()))
-        self.changed.update([name for name in names if not self._is_right(name)])
+        for name in (it for base_name in base_names for it in self._by_base_name.get(base_name, ())):
+            is_right = self._is_right(name)
+            is_read_anew = is_right and self._is_data(name) and not has_stayed_in_memory(self._path(name))
+            if is_read_anew and file_checksum(self._path(name)) != self.manifest[name][0]:
+                del self._verified[name]  # A bad disk changes no status.
+                is_right = self._is_released(name)
+            self.changed.update([] if is_right else [name])
         return not self.changed
 
     def repair(self) -> None:
@@ -75,6 +81,13 @@ class Unpacked:
             self._verified.pop(name, None)
             self.repair()
         raise OSError(f"{self.folder}/{name} is wrong again as soon as it has been repaired.")
+
+    def _is_data(self, name: str) -> bool:
+        """Whether it is a plain file that must be as it was sent, and that `read` does not cover."""
+        return name in self._verified and not name.endswith((".py", ".pyc")) and not self._is_released(name)
+
+    def _is_released(self, name: str) -> bool:
+        return False
 
     def _path(self, name: str) -> str:
         return f"{self.slot.by_descriptor}/files/{name}"

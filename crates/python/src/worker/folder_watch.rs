@@ -1,7 +1,7 @@
 //! Tells a worker, around each task, whether the job's shipped files may have changed on this node's disk.
 //!
 //! It only says when to look: `tenure._code.guard` compares the files. A job with no shipped files pays no
-//! system call, and any other pays two for each task.
+//! system call, and any other pays two for each task, and three more once a data file has been opened.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -12,10 +12,13 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use pyo3::prelude::*;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io;
 use tenure_core::FilesChanged;
+
+use super::resident::ResidentFiles;
 
 const MAX_EVENTS: usize = 16_384;
 
@@ -36,15 +39,16 @@ pub struct FolderWatch {
     inotify: OnceLock<io::Result<OwnedFd>>,
     /// The kernel limits each user's watches. Beyond that limit, the files are compared every time.
     is_incomplete: AtomicBool,
+    resident: Mutex<ResidentFiles>,
 }
 
 #[pymethods]
 impl FolderWatch {
-    /// `on_change` is told whether a task was running meanwhile, and the names of the files to look at, or
-    /// `None` for all. If the task must not begin, or its outcome not count, it returns the fields of a [`FilesChanged`].
+    /// `on_change` is told whether a task was running meanwhile, whether any file may have changed, and the names of those
+    /// that were opened. If the task must not begin, or its outcome not count, it returns the fields of a [`FilesChanged`].
     #[new]
     fn new(on_change: Py<PyAny>) -> Self {
-        Self { on_change, inotify: OnceLock::new(), is_incomplete: false.into() }
+        Self { on_change, inotify: OnceLock::new(), is_incomplete: false.into(), resident: Mutex::default() }
     }
 
     /// Watches the files directly in this folder.
@@ -54,6 +58,13 @@ impl FolderWatch {
         if !inotify.as_ref().is_ok_and(|inotify| inotify::add_watch(inotify, folder, WATCHED).is_ok()) {
             self.check_always();
         }
+    }
+
+    /// False unless the file has been in memory ever since an earlier call. From now on, it counts as opened whenever
+    /// a part of it has left the memory, since a task may have it open. True also if the kernel cannot tell, since
+    /// verifying the file would open it, and so have it verified after every task.
+    fn has_stayed_in_memory(&self, path: PathBuf) -> bool {
+        self.resident.lock().add(&path).unwrap_or(true)
     }
 
     /// From now on, `on_change` is called around every task.
@@ -72,13 +83,15 @@ impl FolderWatch {
     }
 
     fn check(&self, py: Python<'_>, task_was_running: bool) -> PyResult<Option<FilesChanged>> {
-        let opened = match self.take_events() {
-            Events::Opened(names) if names.is_empty() => return Ok(None),
-            Events::Opened(names) => Some(names),
-            Events::AnyChange => None,
-        };
+        let (has_changed, mut opened) = self.take_events();
+        if task_was_running {
+            opened.append(&mut self.resident.lock().take_if_any_has_left());
+        }
+        if !has_changed && opened.is_empty() {
+            return Ok(None);
+        }
         let change: Option<(Vec<u8>, bool, bool)> =
-            self.on_change.call1(py, (task_was_running, opened))?.extract(py)?;
+            self.on_change.call1(py, (task_was_running, has_changed, opened))?.extract(py)?;
         Ok(change.map(|(summary, is_suspect, is_node_at_fault)| FilesChanged {
             summary: summary[..].into(),
             is_suspect,
@@ -86,7 +99,8 @@ impl FolderWatch {
         }))
     }
 
-    fn take_events(&self) -> Events {
+    /// Whether anything may have changed, and the names of the files that were opened.
+    fn take_events(&self) -> (bool, BTreeSet<OsString>) {
         let mut has_changed = self.is_incomplete.load(Ordering::Relaxed);
         let mut opened = BTreeSet::new();
         if let Some(Ok(inotify)) = self.inotify.get()
@@ -96,7 +110,7 @@ impl FolderWatch {
             let mut reader = inotify::Reader::new(inotify, &mut buffer);
             // Bounded, since other workers may open files as fast as this reads their events.
             for _ in 0..MAX_EVENTS {
-                let Ok(event) = reader.next() else { return Events::new(has_changed, opened) };
+                let Ok(event) = reader.next() else { return (has_changed, opened) };
                 if !event.events().contains(ReadFlags::OPEN) {
                     has_changed = true;
                 } else if let Some(name) = event.file_name() {
@@ -105,18 +119,6 @@ impl FolderWatch {
             }
             has_changed = true;
         }
-        Events::new(has_changed, opened)
-    }
-}
-
-enum Events {
-    /// Nothing is known to have changed, but files of these names were opened.
-    Opened(BTreeSet<OsString>),
-    AnyChange,
-}
-
-impl Events {
-    fn new(has_changed: bool, opened: BTreeSet<OsString>) -> Self {
-        if has_changed { Self::AnyChange } else { Self::Opened(opened) }
+        (has_changed, opened)
     }
 }

@@ -1,0 +1,36 @@
+# A saved value stands only while its tasks' files do
+
+## The problem
+
+A relaunch does not run a saved task, and nothing looked for that task's files. A tester found that the most ordinary start of a script, `rmtree(out)` and `makedirs(out)`, lost them all with no warning.
+So did a header that the script writes anew, a plain task that clears a folder, and the fresh folder of a submitted script. Only a checkpoint's own function was watched, and not in native code (exits-41).
+Whether a recomputed name had written files was guessed from the names in its code (`written_paths`, `only_computes`).
+
+## The rule
+
+Each call carries the number of its checkpoint, and passes it on to its children. A worker reports the files that such a task has written before its result counts, and the index stores them with the name.
+A name whose files have changed or gone is computed again. That is version 4 of [the format](../docs/design/saved-runs.md).
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Who notices a loss | The driver, by watching its own removals from `import tenure` on | Rejected. It cannot tell a task's file from last night's log, and misses a shell script that clears the folder first. |
+| | The name, by looking for its files when it comes up | Chosen. It costs one `stat` for each file, whoever has destroyed it. |
+| Which name a file belongs to | Every name that was saved after it | Rejected. One lost scratch file would cost the night. |
+| | That of the task, which its call carries | Chosen. It adds one byte to a call outside a checkpoint. |
+| A file that several names write | Each name must find it as that name left it | Rejected. Tasks that keep a status file would all run again. |
+| | It must exist, have what was appended, and not have been rewritten by this launch | Chosen. A script that reads such a file between two names still gets the last one's contents. |
+| How to compare | A checksum of all of it | Rejected. Each output would be read twice more. |
+| | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed. |
+| A database | Read its header to recognise it | Rejected. Closing a file ends its process's locks on it, which would let two writers corrupt it. |
+| | Python's audit event for `sqlite3.connect` | Chosen. It need only exist and not have shrunk, so a table that the script drops is not seen. |
+
+The same reports say whether a name's tasks have replaced a file, run a command or used a socket in this launch. That replaces both guesses from code.
+
+## What it costs
+
+A task under a checkpoint that writes a file waits for one answer of the driver's, which needs that process's interpreter lock.
+A submitted script whose tasks write into its own folder has those names computed again in each launch, since each launch has a fresh folder.
