@@ -83,10 +83,12 @@ A function that only moves a descriptor's offset, logs to a handler that collect
 This was first offered as a limit. The second reader refuted that: calling the function again gives the right answer. So it is a bug, and the price of skipping at all.
 
 **Proof for a service behind a socket.** Two functions each send one request, read the answer, and submit a task with it. Their first launches make the same system calls, and change nothing that the driver holds.
-The first takes the night's one batch from a queue, whose next request blocks until tomorrow's batch comes, and then takes that. The second registers a desk with a server that the script starts afresh in each launch.
+The first takes the night's one batch from a queue, whose next request blocks until tomorrow's batch comes, and then takes that. The second registers a desk with a server on another machine, which something outside the job restarts between the launches.
 Skipping gives the first the result of an unbroken run, and leaves the second's server without its desk. Calling again mends the second, and makes the first wait for ever, or prices tomorrow's batch and so takes it from tomorrow's run.
 A time limit on the repeated call does not help, since tomorrow's batch may be there already. Promise 5 lets a *task's* side effect repeat, but the released manual promised that this function is not called.
 The same holds for a native library's own state: one such function reads a message through it, and the other sets an option.
+
+A second reader could not refute this, once the server's restart had been moved outside the script.
 
 **Way round:** make such a change outside the function.
 

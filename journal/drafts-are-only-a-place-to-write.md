@@ -74,6 +74,9 @@ The first needs a path on that volume, and the second needs none that a search o
 | A file elsewhere, and one on the volume when the task is run again for lack of room | The second attempt's draft is found by the search, in a third program that does both. The driver's own blocks cannot be run again. |
 | A private mount | An unprivileged process may not have one. |
 
+**A third reading accepted that only in part.** The fourth way gives both programs the right answer. So the limit is an output that the node's other disks cannot hold, a driver's block, or a file system
+with no `O_TMPFILE`. A task's small output could be hidden, at the price of writing it twice, and that stays a bug.
+
 **Way round:** skip hidden folders.
 
 ## Tests that changed

@@ -276,7 +276,6 @@ print(tenure.get(tenure.checkpoint("report", report)))
 
 
 OPEN_CASES = {
-    "test_a_function_that_moves_the_file_of_a_task_can_be_called_again[another name's]": "resume-44",
     "test_a_change_that_only_a_library_or_the_kernel_holds_is_made_in_every_launch[offset]": "resume-42",
 }
 

@@ -60,6 +60,17 @@ total = Total.options(name="total").remote()
 name("book", tenure.remote(lambda: tenure.get(tenure.get_actor("total").add.remote(5))).remote)
 print(tenure.get(total.add.remote(0)))
 """,
+    "a_task_leaves_a_child": """
+@tenure.remote
+def late():
+    time.sleep(600 * (not (OUT / "go").exists()))
+    FILE.touch()
+if DAY == "Tue":
+    (OUT / "go").touch()
+name("parent", tenure.remote(lambda: bool(late.remote())).remote)
+time.sleep(DAY == "Tue")
+print(DAY == "Mon" or FILE.exists())
+""",
     "a_function_inserts_rows": """
 def book():
     with sqlite3.connect(FILE) as database:
@@ -124,16 +135,14 @@ print([name(f"shock {it}", shocked, base, it) for it in (0, 1)], trace.count("sq
 OPEN_CASES = {
     f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
     for case, bug in [
-        ("the_script_clears_its_output", "nights-51"),
         ("a_later_task_overwrites_what_the_script_reads", "nights-51"),
         ("the_script_rewrites_an_input", "nights-52"),
         ("a_plain_task_rewrites_an_input", "nights-52"),
         ("a_function_appends_to_an_input", "nights-52"),
         ("a_function_writes_an_input_through_a_mapping", "nights-52"),
-        ("a_task_adds_to_a_named_actor", "nights-53"),
+        ("a_task_leaves_a_child", "nights-53"),
         ("a_function_inserts_rows", "nights-54"),
         ("a_class_behind_a_handle_differs", "nights-55"),
-        ("despite_excuses_another_difference", "nights-56"),
         ("a_function_logs_the_elapsed_time", "nights-57"),
         ("results_come_in_another_order", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
