@@ -107,6 +107,10 @@ Every name of the earlier samples that b2aa64cc loads is still loaded. Three kin
 The task of one name writes a file, and the function of a later name moves it. A relaunch loads the first and calls the second, which raises `FileNotFoundError`.
 So does any function that cannot run twice, such as one that calls `os.mkdir`. b2aa64cc skipped those.
 
+Two rules have since narrowed that. The first name is computed again, since [its task's file has gone](the-files-of-saved-tasks.md). And a repeated call that raises gets the saved value,
+if its first call changed only files and those are as it left them. Making that check before the call would also stop a function from doubling a dataset (nights-54), but changes rule 1.
+It is in `patches/nights-54-skip-a-function-whose-files-are-there.patch`.
+
 ## Tests that changed
 
 None was removed.

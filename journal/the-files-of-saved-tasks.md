@@ -27,6 +27,8 @@ Only the chosen ones were built.
 | | Its size and time, or else a checksum of its last 64 KiB | Chosen. A large file that was written anew counts as changed. |
 | A database | Read its header to recognise it | Rejected. Closing a file ends its process's locks on it, which would let two writers corrupt it. |
 | | Python's audit event for `sqlite3.connect` | Chosen. It need only exist and not have shrunk, so a table that the script drops is not seen. |
+| Inputs | Compare every file that a task reads | Rejected. A run is not a cache, and a feed that others write would cost the night. |
+| | Compare those that the launch itself has written, if the next launch writes them too | Chosen. The driver reads each such file once for its checksum. |
 
 The same reports say whether a name's tasks have replaced a file, run a command or used a socket in this launch. That replaces both guesses from code.
 

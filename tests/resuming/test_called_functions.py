@@ -299,6 +299,21 @@ except FileNotFoundError:
     assert [night.succeed(), night.succeed()] == ["published"] * 2
 
 
+@pytest.mark.parametrize("rest", ["(OUT / 'header').touch()", "rows.append(1)", "open(RUN + '.log', 'a')"])
+def test_a_function_that_raises_when_it_is_called_again_is_not_skipped_with_work_left(night, rest):
+    night.write(f"""{START}
+(OUT := pathlib.Path(RUN + "-out")).joinpath("header").unlink(missing_ok=True)
+def prepare():
+    OUT.mkdir()
+    {rest}
+    return draw.remote()
+init()
+tenure.get(tenure.checkpoint("prepare", prepare))
+""")
+    night.succeed()
+    assert "FileExistsError" in night.fail()
+
+
 UNSEEN = {
     "offset": "os.read(DESCRIPTOR, 1)",
     "handler": "logging.getLogger('audit').warning('priced')",

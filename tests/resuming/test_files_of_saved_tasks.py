@@ -108,6 +108,18 @@ print(len(set(tenure.get([tenure.checkpoint(it, read.remote) for it in env("DESK
     assert night.succeed(DESKS="ab") == "1"
 
 
+def test_an_input_that_the_script_writes_again_with_the_same_contents_costs_no_name(night):
+    night.write(f"""{START}
+read = tenure.remote(lambda: len((OUT / "input").read_bytes()))
+init()
+for it in "ab":
+    (OUT / "input").write_text(it * 100_000)
+    tenure.get(tenure.checkpoint(it, read.remote))
+""")
+    night.succeed(), night.succeed()
+    assert computed(night.address) == []
+
+
 def test_a_name_whose_task_has_looked_up_an_actor_is_computed_again(night):
     night.write("""
         init()

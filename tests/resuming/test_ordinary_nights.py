@@ -49,6 +49,33 @@ def fetch():
 name("fetch", fetch)
 print(name("read", read.remote) == DAY)
 """,
+    "a_worker_keeps_an_input": """
+import functools
+cached = functools.cache(lambda: FILE.read_text())
+price = tenure.remote(lambda: cached())
+FILE.write_text(DAY)
+tenure.get([price.remote() for _ in range(20)])
+print(name("read", price.remote) == DAY)
+""",
+    "a_function_makes_a_folder": """
+def prepare():
+    FILE.mkdir()
+    (FILE / "header").write_text("id")
+    return tenure.remote(lambda: trace.note("task")).remote()
+print(name("prepare", prepare))
+""",
+    "a_function_makes_a_folder_and_keeps_a_row": """
+rows = []
+name("prepare", lambda: tenure.put(rows.append(FILE.mkdir())))
+print(rows)
+""",
+    "a_function_moves_its_input": """
+if DAY == "Mon":
+    FILE.write_text("trades")
+def take():
+    return same.remote(FILE.rename(OUT / "done").read_text())
+print(name("take", take))
+""",
     "a_task_adds_to_a_named_actor": """
 @tenure.remote(num_cpus=0)
 class Total:
@@ -136,14 +163,11 @@ OPEN_CASES = {
     f"test_a_relaunch_prints_what_an_unbroken_run_does[{case}]": bug
     for case, bug in [
         ("a_later_task_overwrites_what_the_script_reads", "nights-51"),
-        ("the_script_rewrites_an_input", "nights-52"),
-        ("a_plain_task_rewrites_an_input", "nights-52"),
-        ("a_function_appends_to_an_input", "nights-52"),
-        ("a_function_writes_an_input_through_a_mapping", "nights-52"),
+        ("a_worker_keeps_an_input", "nights-52"),
+        ("a_function_makes_a_folder_and_keeps_a_row", "resume-44"),
         ("a_task_leaves_a_child", "nights-53"),
         ("a_function_inserts_rows", "nights-54"),
         ("a_class_behind_a_handle_differs", "nights-55"),
-        ("a_function_logs_the_elapsed_time", "nights-57"),
         ("results_come_in_another_order", "nights-57"),
         ("a_function_falls_back_after_an_error", "nights-58"),
         ("a_function_returns_the_name_that_it_is_given", "nights-59"),

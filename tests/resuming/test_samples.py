@@ -23,7 +23,7 @@ COMPUTED = {
     "format-2-draft": ["error", "half batch"],
     "format-2-draft-launches": ["base", "bump", "inner", "of a connection", "outer"],
     "format-3": ["error", "half batch"],
-    "format-4": ["actor", "command", "lost"],
+    "format-4": ["actor", "command", "lost", "other input"],
 }
 
 
@@ -74,7 +74,7 @@ def test_each_field_of_format_3_is_used_in_its_sample():
 def test_each_kind_of_output_is_in_the_sample_of_format_4():
     files = [it for each in documents("format-4/run/*/index/*") for it in each["outputs"].values()]
     kinds = {state and state[0] for it in files for state in it.values()}
-    assert kinds == {None, "written", "appended", "updated", "container"}
+    assert kinds == {None, "written", "appended", "updated", "container", "read"}
 
 
 def test_each_kind_of_key_of_the_manifest_is_in_a_sample():

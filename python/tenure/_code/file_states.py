@@ -15,6 +15,9 @@ The first was opened for an update, or written by native code or a command. The 
 SQLite database, in which anybody may go on working.
 """
 
+READ = "read"
+"""The task has only read it. The driver puts in the checksum of the whole file."""
+
 _END_BYTES = 1 << 16
 
 

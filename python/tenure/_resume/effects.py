@@ -29,9 +29,8 @@ COMMAND, SOCKET = "run a command", "sent on a socket"
 
 _TARGETS = {"os.rename": 1, "os.symlink": 1, "os.link": 1, "os.truncate": 0}
 """The events that give a path new contents, each with the position of that path."""
-_REMOVALS = {"os.remove": 1, "os.rename": 2}
-"""The events that take their first path away, each with the position of its folder's descriptor."""
-_OTHER_WRITES = "os.mkdir", "os.remove", "os.rmdir"
+_PLACES = {"os.mkdir": 2, "os.remove": 1, "os.rename": 2, "os.rmdir": 1}
+"""The events that make or take away their first path, each with the position of its folder's descriptor."""
 _COMMANDS = "os.system", "subprocess.Popen", "os.posix_spawn", "os.fork", "os.forkpty"
 _SENDS = "socket.connect", "socket.sendto", "socket.sendmsg", "http.client.send", "smtplib.send"
 _NOT_THE_FUNCTIONS = "importlib", "_frozen_importlib", "_frozen_importlib_external", "logging", "tenure"
@@ -57,7 +56,10 @@ class Effects:
         replaces or removes a file that it has not written, `on_loss` gets the path, and whether it goes.
         """
         self._on_loss = on_loss
-        self.has_any = self.has_used_an_actor = False
+        self._has_files = self._has_others = self.has_used_an_actor = False
+        """Whether it has written, made or removed a path, and whether it has had any other effect."""
+        self._places = set[str]()
+        """The folders that it has made, and the paths that it has removed."""
         self.has_sent = False
         """A request by itself is no change, so that a download which was saved is not repeated."""
         self.old_checksums: dict[str, str | None] = {}
@@ -73,6 +75,14 @@ class Effects:
         for it in resources:
             self._note_resource(it)
 
+    @property
+    def has_any(self) -> bool:
+        return self._has_files or self._has_others
+
+    def places_if_only_files(self) -> set[str] | None:
+        """`None` unless these, and the files of `take_contents`, show all that the call has done."""
+        return self._places if self._has_files and not (self._has_others or self.has_sent) else None
+
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
         _add_hooks()
@@ -83,13 +93,14 @@ class Effects:
         try:
             with (output := Output()).watching():
                 yield
-            self.has_any |= output.has_any and not self.has_sent  # A download is not repeated for its log.
+            # A download is not repeated for its log.
+            self._has_others |= output.has_any and not self.has_sent
         finally:
             with _lock:
                 _collect_native_writes(is_wanted=len(_watching) > 1)
                 _watching.remove(self)
             started = set(threading.enumerate()) - self._other_threads - {threading.current_thread()}
-            self.has_any |= any(not it.name.startswith("tenure-") for it in started)
+            self._has_others |= any(not it.name.startswith("tenure-") for it in started)
 
     def take_contents(self, is_last: bool) -> dict[str, str]:
         """By path, a checksum of what the call has written since this was last asked, apart from logs.
@@ -111,8 +122,8 @@ class Effects:
         self._taken |= written
         for path in self._taken if is_last else written:
             if (contents := checksum_of(path)) is not None:
-                found[path], self.has_any = contents, True
-        self.has_any |= self._streams.take_writes(found)
+                found[path], self._has_files = contents, True
+        self._has_others |= self._streams.take_writes(found)
         return found
 
     @contextlib.contextmanager
@@ -123,6 +134,7 @@ class Effects:
             yield
         finally:
             self.take_contents(is_last=False)
+            self._has_others |= self._taken != taken
             self._taken, self.has_sent = taken, has_sent
 
     def _note_resource(self, resource: Any) -> None:
@@ -133,7 +145,7 @@ class Effects:
             self.has_sent |= stat.S_ISSOCK(os.fstat(resource.fileno()).st_mode)
         except (AttributeError, OSError, TypeError, ValueError):
             if isinstance(resource, io.IOBase):
-                self.has_any |= not resource.closed
+                self._has_others |= not resource.closed
             else:  # It may be a database, whose file has been open since before the call.
                 self._open_files = self._open_files or _files_open_for_updates()
                 self._may_use_other_threads = True
@@ -145,13 +157,16 @@ class Effects:
         if event in _SENDS:
             self.has_sent = True
             return
-        self.has_any = True
-        self._has_run_a_command |= event in _COMMANDS
-        if event in _REMOVALS:
-            folder = args[_REMOVALS[event]]
-            start = _path_of(folder) if isinstance(folder, int) and folder >= 0 else ""
-            self._note_loss(os.path.abspath(os.path.join(start, os.fsdecode(args[0]))), is_removed=True)
         is_replacing = event in _TARGETS or (event == "open" and not args[2] & os.O_APPEND)
+        self._has_files = True
+        self._has_others |= not is_replacing and event not in _PLACES
+        self._has_run_a_command |= event in _COMMANDS
+        if event in _PLACES:
+            folder = args[_PLACES[event]]
+            start = _path_of(folder) if isinstance(folder, int) and folder >= 0 else ""
+            self._places.add(path := os.path.abspath(os.path.join(start, os.fsdecode(args[0]))))
+            if event in ("os.remove", "os.rename"):
+                self._note_loss(path, is_removed=True)
         if is_replacing:
             target = args[_TARGETS.get(event, 0)]
             path = _path_of(target) if isinstance(target, int) else os.path.abspath(os.fsdecode(target))
@@ -169,7 +184,8 @@ class Effects:
     def _note_native_loss(self, path: str, is_removed: bool) -> None:
         """The file was there, but may have gone by now."""
         if path not in self._replaced and path not in self._taken and path not in self._opened_natively:
-            self.has_any = True
+            self._has_files = True
+            self._places.add(path)
             self._on_loss(path, is_removed)
 
 
@@ -181,12 +197,12 @@ def call(function: Callable[[], T]) -> T:
 def note_use_of_an_actor() -> None:
     for it in _watching.copy():
         if it._is_for_this_thread():
-            it.has_any = it.has_used_an_actor = True
+            it._has_others = it.has_used_an_actor = True
 
 
 @functools.cache
 def _add_hooks() -> None:
-    add_audit_hook(["open", *_TARGETS, *_OTHER_WRITES, *_COMMANDS, *_SENDS], _on_event)
+    add_audit_hook(["open", *_TARGETS | _PLACES, *_COMMANDS, *_SENDS], _on_event)
     add_audit_hook(["exec", "ctypes.dlsym"], lambda *_: NativeFiles.note_new_library() if _watching else None)
     NativeFiles.call_before_losses(_on_native_loss)
 

@@ -6,6 +6,9 @@ whoever has removed or replaced them, and only if those tasks have looked up no 
 A file that several names have written is as the last of those left it, and that one may have been lost before
 it could report. Such a file counts as lost only if it is missing, lacks what was appended, or has been
 rewritten by this launch before its first name came up.
+
+The same goes for an input that the script or a plain task has written. **A value does not stand if this
+launch has given other contents to a file that its own launch wrote and its tasks read.**
 """
 
 import collections
@@ -18,10 +21,12 @@ from typing import Any
 
 from tenure._api import runs
 from tenure._code import folders
-from tenure._code.file_states import APPENDED, CONTAINER, FileState
-from tenure._native import Client
+from tenure._code.file_states import APPENDED, CONTAINER, READ, FileState, state_of
+from tenure._native import Client, file_checksum
 from tenure._resume.digests import with_root, without_root
 from tenure._resume.index import Files, Found, Index
+
+_OF_THE_CALL, _READ_PREFIX = "\0call", "read "
 
 
 class Outputs:
@@ -35,7 +40,7 @@ class Outputs:
         self.writers = set[str]()
         """The names that have written something in this launch, other than by appending to a file."""
         self._written: Files = {}
-        """Of the files of earlier launches, those that this launch's tasks have reported."""
+        """The files that this launch's tasks have written."""
         self._shared: dict[str, bool] = {}
         """Whether each is kept. That is decided once, since this launch's tasks go on to write it."""
 
@@ -49,18 +54,41 @@ class Outputs:
         finally:
             self._client.work_for(outer)
 
-    def note(self, number: int, files: list[tuple[str, str | None, Any]], effects: list[str]) -> None:
-        """A file that the driver cannot see is some node's own, and is not expected to last."""
+    def note(self, number: int, files: list[tuple[str, str | None, Any]], effects: list[str]) -> float:
+        """A file that the driver cannot see is some node's own, and is not expected to last.
+
+        Returns the start of this launch, since a task need not report that it has read an older file.
+        """
         seen: Files = {runs.ACTOR: None} if runs.ACTOR in effects else {}
         for path, folder, state in files:
             if state is None or folders.is_same(os.path.dirname(path), folder):
-                seen[without_root(path, self._root)] = state
+                key = without_root(path, self._root)
+                if state is None or state[0] != READ:
+                    self._written[key] = seen[key] = state
+                elif key not in self._written and self._is_new(path):
+                    # `reruns` answers for the files that names have written.
+                    seen[_READ_PREFIX + key] = FileState(*state)._replace(end=_checksum_of(path, *state[1:3]))
         with self._lock:
-            self._written.update({key: it for key, it in seen.items() if key in self._records})
-            if effects or any(state is None or state[0] != APPENDED for *_, state in files):
+            if effects or any(state is None or state[0] not in (APPENDED, READ) for *_, state in files):
                 self.writers.update(self._names[number])
             for name in self._names[number] if seen else ():
                 self._new.setdefault(name, {}).update(seen)
+        return self._began
+
+    def note_places(self, name: str, paths: set[str]) -> None:
+        """The name's function has only written files, made these folders, and removed these paths."""
+        kept = (it for it in paths if os.path.isdir(it) or not os.path.lexists(it))
+        with self._lock:
+            self._new[name + _OF_THE_CALL] = {
+                without_root(it, self._root): state_of(it, CONTAINER) for it in kept
+            }
+
+    def has_places_of(self, saved: Found) -> bool:
+        """Whether `note_places` was called for that value, and those paths are still as they were then."""
+        places = self._index.outputs.get((saved.stamp.launch, saved.entry.name + _OF_THE_CALL))
+        return places is not None and all(
+            os.path.lexists(with_root(key, self._root)) == bool(it) for key, it in places.items()
+        )
 
     def take_new(self) -> dict[str, Files]:
         with self._lock:
@@ -74,7 +102,12 @@ class Outputs:
             for key, state in self._index.outputs.get((launch, name), {}).items():
                 if key == runs.ACTOR:
                     return "its tasks have looked up an actor, whose state is not saved"
-                if state is not None and not self._is_kept(key, FileState(*state)):
+                if key.startswith(_READ_PREFIX):
+                    if self._is_rewritten(
+                        path := with_root(key.removeprefix(_READ_PREFIX), self._root), state[3]
+                    ):
+                        return f"its tasks have read {path}, to which this launch has given other contents"
+                elif state is not None and not self._is_kept(key, FileState(*state)):
                     return f"its tasks have written {with_root(key, self._root)}, which has changed or gone"
         return None
 
@@ -85,6 +118,15 @@ class Outputs:
                 if then and (now := self._written.get(key)) and FileState(*now).may_replace(FileState(*then)):
                     return key
         return None
+
+    def _is_new(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.getctime(path) >= self._began
+        return False
+
+    def _is_rewritten(self, path: str, then: str) -> bool:
+        now = state_of(path, READ) if self._is_new(path) else None
+        return now is not None and not (then and _checksum_of(path, now.size, now.modified_ns) == then)
 
     def _is_kept(self, key: str, state: FileState) -> bool:
         path, records = with_root(key, self._root), self._records[key]
@@ -115,3 +157,12 @@ class Outputs:
             for key, state in files.items():
                 latest[key][name] = is_saved, state and FileState(*state)
         return {key: list(it.values()) for key, it in latest.items()}
+
+
+@functools.lru_cache(maxsize=4096)
+def _checksum_of(path: str, size: int, modified_ns: int) -> str:
+    """It is empty if the file no longer has that size and time."""
+    with contextlib.suppress(OSError):
+        found, status = file_checksum(path), os.stat(path)
+        return found if found and (status.st_size, status.st_mtime_ns) == (size, modified_ns) else ""
+    return ""

@@ -75,6 +75,10 @@ class Rewrites:
             if os.path.isabs(path := with_root(key, self._root)) and os.path.isfile(path):
                 self.note_loss(name, path, is_removed=False)
 
+    def are_as_written_by(self, name: str) -> bool:
+        recorded = self._index.writes.get(name, {}).items()
+        return all(checksum_of(with_root(key, self._root)) == then for key, (then, _) in recorded)
+
     def note_loss(self, name: str, path: str, is_removed: bool) -> None:
         """The function is about to replace or remove this file."""
         if not self._index.entries or name in self._destroyers:

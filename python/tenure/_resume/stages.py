@@ -23,6 +23,7 @@ from tenure._resume.loader import Loader
 from tenure._resume.reruns import Reruns
 from tenure._resume.saver import Named, Saver
 from tenure._resume.submissions import Kept, Stage
+from tenure.exceptions import ResumeError
 
 _MOST_HELD_BYTES = 256 << 20
 """Until a call ends, nothing says whether its earlier stages must be saved. Past this size they are not."""
@@ -58,8 +59,14 @@ class Value(NamedTuple):
 
 
 class Stages:
-    def __init__(self, tools: Tools, name: str, is_vouched_for: bool = False) -> None:
-        """`resume_despite` may say that the saved values are right though an input differs."""
+    def __init__(
+        self, tools: Tools, name: str, is_vouched_for: bool = False, refusal: ResumeError | None = None
+    ) -> None:
+        """`resume_despite` may say that the saved values are right though an input differs.
+
+        With a `refusal` no task runs, and that is raised in its place.
+        """
+        self._refusal = refusal
         self._tools, self._name, self.is_vouched_for = tools, name, is_vouched_for
         self._computation = ""
         """That of the last stage, which is part of the next one's digest."""
@@ -126,7 +133,14 @@ class Stages:
             )
         return Value(self._name, result, inputs, self._computation, is_same)
 
+    def drop(self, stage: Stage) -> None:
+        if stage.group is not None and stage.has_tasks:
+            self._tools.client.replace(stage.group, [])
+
     def start(self, stage: Stage) -> None:
+        if self._refusal and stage.has_tasks:
+            self.drop(stage)
+            raise self._refusal
         self.has_run_tasks |= stage.has_tasks
         if stage.group is not None:
             self._tools.client.wake(stage.group)

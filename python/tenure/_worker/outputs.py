@@ -1,6 +1,6 @@
 """Tells the driver what a checkpoint's task has left outside its result, before that result counts.
 
-A relaunch does not run a saved task, so it must know which files to look for. See `_resume/outputs.py`.
+A relaunch does not run a saved task, so it must know which files to look at. See `_resume/outputs.py`.
 Logs, hidden folders, and what an import or tenure itself writes are left out.
 """
 
@@ -10,11 +10,12 @@ import os
 import sys
 import time
 import traceback
+from collections.abc import Iterator
 from typing import Any
 
 from tenure._api import runs
 from tenure._code import cache, commands, folders, local, questions, writes
-from tenure._code.file_states import APPENDED, CONTAINER, UPDATED, WRITTEN, FileState, state_of
+from tenure._code.file_states import APPENDED, CONTAINER, READ, UPDATED, WRITTEN, FileState, state_of
 from tenure._native import Client, NativeFiles, add_audit_hook
 from tenure._worker import threads
 
@@ -34,6 +35,9 @@ _touched: set[str] = set()
 """Those that have been written only if their times say so."""
 _removed: set[str] = set()
 """Those that were there before the task."""
+_read: set[str] = set()
+_launch_began = 0.0
+"""The driver says when, in its first answer. A file that is older is not the run's own work."""
 _effects: set[str] = set()
 _databases: set[str] = set()
 """Those that any task has opened, since a connection may outlast its task."""
@@ -43,25 +47,48 @@ def begin(number: int) -> None:
     global checkpoint, _began_ns, _connections
     _watch()
     NativeFiles.note_writes(bool(number))
+    NativeFiles.note_reads(bool(number))
     checkpoint, _began_ns, _connections = number, time.time_ns() - _TICK_NS, NativeFiles.count_connections()
-    if _written or _touched or _removed or _effects:
-        for table in _written, _touched, _removed, _effects:
-            table.clear()
+    for table in _written, _touched, _removed, _read, _effects:
+        table.clear()
 
 
 def report(client: Client) -> None:
+    global _launch_began
     _touched.update(NativeFiles.note_writes(True))
+    _read.update(NativeFiles.note_reads(True))
     if NativeFiles.count_connections() != _connections:
         _effects.add(runs.ELSEWHERE)
-    if not (_written or _touched or _removed or _effects):
+    if not (_written or _touched or _removed or _read or _effects):
         return
     changed = filter(_has_changed, _touched.copy())
-    kinds = {it: CONTAINER if it in _databases else UPDATED for it in changed} | _written
+    kinds = (
+        dict.fromkeys(_new_inputs(), READ)
+        | {it: CONTAINER if it in _databases else UPDATED for it in changed}
+        | _written
+    )
     states: dict[str, FileState | None] = dict.fromkeys(filter(_is_an_output, _removed.copy()))
     states |= {it: state for it in filter(_is_an_output, kinds) if (state := state_of(it, kinds[it]))}
     files = [(path, folders.identity(os.path.dirname(path)), it) for path, it in states.items()]
     for at in range(0, len(files) or bool(_effects), _FILES_PER_QUESTION):
-        questions.ask(client, "outputs", checkpoint, files[at : at + _FILES_PER_QUESTION], sorted(_effects))
+        some = files[at : at + _FILES_PER_QUESTION]
+        _launch_began = questions.ask(client, "outputs", checkpoint, some, sorted(_effects)) or 0.0
+
+
+def _new_inputs() -> Iterator[str]:
+    for path in _read.copy():
+        with contextlib.suppress(OSError, ValueError):
+            is_data = (
+                not path.endswith((".py", ".so"))
+                and _is_an_output(os.path.abspath(path))
+                and os.path.isfile(path)
+            )
+            if (
+                is_data
+                and os.path.getctime(path) >= _launch_began
+                and (real := os.path.realpath(path)) not in _databases
+            ):
+                yield real
 
 
 @functools.cache
@@ -69,6 +96,7 @@ def _watch() -> None:
     writes.watch_all(_note_change, tells_appends=True)
     add_audit_hook([*commands.EVENTS, "socket.connect", "socket.sendto", "http.client.send"], _note_event)
     add_audit_hook(["sqlite3.connect"], _note_database)
+    add_audit_hook(["open"], _note_reading)
     runs.note_effect = _effects.add
 
 
@@ -91,6 +119,11 @@ def _note_event(event: str, args: tuple[Any, ...]) -> None:
         for word in commands.words_of(event, args) if event in commands.EVENTS else ():
             with contextlib.suppress(OSError, ValueError):
                 _touched.add(os.path.realpath(word))
+
+
+def _note_reading(_event: str, args: tuple[Any, ...]) -> None:
+    if checkpoint and not isinstance(args[0], int) and args[2] & os.O_ACCMODE == os.O_RDONLY:
+        _read.add(os.fsdecode(args[0]))
 
 
 def _note_database(_event: str, args: tuple[Any, ...]) -> None:
