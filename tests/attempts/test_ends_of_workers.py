@@ -91,7 +91,7 @@ def test_a_worker_that_ends_in_order_loses_nothing(script, tmp_path, kind, optio
 @pytest.mark.xfail(reason="exits-42")
 def test_a_crash_does_not_fail_a_job_whose_own_function_only_closes_a_connection(script, tmp_path):
     module = ORDINARY["database"] + "atexit.register(lambda: DATABASE.close())"
-    run(script, tmp_path, module, CRASH).succeed()
+    assert run(script, tmp_path, module, CRASH).exit_code() == 0
 
 
 def test_exit_work_that_a_node_has_taken_with_it_fails_the_job(pair):
