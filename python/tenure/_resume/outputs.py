@@ -15,6 +15,7 @@ import collections
 import contextlib
 import functools
 import os
+import re
 import threading
 from collections.abc import Iterator
 from typing import Any
@@ -154,15 +155,23 @@ class Outputs:
         latest = collections.defaultdict[str, dict[str, tuple[bool, FileState | None]]](dict)
         for (launch, name), files in self._index.outputs.items():
             is_saved = any(it.stamp.launch == launch for it in self._index.latest(name))
-            for key, state in files.items():
+            for key, state in () if name.endswith(_OF_THE_CALL) else files.items():
                 latest[key][name] = is_saved, state and FileState(*state)
         return {key: list(it.values()) for key, it in latest.items()}
 
 
 @functools.lru_cache(maxsize=4096)
 def _checksum_of(path: str, size: int, modified_ns: int) -> str:
-    """It is empty if the file no longer has that size and time."""
+    """It is empty if the file no longer has that size and time, or if closing it would end a lock."""
     with contextlib.suppress(OSError):
+        if re.search(rf"POSIX .* {os.getpid()} \w+:\w+:{os.stat(path).st_ino} ", _locks()):
+            return ""
         found, status = file_checksum(path), os.stat(path)
         return found if found and (status.st_size, status.st_mtime_ns) == (size, modified_ns) else ""
+    return ""
+
+
+def _locks() -> str:
+    with contextlib.suppress(OSError), open("/proc/locks") as table:
+        return table.read()
     return ""

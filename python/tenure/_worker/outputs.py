@@ -7,6 +7,7 @@ Logs, hidden folders, and what an import or tenure itself writes are left out.
 import contextlib
 import functools
 import os
+import stat
 import sys
 import time
 import traceback
@@ -20,7 +21,7 @@ from tenure._native import Client, NativeFiles, add_audit_hook
 from tenure._worker import threads
 
 _FILES_PER_QUESTION = 100
-_TICK_NS = 20_000_000
+_TICK_S = 0.02
 """The clock that stamps files lags by less."""
 _KINDS = {"open": WRITTEN, "os.rename": WRITTEN, "os.truncate": WRITTEN, "append": APPENDED}
 _NO_OUTPUTS = "/.", "/__pycache__/"
@@ -28,7 +29,7 @@ _OF_SQLITE = "-journal", "-shm", "-wal"
 
 checkpoint = 0
 """The driver's number for the one that the running task is for, or 0."""
-_began_ns = _connections = 0
+_began, _connections = 0.0, 0
 _written: dict[str, str] = {}
 """The kind of each file."""
 _touched: set[str] = set()
@@ -44,11 +45,11 @@ _databases: set[str] = set()
 
 
 def begin(number: int) -> None:
-    global checkpoint, _began_ns, _connections
+    global checkpoint, _began, _connections
     _watch()
     NativeFiles.note_writes(bool(number))
     NativeFiles.note_reads(bool(number))
-    checkpoint, _began_ns, _connections = number, time.time_ns() - _TICK_NS, NativeFiles.count_connections()
+    checkpoint, _began, _connections = number, time.time() - _TICK_S, NativeFiles.count_connections()
     for table in _written, _touched, _removed, _read, _effects:
         table.clear()
 
@@ -61,12 +62,9 @@ def report(client: Client) -> None:
         _effects.add(runs.ELSEWHERE)
     if not (_written or _touched or _removed or _read or _effects):
         return
-    changed = filter(_has_changed, _touched.copy())
-    kinds = (
-        dict.fromkeys(_new_inputs(), READ)
-        | {it: CONTAINER if it in _databases else UPDATED for it in changed}
-        | _written
-    )
+    kinds = {it: READ for it in _newer_files(_read, _launch_began) if it not in _databases}
+    kinds |= {it: CONTAINER if it in _databases else UPDATED for it in _newer_files(_touched, _began)}
+    kinds |= _written
     states: dict[str, FileState | None] = dict.fromkeys(filter(_is_an_output, _removed.copy()))
     states |= {it: state for it in filter(_is_an_output, kinds) if (state := state_of(it, kinds[it]))}
     files = [(path, folders.identity(os.path.dirname(path)), it) for path, it in states.items()]
@@ -75,20 +73,13 @@ def report(client: Client) -> None:
         _launch_began = questions.ask(client, "outputs", checkpoint, some, sorted(_effects)) or 0.0
 
 
-def _new_inputs() -> Iterator[str]:
-    for path in _read.copy():
-        with contextlib.suppress(OSError, ValueError):
-            is_data = (
-                not path.endswith((".py", ".so"))
-                and _is_an_output(os.path.abspath(path))
-                and os.path.isfile(path)
-            )
-            if (
-                is_data
-                and os.path.getctime(path) >= _launch_began
-                and (real := os.path.realpath(path)) not in _databases
-            ):
-                yield real
+def _newer_files(paths: set[str], since: float) -> Iterator[str]:
+    for path in paths.copy():
+        with contextlib.suppress(OSError, ValueError):  # It has gone, or was no path.
+            if not path.endswith((".py", ".so")) and _is_an_output(os.path.abspath(path)):
+                status = os.stat(path)
+                if stat.S_ISREG(status.st_mode) and status.st_ctime >= since:
+                    yield os.path.realpath(path)
 
 
 @functools.cache
@@ -122,23 +113,20 @@ def _note_event(event: str, args: tuple[Any, ...]) -> None:
 
 
 def _note_reading(_event: str, args: tuple[Any, ...]) -> None:
-    if checkpoint and not isinstance(args[0], int) and args[2] & os.O_ACCMODE == os.O_RDONLY:
+    if checkpoint and isinstance(args[0], str | bytes | os.PathLike) and not args[2] & os.O_ACCMODE:
         _read.add(os.fsdecode(args[0]))
 
 
 def _note_database(_event: str, args: tuple[Any, ...]) -> None:
-    _databases.add(path := os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
-    _touched.add(path)
+    with contextlib.suppress(OSError, TypeError, ValueError):  # The call itself will say what is wrong.
+        _databases.add(path := os.path.realpath(os.fsdecode(args[0]).removeprefix("file:").partition("?")[0]))
+        _touched.add(path)
 
 
 def _is_the_tasks_doing() -> bool:
     modules = (str(it.f_globals.get("__name__")) for it, _ in traceback.walk_stack(sys._getframe()))
-    is_anothers = any(it.startswith(("logging", "tenure._storage.")) for it in modules)
+    is_anothers = any(f"{it}.".startswith(("logging.", "tenure._storage.")) for it in modules)
     return not is_anothers and not threads.is_importing(sys._getframe())
-
-
-def _has_changed(path: str) -> bool:
-    return os.path.isfile(path) and os.path.getctime(path) * 1e9 >= _began_ns
 
 
 def _is_an_output(path: str) -> bool:
