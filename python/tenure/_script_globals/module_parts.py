@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary
 
 from tenure._inspection import declarations, digests, modules, reach
 from tenure._inspection.digests.built_in_types import MemoTable
+from tenure._inspection.digests.libraries import Memory
 from tenure._inspection.modules import ABSENT, Place
 from tenure._interpreter.bytecode import names_in
 from tenure._script_globals import scripts, shared_parts, variables
@@ -65,10 +66,7 @@ def steps_for(
     if not mentions:
         return []
     roots = [value, *held_by_code]
-    objects, owners = shared_parts.with_identity(shared_parts.objects_of(roots)), dict[int, Place]()
-    for place in sorted(mentions, key=lambda it: (mentions[it], it)):
-        if not declarations.is_local(".".join(place)):
-            owners |= dict.fromkeys(shared_parts.among(objects, _index_of(place).ids), place)
+    owners = _owners_of(shared_parts.objects_of(roots), sorted(mentions, key=lambda it: (mentions[it], it)))
     outermost = (
         [it for key, it in shared_parts.objects_of(roots, owners).items() if key in owners] if owners else []
     )
@@ -78,6 +76,17 @@ def steps_for(
             digest = None if is_argument else _digest_of(part)
             steps.append((part, Loads(join, part, Uncompared((place, path, digest, mentions[place])))))
     return steps
+
+
+def _owners_of(objects: reach.Objects, places: list[Place]) -> dict[int, Place]:
+    """By `id`, the last of these variables that has each object, or the memory under it."""
+    indexes = {it: _index_of(it).ids for it in places if not declarations.is_local(".".join(it))}
+    arrays, owners = shared_parts.arrays_among(objects), dict[int, Place]()
+    for place, ids in indexes.items():
+        keys = ids.intersection(objects) if len(objects) < len(ids) else filter(objects.__contains__, ids)
+        shared = {key: objects[key] for key in keys} | {id(it): it for it in arrays if Memory(it).key in ids}
+        owners |= dict.fromkeys(shared_parts.with_identity(shared) if shared else (), place)
+    return owners
 
 
 def _index_of(place: Place) -> _Index:

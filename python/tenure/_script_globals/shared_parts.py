@@ -8,7 +8,7 @@ import collections
 import enum
 import itertools
 import sys
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from types import FunctionType, MemberDescriptorType
 from typing import Any, Literal, NamedTuple
 
@@ -90,12 +90,6 @@ def mutable_parts_and_memory(values: Iterable[object]) -> set[int]:
 def ids_of(objects: reach.Objects) -> frozenset[int]:
     """With a number for the memory under each array."""
     return frozenset(objects).union(Memory(it).key for it in arrays_among(objects))
-
-
-def among(objects: reach.Objects, ids: Set[int]) -> reach.Objects:
-    """Those that `ids_of` has listed, and the arrays over the memory that it has."""
-    views = {id(it): it for it in arrays_among(objects) if Memory(it).key in ids}
-    return {key: objects[key] for key in objects.keys() & ids} | views
 
 
 def arrays_among(objects: reach.Objects) -> list[Any]:
