@@ -221,6 +221,20 @@ CASES = {
         use = tenure.remote(lambda built, it: (built[0](), it()))
         report([[2, 3]] * 3, lambda: [tenure.get(use.remote(built, made(Holder))) for _ in range(3)])
     """,
+    "a singleton does not make a change to a builder's list last": """
+        ROWS, LOADED = [], None
+        def load():
+            global LOADED
+            if LOADED is None:
+                LOADED = {"vol": 1}
+            return LOADED
+        class Logger:
+            def __call__(self): return ROWS.append(0) or len(ROWS)
+        class Lazy:
+            def __call__(self): return load()
+        use, built = tenure.remote(lambda log, then: (log(), then(), RATE)[0]), tenure.per_worker(Logger)
+        report([1, 1], lambda: [tenure.get(use.remote(built, it)) for it in (Lazy(), int)])
+    """,
     "a holder may be a cell of a frame": """
         import pandas
         frame = pandas.DataFrame({"holder": [Holder()]})

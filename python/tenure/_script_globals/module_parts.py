@@ -31,7 +31,9 @@ class _Index:
 
     def __init__(self, place: Place) -> None:
         self._place, root = place, modules.read(place)
-        self.root_id, self.ids = id(root), shared_parts.ids_of(shared_parts.objects_of([root]))
+        objects = shared_parts.objects_of([root])
+        self.root_id, self.ids = id(root), shared_parts.ids_of(objects)
+        self.has_arrays = len(self.ids) > len(objects)
 
     @functools.cached_property
     def paths(self) -> shared_parts.Paths:
@@ -48,7 +50,7 @@ _known_at: tuple[object, int] = None, -1
 
 
 def steps_for(
-    value: object, definitions: Iterable[Any], held_by_code: list[object], *, is_argument: bool
+    value: object, definitions: list[Any], held_by_code: list[object], *, is_argument: bool
 ) -> list[tuple[object, Loads]]:
     """Each object for which a reader may take its module's own, with the step that chooses.
 
@@ -65,11 +67,10 @@ def steps_for(
     mentions = _joined(map(_mentions_of, definitions)) if references.homes() else {}
     if not mentions:
         return []
-    roots = [value, *held_by_code]
-    owners = _owners_of(shared_parts.objects_of(roots), sorted(mentions, key=lambda it: (mentions[it], it)))
-    outermost = (
-        [it for key, it in shared_parts.objects_of(roots, owners).items() if key in owners] if owners else []
-    )
+    roots, has_closures = [value, *held_by_code], FunctionType in map(type, definitions)
+    walk = shared_parts.objects_of if has_closures else shared_parts.data_in
+    owners = _owners_of(walk(roots), sorted(mentions, key=lambda it: (mentions[it], it)))
+    outermost = [it for key, it in walk(roots, owners).items() if key in owners] if owners else []
     steps = []
     for part, place in ((it, owners[id(it)]) for it in outermost):
         if (path := _index_of(place).paths.to(part)) is not None and _leads_to(part, place, path):
@@ -80,9 +81,10 @@ def steps_for(
 
 def _owners_of(objects: reach.Objects, places: list[Place]) -> dict[int, Place]:
     """By `id`, the last of these variables that has each object, or the memory under it."""
-    indexes = {it: _index_of(it).ids for it in places if not declarations.is_local(".".join(it))}
-    arrays, owners = shared_parts.arrays_among(objects), dict[int, Place]()
-    for place, ids in indexes.items():
+    indexes = {it: _index_of(it) for it in places if not declarations.is_local(".".join(it))}
+    has_arrays = any(it.has_arrays for it in indexes.values())
+    arrays, owners = shared_parts.arrays_among(objects) if has_arrays else [], dict[int, Place]()
+    for place, ids in ((place, it.ids) for place, it in indexes.items()):
         keys = ids.intersection(objects) if len(objects) < len(ids) else filter(objects.__contains__, ids)
         shared = {key: objects[key] for key in keys} | {id(it): it for it in arrays if Memory(it).key in ids}
         owners |= dict.fromkeys(shared_parts.with_identity(shared) if shared else (), place)

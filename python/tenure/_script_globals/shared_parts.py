@@ -63,9 +63,9 @@ def objects_of(values: Iterable[object], leaves: Container[int] = ()) -> reach.O
     return found
 
 
-def data_in(values: Iterable[object]) -> reach.Objects:
+def data_in(values: Iterable[object], leaves: Container[int] = ()) -> reach.Objects:
     """As `objects_of`, but it enters no function."""
-    return reach.objects_in(values, (), _OpenClasses())
+    return reach.objects_in(values, leaves, _OpenClasses())
 
 
 def with_identity(objects: reach.Objects) -> reach.Objects:

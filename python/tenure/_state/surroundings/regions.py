@@ -140,7 +140,8 @@ class Script(Region):
     def is_brought(self, change: Change) -> bool:
         """Whether a value that the task has read has added that global."""
         name = change.name.removeprefix("__main__.")
-        return change.old is ABSENT and name in self._namespace and name not in self._names
+        is_new = change.old is ABSENT and self._namespace.get(name, ABSENT) is change.new  # Not a new item.
+        return is_new and name not in self._names
 
     def is_sent_anew(self, change: Change) -> bool:
         """Whether only values bring that global, so that each task has a new copy of it."""
